@@ -28,7 +28,7 @@ until it is stopped.
 
 ## Why a failover still begins it again
 
-That is [an open bug](bug-failover-repeats-a-long-computation.md). Two fixes were worked out on paper. Neither was built or measured.
+Modules of level 2 [no longer do](bug-failover-repeats-a-long-computation.md). The rest of this entry is from before that, when two fixes had been worked out on paper.
 
 **Save the guest at a loop.** Each loop would test a flag that the host sets when a capture has waited for a second, and unwind through an import that is no host call.
 That is sound: such a checkpoint lies between two calls, as records that arrive meanwhile do already, and the [count of steps](bug-diverged-replay-loops-for-ever.md) shows if it resumes wrongly.

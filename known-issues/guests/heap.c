@@ -13,7 +13,7 @@ __attribute__((import_module("driftwood"), import_name("listen"))) int dw_listen
 
 enum { WORDS = 512, PAGES_MAX = 1 << 19 };
 static uint64_t *heap, *sums, pages, total, seed = 88172645463325252ull;
-static volatile uint64_t flag = 0x1122334455667788ull, sink;
+static volatile uint64_t flag = 0x1122334455667788ull;
 
 static uint64_t next(void) { seed ^= seed << 13; seed ^= seed >> 7; return seed ^= seed << 17; }
 static uint64_t sum(uint64_t page) {
@@ -69,7 +69,6 @@ int main(void) {
             uint64_t found = 0;
             for (uint64_t page = 0; page < pages; page++) check(page), found += sums[page];
             if (found != total) __builtin_trap();
-        } else if (IS("compute")) { for (long i = 0; i < a; i++) for (int j = 0; j < 1000000; j++) sink = next();
         } else if (IS("await")) { while (flag == 0x1122334455667788ull) {}
         }
         char body[200];

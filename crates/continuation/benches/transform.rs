@@ -7,6 +7,8 @@
 //! cargo bench -p driftwood-continuation -- compare GUEST.wasm...   builds of one guest, as they are run
 //! ```
 //!
+//! For `compare`, `:no-ticks` after a name leaves the ticks out.
+//!
 //! A guest calls `bench.next_round(checksum)` between rounds. The variants take turns, a round
 //! each, and are compared round by round in CPU time, so a busy machine slows them all alike.
 
@@ -102,7 +104,11 @@ fn run(wasm: &[u8]) -> Result<()> {
 fn compare(root: &std::path::Path, guests: &[String]) -> Result<()> {
     let (engine, mut variants, mut sizes) = (engine(true, true)?, Vec::new(), Vec::new());
     for guest in guests {
-        let wasm = transform(&continuation::straighten_go(&std::fs::read(root.join(guest))?))?;
+        let (path, has_ticks) =
+            guest.strip_suffix(":no-ticks").map_or((&**guest, true), |it| (it, false));
+        let suspends = |module: &str, name: &str| has_ticks || (module, name) != continuation::TICK;
+        let wasm = std::fs::read(root.join(path))?;
+        let wasm = continuation::transform(&continuation::straighten_go(&wasm), suspends)?;
         let module = Module::new(&engine, wasm)?;
         sizes.push(module.text().len());
         variants.push(Variant::start(&module, false)?);

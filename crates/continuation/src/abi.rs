@@ -12,6 +12,7 @@ use std::fmt;
 pub(crate) const PREFIX: &str = "driftwood:";
 
 /// A guest that exports a constant `i64` global under this name reads its count of steps from it.
+/// It is then taken to keep time slices of its own, and gets no [`TICK`].
 pub(crate) const STEPS_VIEW: &str = "driftwood.steps";
 
 /// The module that the added imports come from.
@@ -28,6 +29,10 @@ pub(crate) const POP: &str = "pop";
 
 /// `overflow()`: ends the guest, whose frames have come to more than [`MAX_DEPTH`].
 pub(crate) const OVERFLOW: &str = "overflow";
+
+/// `tick() -> steps`: lets a guest be saved while it computes. It is called at the first loop or
+/// recursive call of each instance, and then at the first after as many steps as it returned.
+pub(crate) const TICK: &str = "tick";
 
 /// How many values a guest's frames may hold in all.
 pub(crate) const MAX_DEPTH: u32 = 4 << 20;

@@ -68,3 +68,8 @@ pub use exceptions::lower_exceptions;
 pub use features::configure;
 pub use go::straighten_go;
 pub use transform::transform;
+
+/// The module and the name of an import that is added if [`transform`] is told that it suspends. A guest
+/// calls it while it computes, so that it can be saved there: `tick() -> i64` gives the number of
+/// [steps](StepCounter) until the next call. That count is not saved, and a new instance starts at zero.
+pub const TICK: (&str, &str) = (abi::IMPORTS, abi::TICK);

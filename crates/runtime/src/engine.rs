@@ -78,6 +78,7 @@ impl Engine {
         let engine = wasmtime::Engine::new(&config).expect("these settings suit any 64-bit host");
         let mut linker = Linker::new(&engine);
         driftwood_continuation::add_to_linker(&mut linker).expect("each import is defined once");
+        crate::ticks::add_to_linker(&mut linker).expect("it shadows the default");
         preview1::add_to_linker(&mut linker).expect("each import is defined once");
         let key = CodeKey(Secret(format!("{:032x}", rand::random::<u128>())));
         Self { linker: Arc::new(linker), key, tracking }

@@ -40,6 +40,14 @@ impl Context {
     pub fn memory(&self) -> Memory {
         self.memory.expect("no guest code runs during instantiation")
     }
+
+    pub fn end_slice_at(&self, steps: u64) {
+        self.recorder.lock().steps_so_far = steps;
+    }
+
+    pub fn steps_at_last_call(&self) -> u64 {
+        self.recorder.lock().state.steps()
+    }
 }
 
 impl AsMut<Stack> for Context {
@@ -49,7 +57,7 @@ impl AsMut<Stack> for Context {
 }
 
 /// How many steps the guest has taken.
-fn steps(mut store: impl AsContextMut<Data = Context>) -> u64 {
+pub(crate) fn steps(mut store: impl AsContextMut<Data = Context>) -> u64 {
     store.as_context().data().step_counter.map_or(0, |counter| counter.get(&mut store))
 }
 
@@ -216,7 +224,7 @@ impl Vm {
         store.limiter(|context| &mut context.limits);
         store.epoch_deadline_callback(|mut store| {
             let steps = steps(&mut store);
-            store.data().recorder.lock().steps_so_far = steps;
+            store.data().end_slice_at(steps);
             Ok(UpdateDeadline::Yield(1))
         });
         let instance = {

@@ -29,6 +29,7 @@ mod program;
 mod record;
 mod recorder;
 mod sleeper;
+mod ticks;
 mod world;
 
 pub use artifact::Artifact;

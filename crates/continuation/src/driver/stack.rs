@@ -115,11 +115,12 @@ impl Slots {
     }
 }
 
-/// Defines the imports that the transform adds.
+/// Defines the imports that the transform adds. A host that wants [ticks](crate::TICK) shadows that one.
 pub fn add_to_linker<T: AsMut<Stack> + 'static>(linker: &mut Linker<T>) -> Result<()> {
     linker.func_wrap(abi::IMPORTS, abi::PUSH, push::<T>)?;
     linker.func_wrap(abi::IMPORTS, abi::POP, pop::<T>)?;
     linker.func_wrap(abi::IMPORTS, abi::OVERFLOW, || Result::<()>::Err(StackOverflow.into()))?;
+    linker.func_wrap(abi::IMPORTS, abi::TICK, || i64::MAX / 2)?;
     Ok(())
 }
 

@@ -5,14 +5,19 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 use wasmparser::{ConstExpr, ElementItems, Operator, OperatorsReader, Payload};
 
-use super::Result;
 use super::source::{Function, Source};
+use super::{Result, count};
+use crate::abi;
 
 pub(super) struct Analysis {
     /// By function index.
     pub suspends: Vec<bool>,
     /// By type index: whether an indirect call of that type can suspend.
     pub suspends_indirectly: Vec<bool>,
+    /// Whether each loop begins with a [tick](crate::TICK).
+    pub has_ticks: bool,
+    /// The functions that begin with one.
+    pub ticks_at_entry: BTreeSet<u32>,
     /// The functions to which the guest can hold a reference.
     pub referenced: BTreeSet<u32>,
     pub changed_tables: BTreeSet<u32>,
@@ -29,6 +34,9 @@ pub(super) enum Segment {
 enum Fact {
     Calls(u32),
     CallsType(u32),
+    /// An indirect tail call, which can make a loop of any functions.
+    JumpsToType(u32),
+    Loops,
     References(u32),
     ChangesTable(u32),
     Drops(Segment),
@@ -40,6 +48,8 @@ impl Analysis {
         let mut analysis = Self {
             suspends: Vec::new(),
             suspends_indirectly: Vec::new(),
+            has_ticks: import_suspends(abi::IMPORTS, abi::TICK) && source.steps_view.is_none(),
+            ticks_at_entry: BTreeSet::new(),
             referenced: referenced_outside_code(&source.sections)?,
             changed_tables: BTreeSet::new(),
             dropped_segments: BTreeSet::new(),
@@ -50,16 +60,28 @@ impl Analysis {
         let functions = source.function_types.len();
         let type_node = |ty: u32| functions + source.signatures[ty as usize].canonical as usize;
         let mut callers = vec![Vec::new(); functions + source.signatures.len()];
+        let (mut looping, mut jumping) = (Vec::new(), Vec::new());
         for (caller, facts) in (source.imported_functions.len()..).zip(facts) {
             for fact in facts? {
                 match fact {
                     Fact::Calls(callee) => callers[callee as usize].push(caller),
                     Fact::CallsType(ty) => callers[type_node(ty)].push(caller),
+                    Fact::JumpsToType(ty) => {
+                        callers[type_node(ty)].push(caller);
+                        jumping.push(caller);
+                    }
+                    Fact::Loops => looping.push(caller),
                     Fact::References(function) => _ = analysis.referenced.insert(function),
                     Fact::ChangesTable(table) => _ = analysis.changed_tables.insert(table),
                     Fact::Drops(segment) => _ = analysis.dropped_segments.insert(segment),
                 }
             }
+        }
+        let mut roots = Vec::new();
+        if analysis.has_ticks {
+            let entries = [on_every_cycle(&callers[..functions]), jumping].concat();
+            analysis.ticks_at_entry = entries.iter().map(|&function| count(function)).collect();
+            roots = [entries, looping].concat();
         }
         for function in analysis.referenced.iter().map(|&function| function as usize) {
             callers[function].push(type_node(source.function_types[function]));
@@ -67,7 +89,7 @@ impl Analysis {
 
         let imports = source.imported_functions.iter().enumerate();
         let suspending = imports.filter(|(_, import)| import_suspends(import.module, import.name));
-        let reached = reach(&callers, suspending.map(|(node, _)| node).collect());
+        let reached = reach(&callers, suspending.map(|(node, _)| node).chain(roots).collect());
         analysis.suspends = reached[..functions].to_vec();
         analysis.suspends_indirectly = (source.signatures.iter())
             .map(|signature| reached[type_node(signature.canonical)])
@@ -85,6 +107,29 @@ pub(crate) fn reach(edges: &[Vec<usize>], mut frontier: Vec<usize>) -> Vec<bool>
         }
     }
     reached
+}
+
+/// At least one node of each cycle: those at which a depth-first search meets its own path.
+fn on_every_cycle(edges: &[Vec<usize>]) -> Vec<usize> {
+    let (mut is_seen, mut is_on_path) = (vec![false; edges.len()], vec![false; edges.len()]);
+    let (mut found, mut path) = (Vec::new(), Vec::new());
+    for root in 0..edges.len() {
+        let mut next = Some(root);
+        loop {
+            match next {
+                Some(node) if is_on_path[node] => found.push(node),
+                Some(node) if is_seen[node] => {}
+                Some(node) => {
+                    (is_seen[node], is_on_path[node]) = (true, true);
+                    path.push((node, edges[node].iter()));
+                }
+                None => path.pop().into_iter().for_each(|(node, _)| is_on_path[node] = false),
+            }
+            let Some((_, rest)) = path.last_mut() else { break };
+            next = rest.next().copied();
+        }
+    }
+    found
 }
 
 /// Validates a function, so that the indices in its facts can be trusted.
@@ -108,8 +153,9 @@ fn fact(operator: &Operator) -> Option<Fact> {
         Operator::Call { function_index } | Operator::ReturnCall { function_index } => {
             Fact::Calls(function_index)
         }
-        Operator::CallIndirect { type_index, .. }
-        | Operator::ReturnCallIndirect { type_index, .. } => Fact::CallsType(type_index),
+        Operator::CallIndirect { type_index, .. } => Fact::CallsType(type_index),
+        Operator::ReturnCallIndirect { type_index, .. } => Fact::JumpsToType(type_index),
+        Operator::Loop { .. } => Fact::Loops,
         Operator::RefFunc { function_index } => Fact::References(function_index),
         Operator::TableSet { table }
         | Operator::TableGrow { table }

@@ -109,10 +109,12 @@ impl Sections {
         self.types.ty().function([ValType::I32; 4], []);
         self.types.ty().function([ValType::I32], [ValType::I32]);
         self.types.ty().function([], []);
+        self.types.ty().function([], [ValType::I64]);
         for (name, ty) in [
             (abi::PUSH, layout.push_type()),
             (abi::POP, layout.pop_type()),
             (abi::OVERFLOW, layout.overflow_type()),
+            (abi::TICK, layout.tick_type()),
         ] {
             self.imports.import(abi::IMPORTS, name, EntityType::Function(ty));
         }
@@ -127,6 +129,7 @@ impl Sections {
         self.export(Export::Depth, ExportKind::Global, layout.depth());
         self.add_global(Kind::I64);
         self.export(Export::Steps, ExportKind::Global, layout.steps());
+        self.add_global(Kind::I64);
         layout.dropped.iter().for_each(|_| self.add_global(Kind::I32));
         for kind in Kind::ALL {
             for n in 0..layout.slots_used[kind as usize] {

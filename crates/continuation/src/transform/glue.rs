@@ -4,7 +4,7 @@ use wasm_encoder::BlockType;
 
 use super::code::{Body, Code};
 use super::count;
-use super::layout::{Layout, slots_for};
+use super::layout::{Layout, TICK, slots_for};
 use crate::abi::{INNERMOST, Kind};
 
 /// In the order of [`Layout`].
@@ -19,6 +19,7 @@ pub(super) fn write(layout: &Layout) -> Vec<Body> {
     });
     (layout.wrappers.keys())
         .flat_map(|&import| [wrapper(layout, import), resumed_wrapper(layout, import)])
+        .chain([tick_wrapper(layout), resumed_tick_wrapper(layout)])
         .chain(dispatchers)
         .collect()
 }
@@ -47,6 +48,25 @@ fn resumed_wrapper(layout: &Layout, import: u32) -> Body {
     read_innermost(layout, &mut code, &signature.params);
     code.emit().return_call(layout.function(import)).end();
     code.finish(layout.shape_type(signature.shape), &[])
+}
+
+/// Like a [`wrapper`], and sets the deadline for the next tick.
+fn tick_wrapper(layout: &Layout) -> Body {
+    let mut code = Code::default();
+    code.emit().call(layout.tick()).global_get(layout.steps()).i64_add();
+    code.emit().global_set(layout.deadline()).global_get(layout.flag());
+    code.unlikely_if();
+    code.constant(INNERMOST);
+    code.push_frame(layout, TICK, Default::default());
+    code.emit().end().end();
+    code.finish(layout.shape_type(layout.source.empty_shape()), &[])
+}
+
+fn resumed_tick_wrapper(layout: &Layout) -> Body {
+    let mut code = Code::default();
+    read_innermost(layout, &mut code, &[]);
+    code.emit().return_call(layout.tick_wrapper).end();
+    code.finish(layout.shape_type(layout.source.empty_shape()), &[])
 }
 
 /// The last step of rewinding. The flag must hold [`INNERMOST`], which is also its value while the

@@ -1,11 +1,12 @@
 //! Where everything lies in the transformed module. What is added comes last in each index space:
 //!
 //! ```text
-//! types       the guest's │ [] → results, for each shape │ push │ pop │ overflow
-//! functions   the guest's imports │ push │ pop │ overflow │ the guest's own │ their resume copies
-//!             │ a wrapper and its resume copy, for each suspending import │ a dispatcher, for each shape
-//! globals     the guest's │ the flag │ the depth │ the steps │ one for each segment that can be dropped
-//!             │ slots, by kind
+//! types       the guest's │ [] → results, for each shape │ push │ pop │ overflow │ tick
+//! functions   the guest's imports │ push │ pop │ overflow │ tick │ the guest's own │ their resume copies
+//!             │ a wrapper and its resume copy, for each suspending import and for the tick
+//!             │ a dispatcher, for each shape
+//! globals     the guest's │ the flag │ the depth │ the steps │ the deadline for a tick
+//!             │ one for each segment that can be dropped │ slots, by kind
 //! tables      the guest's │ the catalogue, if needed
 //! ```
 
@@ -22,6 +23,7 @@ pub(super) struct Layout<'a> {
     pub analysis: &'a Analysis,
     /// The suspending imports, and the index of the wrapper for each.
     pub wrappers: BTreeMap<u32, u32>,
+    pub tick_wrapper: u32,
     /// By the guest's index for a resumable function or a suspending import.
     pub copies: BTreeMap<u32, ResumeCopy>,
     /// The global that records each segment's dropping.
@@ -40,14 +42,21 @@ pub(super) struct ResumeCopy {
     pub place: u32,
 }
 
-const ADDED_IMPORTS: u32 = 3;
+const ADDED_IMPORTS: u32 = 4;
+
+/// Stands for the tick, where the guest's index for a function is wanted.
+pub(super) const TICK: u32 = u32::MAX;
 
 impl<'a> Layout<'a> {
     pub fn new(source: &'a Source<'a>, analysis: &'a Analysis, plans: &[Plan]) -> Self {
         let mut next_function = count(source.function_types.len()) + ADDED_IMPORTS;
         let mut places = vec![FINISHED + 1; source.shapes.len()];
         let mut copy_of = |function, index| {
-            let shape = source.signature_of(function).shape;
+            let shape = if function == TICK {
+                source.empty_shape()
+            } else {
+                source.signature_of(function).shape
+            };
             (function, ResumeCopy { index, shape, place: take(&mut places[shape as usize]) })
         };
         let (mut wrappers, mut copies) = (BTreeMap::new(), Vec::new());
@@ -66,13 +75,16 @@ impl<'a> Layout<'a> {
             copies.push(copy_of(import, take(&mut next_function)));
             widen(slots_for(&source.signature_of(import).params).1);
         }
+        let tick_wrapper = take(&mut next_function);
+        copies.push(copy_of(TICK, take(&mut next_function)));
         let flag = source.types.as_ref().global_count();
         Self {
             source,
             analysis,
             wrappers,
+            tick_wrapper,
             copies: copies.into_iter().collect(),
-            dropped: analysis.dropped_segments.iter().copied().zip(flag + 3..).collect(),
+            dropped: analysis.dropped_segments.iter().copied().zip(flag + 4..).collect(),
             slots_used,
             charges: depth::charges(plans, slots_used),
             first_dispatcher: next_function,
@@ -100,6 +112,10 @@ impl<'a> Layout<'a> {
         self.pop_type() + 1
     }
 
+    pub fn tick_type(&self) -> u32 {
+        self.overflow_type() + 1
+    }
+
     pub fn push(&self) -> u32 {
         count(self.source.imported_functions.len())
     }
@@ -110,6 +126,10 @@ impl<'a> Layout<'a> {
 
     pub fn overflow(&self) -> u32 {
         self.pop() + 1
+    }
+
+    pub fn tick(&self) -> u32 {
+        self.overflow() + 1
     }
 
     pub fn first_defined(&self) -> u32 {
@@ -144,6 +164,11 @@ impl<'a> Layout<'a> {
         self.depth() + 1
     }
 
+    /// The global that says at how many steps the next tick is due.
+    pub fn deadline(&self) -> u32 {
+        self.steps() + 1
+    }
+
     /// What the guest's `function` adds to the depth while it runs, if it is counted.
     pub fn charge(&self, function: u32) -> Option<u32> {
         Some(self.charges[(function - self.push()) as usize]).filter(|&values| values > 0)
@@ -151,7 +176,7 @@ impl<'a> Layout<'a> {
 
     pub fn slot(&self, kind: Kind, n: u32) -> u32 {
         let earlier: u32 = self.slots_used[..kind as usize].iter().sum();
-        self.steps() + 1 + count(self.dropped.len()) + earlier + n
+        self.deadline() + 1 + count(self.dropped.len()) + earlier + n
     }
 }
 

@@ -5,6 +5,9 @@
 //! ordinary execution. Rewinding uses a separate *resume copy* of the function, which can start at
 //! any site.
 //!
+//! So that a long computation can be saved too, each loop and each cycle of direct calls has a site of
+//! its own, at which it calls for a [tick](crate::TICK) every so many steps.
+//!
 //! The passes, of which those marked ‖ handle functions in parallel:
 //!
 //! ```text

@@ -14,6 +14,9 @@ const MAX_GROWTH: usize = 3;
 /// Keeps the copy of a huge function within what engines accept.
 const MAX_PEELED_BYTES: usize = 1 << 20;
 
+/// Innermost loops do not overlap, so those of this size at most double a function.
+const SMALL_LOOP_BYTES: usize = 1024;
+
 pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
     // Go drops its whole Wasm stack at each switch of goroutines, so it soon leaves a copy.
     if go::is_go_module(source.wasm) {
@@ -36,6 +39,13 @@ pub(super) fn choose(source: &Source, plan: &mut Plan, body_bytes: usize) {
     loops.sort_unstable();
     let mut left = (body_bytes * MAX_GROWTH).min(MAX_PEELED_BYTES);
     for (bytes, index) in loops {
+        // Small loops that only tick must not crowd out an interpreter's.
+        let only_ticks = plan.constructs[index].sites.len() == 1
+            && plan.sites[plan.constructs[index].sites.start].is_tick;
+        if only_ticks && bytes <= SMALL_LOOP_BYTES && body_bytes <= MAX_PEELED_BYTES {
+            plan.constructs[index].is_peeled = true;
+            continue;
+        }
         let Some(rest) = left.checked_sub(bytes) else { break };
         left = rest;
         plan.constructs[index].is_peeled = true;

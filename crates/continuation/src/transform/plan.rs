@@ -85,8 +85,10 @@ pub(super) struct Construct {
 }
 
 pub(super) struct Site {
-    /// `None` for an indirect call.
+    /// `None` for an indirect call, or a tick.
     pub callee: Option<u32>,
+    /// Whether it is a [tick](crate::TICK), which stands for no instruction of the guest's.
+    pub is_tick: bool,
     pub shape: u32,
     pub arguments: Vec<Kind>,
     pub beneath: Operands,

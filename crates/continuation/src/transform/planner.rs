@@ -11,6 +11,10 @@ use super::source::{Function, Source};
 use super::{Result, exits, liveness, peeling, take};
 use crate::abi::Kind;
 
+/// In a function of this size, a loop that is innermost and calls nothing gets no tick. It is an
+/// interpreter's inlined copy or search, and sites in all of those can slow the whole function by a quarter.
+const INTERPRETER_BYTES: usize = 48 << 10;
+
 pub(super) fn plan(
     source: &Source,
     analysis: &Analysis,
@@ -37,6 +41,21 @@ pub(super) fn plan(
     plan.steps.retain(|step| !matches!(step.op, Op::Read(_) | Op::Write(_) | Op::Trap));
     plan.steps.shrink_to_fit();
     Ok(plan)
+}
+
+/// Whether the loop that has just been opened holds no loop and no call.
+fn is_bare_loop(mut operators: OperatorsReader) -> bool {
+    let mut open = 1;
+    while open > 0 {
+        match operators.read() {
+            Ok(Operator::Block { .. } | Operator::If { .. }) => open += 1,
+            Ok(Operator::End) => open -= 1,
+            Ok(Operator::Loop { .. } | Operator::Call { .. } | Operator::CallIndirect { .. })
+            | Err(_) => return false,
+            Ok(_) => {}
+        }
+    }
+    true
 }
 
 struct Planner<'a> {
@@ -72,6 +91,9 @@ impl Planner<'_> {
         });
         self.open.push(BODY);
 
+        if self.analysis.ticks_at_entry.contains(&function.index()) {
+            self.tick(self.plan.start)?;
+        }
         let mut operators = OperatorsReader::new(reader);
         while !operators.eof() {
             let (operator, start) = operators.read_with_offset()?;
@@ -80,7 +102,21 @@ impl Planner<'_> {
             }
             self.validator.op(start, &operator)?;
             self.measure(&operator);
+            if self.analysis.has_ticks
+                && matches!(operator, Operator::Loop { .. })
+                && !self.is_dead()
+                && !(function.body.range().len() > INTERPRETER_BYTES
+                    && is_bare_loop(operators.clone()))
+            {
+                self.tick(operators.original_position())?;
+            }
         }
+        Ok(())
+    }
+
+    fn tick(&mut self, at: usize) -> Result<()> {
+        let op = self.add_site(None, self.source.empty_shape(), 0)?;
+        self.plan.steps.push(Step { bytes: at..at, op });
         Ok(())
     }
 
@@ -175,14 +211,22 @@ impl Planner<'_> {
 
     fn site(&mut self, callee: Option<u32>, ty: u32) -> Result<Op> {
         let signature = &self.source.signatures[ty as usize];
-        let shape = signature.shape;
-        let taken = signature.params.len() + usize::from(callee.is_none());
+        self.add_site(
+            callee,
+            signature.shape,
+            signature.params.len() + usize::from(callee.is_none()),
+        )
+    }
+
+    fn add_site(&mut self, callee: Option<u32>, shape: u32, taken: usize) -> Result<Op> {
+        // An indirect call takes at least its index.
+        let is_tick = callee.is_none() && taken == 0;
         self.budget.spend_on_values(self.source.results(shape).len())?;
         let mut operands = self.operands(0..self.height())?;
         let arguments = operands.split_off(operands.len() - taken);
         self.saved_operands.push(operands);
         let (beneath, region) = (self.beneath(taken)?, self.region());
-        let site = Site { callee, shape, arguments, beneath, region, number: 0, exit: 0 };
+        let site = Site { callee, is_tick, shape, arguments, beneath, region, number: 0, exit: 0 };
         self.plan.sites.push(site);
         Ok(Op::Site(self.plan.sites.len() - 1))
     }

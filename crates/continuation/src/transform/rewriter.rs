@@ -118,6 +118,14 @@ impl<'a> Rewriter<'a> {
                 self.close();
                 self.reload_under(&plan.constructs[index]);
             }
+            // The flag is tested only if the call is made.
+            Op::Site(site)
+                if plan.sites[site].is_tick && plan.sites[site].beneath.kinds.is_empty() =>
+            {
+                self.open_tick();
+                self.test_flag(&plan.sites[site]);
+                self.close();
+            }
             Op::Site(site) => {
                 let site = &plan.sites[site];
                 self.spill(&site.beneath, &site.arguments);
@@ -156,6 +164,10 @@ impl<'a> Rewriter<'a> {
             Op::TailCall(callee) => _ = code.emit().return_call(layout.function(callee)),
             Op::RefFunc(function) => _ = code.emit().ref_func(layout.function(function)),
             Op::ReadSteps => _ = code.emit().global_get(layout.steps()),
+            Op::Site(site) if self.plan.sites[site].is_tick => {
+                self.open_tick();
+                self.close();
+            }
             Op::Site(site) => match self.plan.sites[site].callee {
                 Some(callee) => _ = code.emit().call(layout.function(callee)),
                 None => code.raw(unchanged),
@@ -175,6 +187,18 @@ impl<'a> Rewriter<'a> {
             }
             _ => code.raw(unchanged),
         }
+    }
+
+    /// Opens an `if` that calls for a tick once one is due.
+    fn open_tick(&mut self) {
+        self.code
+            .emit()
+            .global_get(self.layout.steps())
+            .global_get(self.layout.deadline())
+            .i64_ge_u();
+        self.code.unlikely_if();
+        self.code.emit().call(self.layout.tick_wrapper);
+        self.labels += 1;
     }
 
     /// Writes the instruction that opens `construct`, and nothing else.

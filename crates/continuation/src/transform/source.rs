@@ -20,7 +20,7 @@ pub(super) struct Source<'a> {
     pub types: Types,
     /// By type index.
     pub signatures: Vec<Signature>,
-    /// The distinct lists of result types.
+    /// The distinct lists of result types, always with the empty one.
     pub shapes: Vec<Vec<Kind>>,
     /// The type index of each function, imports first.
     pub function_types: Vec<u32>,
@@ -124,6 +124,10 @@ impl<'a> Source<'a> {
         &self.shapes[shape as usize]
     }
 
+    pub fn empty_shape(&self) -> u32 {
+        count(self.shapes.iter().position(Vec::is_empty).expect("it is always listed"))
+    }
+
     /// The parameters and results of a block.
     pub fn block_signature(&self, ty: BlockType) -> (&[Kind], &[Kind]) {
         match ty {
@@ -179,7 +183,11 @@ fn signatures(types: &Types) -> (Vec<Signature>, Vec<Vec<Kind>>) {
         let canonical = *first_with.entry(ty).or_insert(index);
         Signature { params: kinds(ty.params()), shape, canonical }
     });
-    (signatures.collect(), shapes)
+    let signatures = signatures.collect();
+    if !shapes.contains(&Vec::new()) {
+        shapes.push(Vec::new());
+    }
+    (signatures, shapes)
 }
 
 /// Hints never make a module invalid, so those that cannot be read are left out.

@@ -138,6 +138,7 @@ fn observe(
     for (n, export) in (1..).zip(original.exports()) {
         let Some(ty) = export.ty().func().cloned() else { continue };
         let arguments: Vec<_> = ty.params().map(|ty| value_of(&ty, n)).collect();
+        guest.store.data_mut().ticks.0 = if schedule(0) { 8 } else { 0 };
         let fuel = guest.instance.get_global(&mut guest.store, probes::FUEL).unwrap();
         fuel.set(&mut guest.store, Val::I32(FUEL.into())).unwrap();
         let function = guest.export(export.name());

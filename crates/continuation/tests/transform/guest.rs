@@ -39,6 +39,8 @@ pub struct Host {
     schedule: fn(usize) -> bool,
     /// The call that was suspended, and so must be the next.
     suspended_in: Option<String>,
+    /// How many more ticks to suspend in, and whether the guest is suspended in one.
+    pub ticks: (u32, bool),
     limits: StoreLimits,
 }
 
@@ -52,13 +54,23 @@ impl Guest {
     pub fn new(module: &Module, schedule: fn(usize) -> bool) -> Result<Self> {
         let limits = StoreLimitsBuilder::new().memory_size(1 << 20).table_elements(2000).build();
         let stack = Stack::default();
-        let host = Host { stack, log: Vec::new(), schedule, suspended_in: None, limits };
+        let host = Host {
+            stack,
+            log: Vec::new(),
+            schedule,
+            suspended_in: None,
+            ticks: (0, false),
+            limits,
+        };
         let mut store = Store::new(&ENGINE, host);
         store.limiter(|host| &mut host.limits);
         let mut linker = Linker::new(&ENGINE);
         continuation::add_to_linker(&mut linker)?;
         let imports = module.imports().map(|import| {
             Ok(match (linker.get_by_import(&mut store, &import), import.ty()) {
+                _ if (import.module(), import.name()) == continuation::TICK => {
+                    Func::wrap(&mut store, tick).into()
+                }
                 (Some(added), _) => added,
                 (None, _) if import.name() == "switch" => Func::wrap(&mut store, switch).into(),
                 (None, ExternType::Func(ty)) => {
@@ -133,12 +145,23 @@ impl Guest {
         assert_eq!(fresh.capture(), saved);
         fresh.store.data_mut().log = std::mem::take(&mut self.store.data_mut().log);
         fresh.store.data_mut().suspended_in = self.store.data_mut().suspended_in.take();
+        fresh.store.data_mut().ticks = self.store.data().ticks;
         *self = fresh;
     }
 }
 
 fn switch(mut caller: Caller<Host>, from: u32, to: u32) -> Result<()> {
     continuation::switch(&mut caller, (from != 0).then_some(from), to)
+}
+
+fn tick(mut caller: Caller<Host>) -> Result<i64> {
+    let (left, is_suspended) = &mut caller.data_mut().ticks;
+    *is_suspended = !*is_suspended && *left > 0;
+    if *is_suspended {
+        *left -= 1;
+        continuation::unwind(&mut caller)?;
+    }
+    Ok(2)
 }
 
 /// Its results count the calls so far, so a call that is lost or repeated changes what follows.

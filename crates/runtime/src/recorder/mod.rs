@@ -47,6 +47,10 @@ impl State {
     pub fn calls(&self) -> u64 {
         self.calls
     }
+
+    pub fn steps(&self) -> u64 {
+        self.steps
+    }
 }
 
 /// A host function's identity, which goes into the digest.

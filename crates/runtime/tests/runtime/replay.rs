@@ -204,3 +204,31 @@ fn a_guest_that_never_blocks_is_saved_at_its_next_call() {
     }
     assert_eq!(rig.replay_on(&rig.code).unwrap().console(Default::default()).1, rig.stdout);
 }
+
+#[test]
+fn a_guest_that_makes_no_call_is_saved_while_it_computes() {
+    let functions = "(call $compute) (i32.store8 (i32.const 8) (i32.load (i32.const 32))) (call $print))
+        (func $add (i32.store (i32.const 32) (i32.add (i32.load (i32.const 32)) (i32.const 3))))
+        (func $count (local i32) (loop
+            (call $add)
+            (br_if 0 (i32.lt_u (local.tee 0 (i32.add (local.get 0) (i32.const 1))) (i32.const 256_000_001)))))
+        (func $tree (param i32)
+            (if (i32.eqz (local.get 0)) (then (return (call $add))))
+            (call $tree (local.tee 0 (i32.sub (local.get 0) (i32.const 1))))
+            (call $tree (local.get 0)))
+        (func $compute";
+    for computation in ["(call $count)", "(call $add) (call $tree (i32.const 27))"] {
+        let code = guests::wat(&source('a', &format!("{functions} {computation}) (func")));
+        let (mut rig, mut moves) = (Rig::new(&code, spec(), FakeWorld::frozen()), 0);
+        while rig.step() == Ok(Step::Yielded) {
+            // One move after each call that follows the first byte, so that it gets further.
+            if rig.stdout.len() == 1 && rig.program.calls() > moves && rig.checkpoint() {
+                rig.crash(Duration::ZERO);
+                moves += 1;
+            }
+        }
+        assert_eq!(rig.stdout, [b'a', 3], "{computation}");
+        assert!(moves >= 3, "{computation} was moved {moves} times");
+        assert_eq!(rig.replay_on(&code).unwrap().exit_code(), Some(0));
+    }
+}
