@@ -23,6 +23,10 @@ A checksum compares the two requests, since a rule's secret can change between a
 **The host's first timer.** No attempt comes if the parent had seen the answer begin, or has died. The child must then be told. Expiry at the guest's next host call would never come for a guest that is blocked on
 that very connection, so the deadline is part of when the program wakes. It is dated at the clock's next move, not at the anchor's death: a blocked guest's clock can be hours behind, and the call would have expired at once.
 
+**A planned stop did worse than a crash.** We called a TypeScript child with 3 MB, and killed the anchor before and after it answered with 200 bytes to 3 MB. The parent got each answer, from one run.
+With `SIGTERM` it got a 424. A closing anchor ends its streams in order, and the child took that for its parent's hang-up. Such an anchor now resets a parent's call
+(`an_anchor_that_closes_resets_a_parents_call_and_does_not_end_it`).
+
 **Bounds.** 512 keys, and the latest key that was dropped, at or below which a repeat is refused. Answers of up to 1 MiB, 4 MiB in all, for ten minutes. New code gets the keys but not the answers, which do not fit in a record.
 Whatever is missing is a 424, never a second run.
 

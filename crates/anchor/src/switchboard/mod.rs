@@ -191,10 +191,24 @@ impl Switchboard {
         }
         let slots: Vec<_> = self.streams.iter().map(|(index, _)| Slot(index)).collect();
         for slot in slots {
+            self.give_up_parents_call(slot);
             self.with(slot, |stream| {
                 stream.cut(Failure::AnchorLost);
                 stream.wake();
             });
+        }
+    }
+
+    /// A child takes a stream that ends for its parent's hang-up. After a reset it waits for the call's
+    /// next attempt, as it does if the anchor dies.
+    fn give_up_parents_call(&mut self, slot: Slot) {
+        let stream = &mut self.streams[slot.0];
+        if stream.opening.is_some() && !stream.orphaned {
+            stream.orphan();
+            if let Some(link) = stream.link {
+                let reset = Frame::Reset(Failure::AnchorLost);
+                self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, reset));
+            }
         }
     }
 

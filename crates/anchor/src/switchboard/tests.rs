@@ -789,3 +789,15 @@ fn a_program_whose_users_the_anchor_has_no_room_for_is_reported_too() {
     while board.admit(PROGRAM).is_ok() {}
     assert_eq!(board.poll_turning_away(), [PROGRAM]);
 }
+
+#[test]
+fn an_anchor_that_closes_resets_a_parents_call_and_does_not_end_it() {
+    let mut board = switchboard();
+    attach(&mut board, A, 1, Holdings::default());
+    received(&mut board, A);
+    let opening = Opening::FromParent { key: "key-1".into(), attempt: 1 };
+    board.connect(PROGRAM, Some(opening.clone())).unwrap();
+    board.set_phase(Phase::Closed);
+    let frames = [Frame::Open(opening.into()), Frame::Reset(Failure::AnchorLost)];
+    assert_eq!(received(&mut board, A), frames.map(|frame| on(Serial::Ingress(1), frame)));
+}
