@@ -135,6 +135,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "guest/crypto/der.js"),
     file!("js", "guest/crypto/formats.js"),
     file!("js", "guest/crypto/hashes.js"),
+    file!("js", "guest/crypto/packages.js"),
     file!("js", "guest/crypto/rsa.js"),
     file!("js", "guest/crypto/subtle.js"),
     file!("js", "guest/crypto/web.js"),

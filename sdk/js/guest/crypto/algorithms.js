@@ -26,7 +26,7 @@ const AGREEING = { private: ["deriveKey", "deriveBits"], public: [] };
 const CIPHERING = { secret: ["encrypt", "decrypt", "wrapKey", "unwrapKey"] };
 const DERIVING = { secret: ["deriveKey", "deriveBits"] };
 
-const aes = () => require("@noble/ciphers/aes.js");
+const aes = () => require("./packages.js");
 /** @type {(value: unknown) => Uint8Array} */
 const optional = (value) => (value === undefined ? new Uint8Array() : viewOf(value));
 /** @type {(key: KeyState) => import("./hashes.js").Hash} */

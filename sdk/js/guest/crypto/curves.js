@@ -1,4 +1,4 @@
-// Keys, signatures and agreement on elliptic curves. Each curve is loaded when it is first used.
+// Keys, signatures and agreement on elliptic curves. The curves are loaded on first use.
 
 import { concat } from "../bytes.js";
 
@@ -12,11 +12,11 @@ import { concat } from "../bytes.js";
  * @type {Record<string, { kty: CurveKey["kty"], id: string, length: number, alias: string, load(): any }>}
  */
 export const CURVES = {
-  "P-256": { kty: "EC", id: "2a8648ce3d030107", length: 32, alias: "prime256v1", load: () => require("@noble/curves/nist.js").p256 },
-  "P-384": { kty: "EC", id: "2b81040022", length: 48, alias: "secp384r1", load: () => require("@noble/curves/nist.js").p384 },
-  "P-521": { kty: "EC", id: "2b81040023", length: 66, alias: "secp521r1", load: () => require("@noble/curves/nist.js").p521 },
-  Ed25519: { kty: "OKP", id: "2b6570", length: 32, alias: "ed25519", load: () => require("@noble/curves/ed25519.js").ed25519 },
-  X25519: { kty: "OKP", id: "2b656e", length: 32, alias: "x25519", load: () => require("@noble/curves/ed25519.js").x25519 },
+  "P-256": { kty: "EC", id: "2a8648ce3d030107", length: 32, alias: "prime256v1", load: () => require("./packages.js").p256 },
+  "P-384": { kty: "EC", id: "2b81040022", length: 48, alias: "secp384r1", load: () => require("./packages.js").p384 },
+  "P-521": { kty: "EC", id: "2b81040023", length: 66, alias: "secp521r1", load: () => require("./packages.js").p521 },
+  Ed25519: { kty: "OKP", id: "2b6570", length: 32, alias: "ed25519", load: () => require("./packages.js").ed25519 },
+  X25519: { kty: "OKP", id: "2b656e", length: 32, alias: "x25519", load: () => require("./packages.js").x25519 },
 };
 
 /** @param {string} crv */

@@ -66,6 +66,7 @@ function passesMillerRabin(candidate, bits) {
   const last = candidate - 1n;
   const odd = last / (last & -last);
   for (let round = 0; round < PRIMALITY_ROUNDS; round++) {
+    /** @type {bigint} */
     let power = pow(drawBits(bits - 1) | 2n, odd, candidate);
     if (power === 1n) continue;
     for (let exponent = odd * 2n; power !== last && exponent < last; exponent *= 2n) power = (power * power) % candidate;
@@ -93,7 +94,9 @@ function applyPublic(key, bytes) {
 function applyPrivate(key, bytes) {
   const { n, e, p, q, dp, dq, qi } = key;
   const [input, blind] = [numberOf(bytes), drawBits(bitsOf(key) - 1) | 1n];
+  /** @type {bigint} */
   const blinded = (input * pow(blind, e, n)) % n;
+  /** @type {bigint[]} */
   const [underP, underQ] = [pow(blinded % p, dp, p), pow(blinded % q, dq, q)];
   const output = ((underQ + q * (((underP - (underQ % p) + p) * qi) % p)) * invert(blind, n)) % n;
   if (pow(output, e, n) !== input) throw new Error("the RSA key is not valid, or the input is too large for it");
