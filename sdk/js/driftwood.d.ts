@@ -13,6 +13,7 @@ declare module "driftwood" {
     /**
      * Decides about each WebSocket before it opens. Return a `Response` to refuse it. Otherwise it gets
      * `protocol`, which is the first of those `offered` unless you name another, or "" for none.
+     * After an upgrade it is asked again, about each user who is connected.
      */
     handshake?(request: Request, offered: string[]): Handshake | Promise<Handshake>;
     /** Answers every other HTTP request. If the user leaves first, `request.signal` is aborted and the answer's stream cancelled. */

@@ -9,13 +9,16 @@
 /** A minifier gives shorter names to so many variables that most tests would be slowed. */
 const SHORTEST_ALIAS = 3;
 
+/** @type {(member: any) => string | undefined} */
+const keyOf = ({ computed, property }) => (!computed ? property.name : typeof property.value === "string" ? property.value : undefined);
+
 /**
  * Whether it is a name, or a path from one. No other edit starts or ends inside such an expression.
  * @type {(node: any) => boolean}
  */
 function isPath(node) {
   if (node.type === "CallExpression") return node.arguments.length === 0 && node.callee.name?.startsWith("require_");
-  return node.type === "MemberExpression" ? !node.computed && isPath(node.object) : ["Identifier", "ThisExpression"].includes(node.type);
+  return node.type === "MemberExpression" ? keyOf(node) !== undefined && isPath(node.object) : ["Identifier", "ThisExpression"].includes(node.type);
 }
 
 /** @type {(node: any) => any} */
@@ -60,11 +63,18 @@ export class FeatureChecks {
       case "CallExpression":
         if (node.callee.name === "Boolean" && node.arguments.length === 1) return this.#test(node.arguments[0]);
         if (!node.optional) return;
-        return node.callee.type === "MemberExpression" && !node.callee.computed ? this.#hideIn(node.callee.object, node.callee.property.name) : this.#test(node.callee);
+        return node.callee.type === "MemberExpression" ? this.#hideIn(node.callee.object, keyOf(node.callee)) : this.#test(node.callee);
+      case "AssignmentExpression":
+        return this.#assign(node.left, node.right);
       case "VariableDeclarator":
-        if (this.#isFeature(bare(node.init))) this.#noteAlias(node.id);
-        for (const { key, value } of node.id.properties ?? []) if (this.#names.has(key?.name)) this.#noteAlias(value);
+        return this.#assign(node.id, node.init);
     }
+  }
+
+  /** @type {(target: any, source: any) => void} */
+  #assign(target, source) {
+    if (this.#isFeature(bare(source))) this.#noteAlias(target);
+    for (const { key, value } of target.properties ?? []) if (this.#names.has(key?.name)) this.#noteAlias(value);
   }
 
   /** @param {any} target */
@@ -75,7 +85,7 @@ export class FeatureChecks {
   /** @param {any} node */
   #isFeature(node) {
     if (node?.type === "Identifier") return this.#aliases.has(node.name);
-    return node?.type === "MemberExpression" && this.#names.has(node.property.name) && isPath(node);
+    return node?.type === "MemberExpression" && this.#names.has(keyOf(node)) && isPath(node);
   }
 
   /** @type {(tested: any, mayBeUndeclared?: boolean) => void} */

@@ -52,7 +52,7 @@ const generated = {
   },
 };
 
-/** We have nearly all of these, and they get no stubs. Their names are so common that features.js would edit most tests. */
+/** We have nearly all of these, and only their classes get stubs. Their functions' names are so common that features.js would edit most tests. */
 const WITHOUT_STUBS = /^(assert|buffer|console|events|path|punycode|querystring|stream|string_decoder|timers|url)(?!\/win32)\b/;
 
 /** As JSON, the names that a stub may have. */
@@ -64,7 +64,7 @@ function nodeOutline() {
     const module = require(name);
     const entries = Object.entries(module);
     const isTable = ([key]) => name === "constants" || ["constants", "METHODS", "STATUS_CODES"].includes(key);
-    const functions = entries.filter(([, value]) => typeof value === "function" && !WITHOUT_STUBS.test(name)).map(([key]) => key);
+    const functions = entries.filter(([key, value]) => typeof value === "function" && (/^[A-Z]/.test(key) || !WITHOUT_STUBS.test(name))).map(([key]) => key);
     return JSON.stringify({ functions, constants: Object.fromEntries(entries.filter(isTable)) });
   };
   const names = builtinModules.filter((name) => !/^(_|node:)/.test(name));

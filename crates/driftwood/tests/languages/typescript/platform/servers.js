@@ -1,5 +1,6 @@
 // The libraries that people put on `node:http`.
 
+import events from "node:events";
 import http from "node:http";
 import zlib, { crc32, createBrotliCompress } from "node:zlib";
 import { buffer } from "node:stream/consumers";
@@ -76,7 +77,7 @@ probe("Hono", async () => {
   let resolve;
   const cancelled = new Promise((done) => (resolve = done));
   app.post("/echo", async (c) => c.json(await c.req.json()));
-  app.get("/events", (c) => streamSSE(c, async (events) => (events.onAbort(resolve), await events.writeSSE({ data: "a" }), cancelled)));
+  app.get("/events", (c) => streamSSE(c, async (stream) => (stream.onAbort(resolve), await stream.writeSSE({ data: "a" }), cancelled)));
   const server = createAdaptorServer({ fetch: app.fetch, overrideGlobalObjects: false });
   http.get({ path: "/events", createConnection: () => connectTo(server) }, (res) => res.once("data", () => res.destroy()));
   await cancelled;
@@ -102,7 +103,12 @@ probe("fetch on ordinary sites", async () => {
 
 probe("checks for features", () => {
   const { brotliCompressSync: alias } = zlib;
+  let later;
+  ({ brotliCompressSync: later } = zlib);
   const checks = [
+    [!!later, () => later("a")],
+    [typeof zlib["createBrotliDecompress"] !== "undefined", zlib.createBrotliDecompress],
+    [true, () => class extends events.EventEmitterAsyncResource {}],
     ["createBrotliCompress" in zlib, zlib.createBrotliCompress],
     [typeof createBrotliCompress === "function", createBrotliCompress],
     [zlib?.crc32 !== undefined, () => crc32("a")],
