@@ -75,8 +75,8 @@ impl Cluster {
             self.fleet.executors().iter().filter(|(_, it)| it.is_saved && it.eviction.is_none());
         let deadline_ms = self.settings.record().drained.get(&anchor.name);
         AnchorSettings {
-            url_key: self.secrets.url_key.clone(),
-            secrets: self.secrets.values.clone(),
+            url_key: self.secrets.record().url_key.clone(),
+            secrets: self.secrets.record().values.clone(),
             executors: executors.map(|(&boot, _)| boot).collect(),
             drain_within_ms: deadline_ms.map(|at_ms| at_ms.saturating_sub(self.now_ms())),
             reserved: self.settings.record().ports.iter().cloned().collect(),

@@ -172,8 +172,14 @@ impl Cluster {
                 Ok(Goal::KeysCounted)
             }
             Command::RetireKeys => self.retire_keys().map(|()| Goal::Saved(Key::DataKeys)),
-            Command::SetSecret(name, value, binding) => self.set_secret(name, value, binding),
-            Command::RemoveSecret(name) => self.remove_secret(&name),
+            Command::SetSecret(name, value, binding) => {
+                let has_changed = self.secrets.set(name, value, binding, &self.apps)?;
+                Ok(self.save_secrets(has_changed))
+            }
+            Command::RemoveSecret(name) => {
+                let has_changed = self.secrets.remove(&name)?;
+                Ok(self.save_secrets(has_changed))
+            }
             Command::SetProgramSecret(program, name, value, binding) => {
                 self.set_program_secret(&program, name, value, binding)
             }
@@ -213,8 +219,17 @@ impl Cluster {
         })
     }
 
+    fn save_secrets(&mut self, has_changed: bool) -> Goal {
+        if has_changed {
+            self.unsaved.urgently(Key::Secrets);
+            self.send_anchor_settings();
+        }
+        Goal::Saved(Key::Secrets)
+    }
+
     fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
-        self.bind_secrets(&app.manifest)?;
+        let has_changed = self.secrets.bind(&app.manifest)?;
+        self.save_secrets(has_changed);
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
         if self.apps.deployed().get(&name) != Some(&app) {
             self.use_module(&module);

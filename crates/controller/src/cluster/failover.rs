@@ -70,7 +70,7 @@ impl Cluster {
         if !hears_nobody {
             // In a quiet cluster, no checkpoint would show that the store is up.
             if self.fleet.few_lack_store() {
-                self.try_store();
+                self.keep_house(|it, facts| it.try_store(facts.now));
             }
             let reached =
                 self.anchors.all().iter().map(|(&boot, it)| (boot, TICK * it.reached_ticks));

@@ -19,7 +19,7 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
 use rand::Rng;
 
 use super::Cluster;
-use super::fleet::Program;
+use super::fleet::{Fleet, Program};
 use super::goals::Goal;
 use super::policies::recovery;
 use crate::records::ProgramRecord;
@@ -47,6 +47,23 @@ impl Forks {
         if let Some(parent) = record.history.parent() {
             self.0.entry(parent.id).or_default().insert(id);
         }
+    }
+
+    /// The fork names no other program's layers any more. Returns whose it did.
+    fn remove(&mut self, fork: ProgramId) -> Vec<ProgramId> {
+        let mut released = Vec::new();
+        self.0.retain(|&parent, forks| {
+            released.extend(forks.remove(&fork).then_some(parent));
+            !forks.is_empty()
+        });
+        released
+    }
+
+    /// The layers of `id` that its forks need, whether or not it still exists.
+    pub fn inherited_layers(&self, id: ProgramId, fleet: &Fleet) -> Option<BTreeSet<Layer>> {
+        let records = fleet.each(self.0.get(&id)?).flat_map(Program::records);
+        let parents = records.filter_map(|record| record.history.parent());
+        Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())
     }
 
     /// The first program in `range` that has such forks. It may have been removed.
@@ -179,25 +196,12 @@ impl Cluster {
         self.fleet.program(id).into_iter().chain(forks)
     }
 
-    /// The layers of `id` that its forks need, whether or not it still exists.
-    pub(super) fn inherited_layers(&self, id: ProgramId) -> Option<BTreeSet<Layer>> {
-        let forks = self.fleet.each(self.forks.0.get(&id)?);
-        let records = forks.flat_map(Program::records);
-        let parents = records.filter_map(|record| record.history.parent());
-        Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())
-    }
-
     /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
     pub(super) fn release_parent(&mut self, id: ProgramId, new: Option<&ProgramRecord>) {
         if new.is_some_and(|new| new.history.parent().is_some()) {
             return;
         }
-        let mut released = Vec::new();
-        self.forks.0.retain(|&parent, forks| {
-            released.extend(forks.remove(&id).then_some(parent));
-            !forks.is_empty()
-        });
-        for parent in released {
+        for parent in self.forks.remove(id) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);
             self.warm(parent);

@@ -223,7 +223,7 @@ impl Cluster {
         let latest = &record.history.latest.checkpoint.layers;
         let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
         let named = program.records().flat_map(|it| &it.history.latest.checkpoint.layers);
-        let mut older = self.inherited_layers(id).unwrap_or_default();
+        let mut older = self.forks.inherited_layers(id, &self.fleet).unwrap_or_default();
         older.retain(|layer| !self.audit.is_lacked_by(standby, &Object::Layer(id, *layer)));
         older.extend(named);
         older.retain(|layer| !latest.contains(layer));

@@ -10,13 +10,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Tag};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Tag, Watermarks};
 
+use super::anchor_states::AnchorStates;
+use super::apps::Apps;
 use super::failed_deletions::FailedDeletions;
-use super::fleet::Program;
+use super::fleet::{Fleet, Program};
+use super::forks::Forks;
 use super::jobs::{Finding, Job, Layers};
-use super::{Cluster, Output};
-use crate::custody::{Custody, Watch};
+use super::membership::Membership;
+use crate::custody::{Custody, SecondCluster, Watch};
 use crate::records::{BootRecord, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
@@ -59,11 +62,51 @@ pub struct Housekeeping {
     /// What is left of this round.
     queue: VecDeque<Job>,
     running: Vec<Job>,
+    decisions: VecDeque<Decision>,
     pub degraded_ledgers: usize,
     /// That of the generations which this leader raises.
     tag: Tag,
     custody: Watch,
     failed: FailedDeletions,
+}
+
+/// All that may name something in a store.
+pub struct Facts<'a> {
+    pub now: Duration,
+    pub fleet: &'a Fleet,
+    pub forks: &'a Forks,
+    pub apps: &'a Apps,
+    pub membership: &'a Membership,
+    pub anchors: &'a AnchorStates,
+    pub knows_all_records: bool,
+    pub can_commit: bool,
+}
+
+impl Facts<'_> {
+    fn since(&self, earlier: Duration) -> Duration {
+        self.now.saturating_sub(earlier)
+    }
+
+    fn has_long_ended(&self, boot: &BootRecord) -> bool {
+        boot.ended_at_ms
+            .is_some_and(|at_ms| self.since(Duration::from_millis(at_ms)) > ZOMBIES_LAST)
+    }
+}
+
+pub enum Decision {
+    Launch(Job),
+    /// This log's executor has never joined.
+    EndBoot(Boot),
+    RaiseWatermarks(Boot, Watermarks),
+    ForgetBoot(Boot),
+    /// A write to the checkpoint store has succeeded.
+    StoreWorks,
+    /// Custody has been gained or lost, which executors must know.
+    TellOfCustody,
+    /// The checkpoint store has gone back in time.
+    SearchStore,
+    /// Another cluster uses the stores.
+    Stop(SecondCluster),
 }
 
 struct Log {
@@ -85,11 +128,16 @@ impl Housekeeping {
             modules: BTreeMap::new(),
             queue: VecDeque::new(),
             running: Vec::new(),
+            decisions: VecDeque::new(),
             degraded_ledgers: 0,
             tag,
             custody: Watch::default(),
             failed: FailedDeletions::default(),
         }
+    }
+
+    pub fn poll_decision(&mut self) -> Option<Decision> {
+        self.decisions.pop_front()
     }
 
     pub fn has_custody(&self) -> bool {
@@ -124,92 +172,90 @@ impl Housekeeping {
     }
 }
 
-impl Cluster {
-    pub(super) fn collect_layers_soon(
+impl Housekeeping {
+    pub fn collect_layers_soon(
         &mut self,
         id: ProgramId,
         old: &ProgramRecord,
         new: &ProgramRecord,
+        now: Duration,
     ) {
         let newest_epoch = |it: &ProgramRecord| it.history.layers().max().map(|layer| layer.epoch);
         let drops_layer =
             old.history.layers().any(|it| !new.history.layers().any(|kept| kept == it));
         let passes_epoch = newest_epoch(old) != newest_epoch(new) && new.epoch.0 > 1;
         if drops_layer || passes_epoch || old.outcome != new.outcome {
-            self.housekeeping.collect_soon(id, self.now);
+            self.collect_soon(id, now);
         }
     }
 
     /// Purges twice, because a zombie may be in the middle of an upload. Scans of the store find
     /// uploads that are later still.
-    pub(super) fn purge_soon(&mut self, id: ProgramId) {
-        self.housekeeping.cleanups.extend([(self.now, id), (self.now + PURGE_AGAIN_AFTER, id)]);
+    pub fn purge_soon(&mut self, id: ProgramId, now: Duration) {
+        self.cleanups.extend([(now, id), (now + PURGE_AGAIN_AFTER, id)]);
     }
 
-    pub(super) fn run_housekeeping(&mut self) {
-        if self.housekeeping.custody.poll_raise(self.now) {
-            self.outputs.push_back(Output::Job(Job::RaiseGeneration(self.housekeeping.tag)));
+    pub fn handle_tick(&mut self, facts: &Facts) {
+        if self.custody.poll_raise(facts.now) {
+            self.decisions.push_back(Decision::Launch(Job::RaiseGeneration(self.tag)));
         }
         // What an unreadable record names is unknown, so nothing is known to be unnamed.
-        if !self.unreadable.is_empty() || self.metadata_outage().is_some() {
+        if !facts.knows_all_records || !facts.can_commit {
             return;
         }
-        if self.now >= self.housekeeping.next_round_at && self.housekeeping.queue.is_empty() {
-            self.housekeeping.next_round_at = self.now + ROUND_EVERY;
-            self.plan_logs();
-            self.raise_watermarks();
-            self.housekeeping.queue.push_back(Job::Repair);
-            self.plan_sweeps();
-            self.plan_listings();
-            self.plan_modules();
-            self.forget_old_boots();
+        if facts.now >= self.next_round_at && self.queue.is_empty() {
+            self.next_round_at = facts.now + ROUND_EVERY;
+            self.plan_logs(facts);
+            self.raise_watermarks(facts);
+            self.queue.push_back(Job::Repair);
+            self.plan_sweeps(facts);
+            self.plan_listings(facts);
+            self.plan_modules(facts);
+            self.forget_old_boots(facts);
         }
-        self.launch_jobs();
+        self.launch_jobs(facts);
     }
 
-    pub(super) fn try_store(&mut self) {
-        let housekeeping = &mut self.housekeeping;
-        if self.now >= housekeeping.next_store_trial_at
-            && !housekeeping.running.contains(&Job::TryStore)
-        {
-            housekeeping.next_store_trial_at = self.now + TRY_STORE_EVERY;
-            housekeeping.running.push(Job::TryStore);
-            self.outputs.push_back(Output::Job(Job::TryStore));
+    pub fn try_store(&mut self, now: Duration) {
+        if now >= self.next_store_trial_at && !self.running.contains(&Job::TryStore) {
+            self.next_store_trial_at = now + TRY_STORE_EVERY;
+            self.running.push(Job::TryStore);
+            self.decisions.push_back(Decision::Launch(Job::TryStore));
         }
     }
 
-    fn launch_jobs(&mut self) {
-        while self.unreadable.is_empty()
-            && let Some(job) = self.next_job()
+    fn launch_jobs(&mut self, facts: &Facts) {
+        while facts.knows_all_records
+            && let Some(job) = self.next_job(facts)
         {
             // The next round plans again what is dropped here.
-            let may_run = self.housekeeping.has_custody() || !job.deletes();
-            if may_run && !self.housekeeping.running.contains(&job) {
-                self.housekeeping.running.push(job.clone());
-                self.outputs.push_back(Output::Job(job));
+            let may_run = self.has_custody() || !job.deletes();
+            if may_run && !self.running.contains(&job) {
+                self.running.push(job.clone());
+                self.decisions.push_back(Decision::Launch(job));
             }
         }
     }
 
-    fn next_job(&mut self) -> Option<Job> {
-        let Housekeeping { running, queue, custody, failed, .. } = &mut self.housekeeping;
-        if let Some(job) = failed.poll_retry(self.now) {
+    fn next_job(&mut self, facts: &Facts) -> Option<Job> {
+        let Housekeeping { running, queue, custody, failed, .. } = self;
+        if let Some(job) = failed.poll_retry(facts.now) {
             return Some(job);
         }
         let cleanups = running.iter().filter(|job| job.is_cleanup()).count();
         let of_round = queue.pop_front_if(|_| running.len() - cleanups < ROUND_JOBS_AT_ONCE);
         let may_clean_up = cleanups < CLEANUPS_AT_ONCE && custody.is_held();
-        of_round.or_else(|| may_clean_up.then(|| self.next_cleanup())?)
+        of_round.or_else(|| may_clean_up.then(|| self.next_cleanup(facts))?)
     }
 
-    fn next_cleanup(&mut self) -> Option<Job> {
+    fn next_cleanup(&mut self, facts: &Facts) -> Option<Job> {
         loop {
-            self.housekeeping.cleanups.first().filter(|(due, _)| *due <= self.now)?;
-            let (_, id) = self.housekeeping.cleanups.pop_first()?;
-            self.housekeeping.collecting.remove(&id);
+            self.cleanups.first().filter(|(due, _)| *due <= facts.now)?;
+            let (_, id) = self.cleanups.pop_first()?;
+            self.collecting.remove(&id);
             // It is cleaned up again whenever a fork has stopped naming its layers.
-            let inherited = self.inherited_layers(id);
-            let program = match self.fleet.program(id) {
+            let inherited = facts.forks.inherited_layers(id, facts.fleet);
+            let program = match facts.fleet.program(id) {
                 None if inherited.is_none() => return Some(Job::Purge(id)),
                 None => continue,
                 Some(program) => program,
@@ -227,10 +273,10 @@ impl Cluster {
         }
     }
 
-    fn plan_logs(&mut self) {
+    fn plan_logs(&mut self, facts: &Facts) {
         let mut closed = BTreeMap::<Boot, Vec<Range<Position>>>::new();
         let mut open = BTreeSet::new();
-        let records = self.fleet.programs().values().flat_map(Program::records);
+        let records = facts.fleet.programs().values().flat_map(Program::records);
         for span in records.flat_map(|record| record.history.spans()) {
             match span.to {
                 Some(_) => closed.entry(span.log).or_default().push(span.range()),
@@ -238,14 +284,14 @@ impl Cluster {
             }
         }
         let mut orphans = Vec::new();
-        for (&boot, log) in &self.housekeeping.logs {
+        for (&boot, log) in &self.logs {
             let mut keep = closed.remove(&boot).unwrap_or_default();
-            match self.membership.saved_boots().get(&boot) {
-                None if self.since(log.known_since) > ORPHAN_GRACE => orphans.push(boot),
+            match facts.membership.saved_boots().get(&boot) {
+                None if facts.since(log.known_since) > ORPHAN_GRACE => orphans.push(boot),
                 None => {}
                 Some(saved) if saved.ended_at_ms.is_some() && open.contains(&boot) => {}
                 Some(saved) if saved.ended_at_ms.is_some() && keep.is_empty() => {
-                    self.housekeeping.queue.push_back(Job::DeleteLog(boot));
+                    self.queue.push_back(Job::DeleteLog(boot));
                 }
                 Some(saved) => {
                     if saved.ended_at_ms.is_none() {
@@ -255,63 +301,57 @@ impl Cluster {
                     }
                     let keep = merged(keep);
                     if log.trimmed_to.as_ref() != Some(&keep) {
-                        self.housekeeping.queue.push_back(Job::Trim(boot, keep));
+                        self.queue.push_back(Job::Trim(boot, keep));
                     }
                 }
             }
         }
-        orphans.retain(|boot| !self.membership.boots().contains_key(boot));
-        orphans.into_iter().for_each(|boot| self.end_boot(boot));
+        orphans.retain(|boot| !facts.membership.boots().contains_key(boot));
+        self.decisions.extend(orphans.into_iter().map(Decision::EndBoot));
     }
 
     /// A watermark is saved one round before the log is trimmed to it. A leader that must close a
     /// span without a report from its executor then does not name entries that may be gone.
-    fn raise_watermarks(&mut self) {
+    fn raise_watermarks(&mut self, facts: &Facts) {
         for (boot, executor) in
-            self.fleet.executors().iter().filter(|(_, it)| it.presence.is_responsive())
+            facts.fleet.executors().iter().filter(|(_, it)| it.presence.is_responsive())
         {
             let mut watermarks = executor.vitals.watermarks;
             watermarks.fallback =
                 watermarks.fallback.min(watermarks.latest).min(executor.vitals.durable);
-            self.membership.raise_watermarks(*boot, watermarks, &mut self.unsaved);
+            self.decisions.push_back(Decision::RaiseWatermarks(*boot, watermarks));
         }
     }
 
     /// Sweeps run whenever a scan of the store is due.
-    fn plan_sweeps(&mut self) {
-        if self.now < self.housekeeping.next_scan_at {
+    fn plan_sweeps(&mut self, facts: &Facts) {
+        if facts.now < self.next_scan_at {
             return;
         }
-        let ended = self.membership.saved_boots().iter().filter(|(_, it)| {
-            it.ended_at_ms.is_some() && !it.is_anchor && !self.has_long_ended(it)
+        let ended = facts.membership.saved_boots().iter().filter(|(_, it)| {
+            it.ended_at_ms.is_some() && !it.is_anchor && !facts.has_long_ended(it)
         });
         let sweeps: Vec<_> = ended.map(|(&boot, _)| Job::SweepLog(boot)).collect();
-        self.housekeeping.queue.extend(sweeps);
+        self.queue.extend(sweeps);
     }
 
-    fn has_long_ended(&self, boot: &BootRecord) -> bool {
-        boot.ended_at_ms
-            .is_some_and(|at_ms| self.since(Duration::from_millis(at_ms)) > ZOMBIES_LAST)
-    }
-
-    fn plan_listings(&mut self) {
-        let housekeeping = &mut self.housekeeping;
+    fn plan_listings(&mut self, facts: &Facts) {
         for (due, every, job) in [
-            (&mut housekeeping.next_listing_at, LIST_LOGS_EVERY, Job::ListLogs),
-            (&mut housekeeping.next_scan_at, SCAN_STORE_EVERY, Job::ScanStore),
+            (&mut self.next_listing_at, LIST_LOGS_EVERY, Job::ListLogs),
+            (&mut self.next_scan_at, SCAN_STORE_EVERY, Job::ScanStore),
         ] {
-            if self.now >= *due {
-                *due = self.now + every;
-                housekeeping.queue.push_back(job);
+            if facts.now >= *due {
+                *due = facts.now + every;
+                self.queue.push_back(job);
             }
         }
     }
 
-    fn plan_modules(&mut self) {
-        let Housekeeping { modules, queue, .. } = &mut self.housekeeping;
+    fn plan_modules(&mut self, facts: &Facts) {
+        let Housekeeping { modules, queue, .. } = self;
         modules.retain(|module, wanted_at| {
-            let is_unused = !self.apps.modules().contains_key(module);
-            let is_stale = self.now > *wanted_at + MODULE_GRACE;
+            let is_unused = !facts.apps.modules().contains_key(module);
+            let is_stale = facts.now > *wanted_at + MODULE_GRACE;
             if is_unused && is_stale {
                 queue.push_back(Job::DeleteMachineCode(module.clone()));
             }
@@ -320,11 +360,11 @@ impl Cluster {
     }
 
     /// Each name's latest boot stays, since it is what shows the node as down.
-    fn forget_old_boots(&mut self) {
-        if !self.housekeeping.has_listed_logs {
+    fn forget_old_boots(&mut self, facts: &Facts) {
+        if !self.has_listed_logs {
             return;
         }
-        let mut newest_first: Vec<_> = self.membership.boots().iter().collect();
+        let mut newest_first: Vec<_> = facts.membership.boots().iter().collect();
         newest_first.sort_by_key(|(_, it)| Reverse(it.ended_at_ms.unwrap_or(u64::MAX)));
         let (mut names, mut kept, mut old) = (BTreeMap::new(), 0, Vec::new());
         for (boot, record) in newest_first {
@@ -332,15 +372,15 @@ impl Cluster {
             let rank = record.hello.as_ref().map(|hello| {
                 *names.entry(&hello.name).and_modify(|count| *count += 1).or_insert(1)
             });
-            let is_in_use = self.housekeeping.logs.contains_key(boot)
-                || self.fleet.executors().contains_key(boot)
-                || self.anchors.all().contains_key(boot);
+            let is_in_use = self.logs.contains_key(boot)
+                || facts.fleet.executors().contains_key(boot)
+                || facts.anchors.all().contains_key(boot);
             if is_in_use || record.ended_at_ms.is_none() {
                 continue;
             }
             let has_expired = match record.is_anchor {
                 true => rank > Some(BOOTS_PER_ANCHOR_MAX),
-                false => rank != Some(1) && self.has_long_ended(record),
+                false => rank != Some(1) && facts.has_long_ended(record),
             };
             if has_expired || kept == ENDED_BOOTS_MAX {
                 old.push(Job::ForgetLog(*boot));
@@ -348,63 +388,60 @@ impl Cluster {
                 kept += 1;
             }
         }
-        self.housekeeping.queue.extend(old);
+        self.queue.extend(old);
     }
 
-    pub(super) fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>) {
-        let housekeeping = &mut self.housekeeping;
-        housekeeping.running.retain(|running| running != job);
-        housekeeping.failed.handle_done(self.now, job, outcome.as_ref().err());
+    pub fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>, facts: &Facts) {
+        self.running.retain(|running| running != job);
+        self.failed.handle_done(facts.now, job, outcome.as_ref().err());
         if let (Job::RaiseGeneration(_), Err(why)) = (job, &outcome) {
-            return housekeeping.custody.handle_failure(self.now, why.clone());
+            return self.custody.handle_failure(facts.now, why.clone());
         }
         match (job, outcome.ok()) {
             (_, Some(Finding::Custody(custody))) => self.handle_custody(custody),
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
-                housekeeping.has_listed_logs = true;
-                housekeeping.logs.retain(|boot, _| {
-                    logs.contains(boot) || self.fleet.executors().contains_key(boot)
+                self.has_listed_logs = true;
+                self.logs.retain(|boot, _| {
+                    logs.contains(boot) || facts.fleet.executors().contains_key(boot)
                 });
-                logs.into_iter().for_each(|boot| housekeeping.know_log(boot, self.now));
+                logs.into_iter().for_each(|boot| self.know_log(boot, facts.now));
             }
-            (_, Some(Finding::Objects(layers, modules))) => self.handle_store_scan(layers, modules),
-            (_, Some(Finding::Degraded(count))) => housekeeping.degraded_ledgers = count,
+            (_, Some(Finding::Objects(layers, modules))) => {
+                self.handle_store_scan(layers, modules, facts)
+            }
+            (_, Some(Finding::Degraded(count))) => self.degraded_ledgers = count,
             (Job::Trim(boot, keep), Some(_)) => {
-                housekeeping
-                    .logs
-                    .entry(*boot)
-                    .and_modify(|log| log.trimmed_to = Some(keep.clone()));
+                self.logs.entry(*boot).and_modify(|log| log.trimmed_to = Some(keep.clone()));
             }
-            (Job::TryStore, Some(_)) => self.fleet.handle_store_written(self.now),
-            (Job::DeleteLog(boot), Some(_)) => _ = housekeeping.logs.remove(boot),
+            (Job::TryStore, Some(_)) => self.decisions.push_back(Decision::StoreWorks),
+            (Job::DeleteLog(boot), Some(_)) => _ = self.logs.remove(boot),
             (Job::ForgetLog(boot), Some(_)) => {
-                self.membership.forget_boot(*boot, &mut self.unsaved);
+                self.decisions.push_back(Decision::ForgetBoot(*boot));
             }
             (Job::ScanStore | Job::Collect(..) | Job::Purge(_), None) => {
                 // The next scan finds whatever was left undone, so no queue of retries grows during
                 // an outage.
-                housekeeping.next_scan_at =
-                    housekeeping.next_scan_at.min(self.now + PURGE_AGAIN_AFTER);
+                self.next_scan_at = self.next_scan_at.min(facts.now + PURGE_AGAIN_AFTER);
             }
             _ => {}
         }
-        self.launch_jobs();
+        self.launch_jobs(facts);
     }
 
     fn handle_custody(&mut self, custody: Custody) {
-        let had_custody = self.housekeeping.has_custody();
-        if let Err(why) = self.housekeeping.custody.handle_custody(custody) {
-            return self.outputs.push_back(Output::Stop(why));
+        let had_custody = self.has_custody();
+        if let Err(why) = self.custody.handle_custody(custody) {
+            return self.decisions.push_back(Decision::Stop(why));
         }
-        if had_custody != self.housekeeping.has_custody() {
-            self.send_cluster_info();
+        if had_custody != self.has_custody() {
+            self.decisions.push_back(Decision::TellOfCustody);
         }
         if let Custody::Held { needed_from, was_store_behind } = custody {
-            self.housekeeping.queue.retain(|job| !matches!(job, Job::DeleteGenerations(_)));
-            self.housekeeping.queue.push_back(Job::DeleteGenerations(needed_from));
+            self.queue.retain(|job| !matches!(job, Job::DeleteGenerations(_)));
+            self.queue.push_back(Job::DeleteGenerations(needed_from));
             if was_store_behind {
-                self.audit.handle_setback();
+                self.decisions.push_back(Decision::SearchStore);
             }
         }
     }
@@ -413,18 +450,19 @@ impl Cluster {
         &mut self,
         layers: BTreeMap<ProgramId, usize>,
         modules: BTreeSet<ModuleHash>,
+        facts: &Facts,
     ) {
         for (id, stored) in layers {
-            let needs_cleanup = match self.fleet.program(id) {
+            let needs_cleanup = match facts.fleet.program(id) {
                 Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
-                None => id < self.fleet.next_id(),
+                None => id < facts.fleet.next_id(),
             };
             if needs_cleanup {
-                self.housekeeping.collect_soon(id, self.now);
+                self.collect_soon(id, facts.now);
             }
         }
         for module in modules {
-            self.housekeeping.modules.entry(module).or_insert(self.now);
+            self.modules.entry(module).or_insert(facts.now);
         }
     }
 }

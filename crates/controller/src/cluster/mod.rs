@@ -77,7 +77,7 @@ use self::controllers::Controllers;
 use self::events::Events;
 use self::fleet::{Fleet, Program};
 use self::goals::Waiter;
-use self::housekeeping::Housekeeping;
+use self::housekeeping::{Decision, Facts, Housekeeping};
 pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Keys;
 pub use self::keys::{Census, Expected};
@@ -234,7 +234,7 @@ pub struct Cluster {
 
     settings: ClusterSettings,
     keys: Keys,
-    secrets: Secrets,
+    secrets: secrets::ClusterSecrets,
     apps: Apps,
 
     membership: Membership,
@@ -283,7 +283,7 @@ impl Cluster {
             now,
             elected_at: now,
             outputs: VecDeque::new(),
-            secrets,
+            secrets: secrets::ClusterSecrets::new(secrets),
             accesses: accesses::Accesses::new(accesses),
             membership: Membership::new(boots),
             apps: Apps::new(apps),
@@ -390,7 +390,9 @@ impl Cluster {
                 }
             }
             Input::Refused(boot) => self.anchors.handle_refused(boot),
-            Input::JobDone(job, finding) => self.handle_job_done(&job, finding),
+            Input::JobDone(job, finding) => {
+                self.keep_house(|it, facts| it.handle_job_done(&job, finding, facts))
+            }
             Input::Missing(objects) => self.handle_missing(objects),
             Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
             Input::Census(census) => self.handle_census(census),
@@ -414,7 +416,7 @@ impl Cluster {
         self.relay_retirements();
         self.remove_dismissed();
         self.run_policies();
-        self.run_housekeeping();
+        self.keep_house(Housekeeping::handle_tick);
         self.audit_store();
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.unsaved.tick(self.now, self.lease_period());
@@ -426,6 +428,30 @@ impl Cluster {
         if formats.check(self.leader.format).is_ok() {
             self.controllers.handle_follower(name.clone(), self.now);
             self.settings.handle_controller(name, formats, &mut self.unsaved);
+        }
+    }
+
+    /// Has housekeeping take a step, and carries out what it decides.
+    fn keep_house(&mut self, step: impl FnOnce(&mut Housekeeping, &Facts)) {
+        let (knows_all_records, can_commit) =
+            (self.unreadable.is_empty(), self.metadata_outage().is_none());
+        let Self { now, ref fleet, ref forks, ref apps, ref membership, ref anchors, .. } = *self;
+        let facts =
+            Facts { now, fleet, forks, apps, membership, anchors, knows_all_records, can_commit };
+        step(&mut self.housekeeping, &facts);
+        while let Some(decision) = self.housekeeping.poll_decision() {
+            match decision {
+                Decision::Launch(job) => self.outputs.push_back(Output::Job(job)),
+                Decision::EndBoot(boot) => self.end_boot(boot),
+                Decision::RaiseWatermarks(boot, to) => {
+                    self.membership.raise_watermarks(boot, to, &mut self.unsaved)
+                }
+                Decision::ForgetBoot(boot) => self.membership.forget_boot(boot, &mut self.unsaved),
+                Decision::StoreWorks => self.fleet.handle_store_written(now),
+                Decision::TellOfCustody => self.send_cluster_info(),
+                Decision::SearchStore => self.audit.handle_setback(),
+                Decision::Stop(why) => self.outputs.push_back(Output::Stop(why)),
+            }
         }
     }
 

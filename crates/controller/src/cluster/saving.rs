@@ -85,7 +85,7 @@ impl Cluster {
                 let ring = self.keys.ring();
                 (Some(self.leader.encrypt(ring)), Copy::Keys(ring.clone()))
             }
-            Key::Secrets => (Some(self.leader.encrypt(&self.secrets)), Copy::Unneeded),
+            Key::Secrets => (Some(self.leader.encrypt(self.secrets.record())), Copy::Unneeded),
             Key::NextId => (Some(encode(format, &self.fleet.next_id())), Copy::Unneeded),
             Key::Settings => (Some(encode(format, self.settings.record())), Copy::Format(format)),
             Key::App(name) => {
@@ -212,7 +212,7 @@ impl Cluster {
         if !after.starts_with(before) {
             self.warm(id);
         }
-        self.collect_layers_soon(id, &old, &new);
+        self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
         self.release_parent(id, Some(&new));
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
@@ -225,7 +225,7 @@ impl Cluster {
         if program.needs_module() {
             self.release_module(&program.spec.module);
         }
-        self.purge_soon(id);
+        self.housekeeping.purge_soon(id, self.now);
         let changed = self.accesses.handle_removal(id);
         self.save_accesses(changed);
         self.families.handle_removal(id).into_iter().for_each(|it| self.pass_secrets_down(it));

@@ -8,53 +8,62 @@ use std::collections::BTreeSet;
 use driftwood_protocol::Target;
 use driftwood_protocol::control::{Binding, BoundSecret, Secret};
 
-use super::Cluster;
-use super::goals::Goal;
+use super::apps::Apps;
 use crate::Manifest;
 use crate::manifest::check_name;
-use crate::records::{Key, Secrets, to_json};
+use crate::records::{Secrets, to_json};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 
 const SECRETS_BYTES_MAX: usize = 256 << 10;
 
-impl Cluster {
-    pub(super) fn set_secret(
+/// Each change returns whether the record now differs, and changes nothing if it is refused.
+pub struct ClusterSecrets(Secrets);
+
+impl ClusterSecrets {
+    pub fn new(record: Secrets) -> Self {
+        Self(record)
+    }
+
+    pub fn record(&self) -> &Secrets {
+        &self.0
+    }
+
+    pub fn set(
         &mut self,
         name: String,
         value: Secret,
         mut binding: Binding,
-    ) -> Result<Goal, Refusal> {
+        apps: &Apps,
+    ) -> Result<bool, Refusal> {
         check_secret(&name, &value)?;
         binding.apps.iter().try_for_each(|app| check_name("an app", app))?;
-        if let Some(old) = self.secrets.values.get(&name) {
+        if let Some(old) = self.0.values.get(&name) {
             binding = completed(binding, old.binding.clone());
         }
         // Apps may have been deployed before the secret was set.
-        let mut apps = self.secrets.named_by.get(&name).into_iter().flatten();
-        let bound = apps.find_map(|app| {
-            let named = self.apps.deployed().get(app)?.manifest.secrets();
+        let mut naming = self.0.named_by.get(&name).into_iter().flatten();
+        let bound = naming.find_map(|app| {
+            let named = apps.deployed().get(app)?.manifest.secrets();
             bind(&binding, app, named.get(name.as_str())?).ok()
         });
-        let mut secrets = self.secrets.clone();
+        let mut secrets = self.0.clone();
         secrets.values.insert(name, BoundSecret { value, binding: bound.unwrap_or(binding) });
-        self.replace_secrets(secrets)?;
-        Ok(Goal::Saved(Key::Secrets))
+        self.replace(secrets)
     }
 
-    pub(super) fn remove_secret(&mut self, name: &str) -> Result<Goal, Refusal> {
-        let mut secrets = self.secrets.clone();
+    pub fn remove(&mut self, name: &str) -> Result<bool, Refusal> {
+        let mut secrets = self.0.clone();
         if secrets.values.remove(name).is_none() {
             return Err(NotFound.because(format!("there is no secret `{name}`")));
         }
-        self.replace_secrets(secrets)?;
-        Ok(Goal::Saved(Key::Secrets))
+        self.replace(secrets)
     }
 
     /// Binds the secrets that a deploy is the first to name, or refuses it and changes nothing.
-    pub(super) fn bind_secrets(&mut self, manifest: &Manifest) -> Result<(), Refusal> {
+    pub fn bind(&mut self, manifest: &Manifest) -> Result<bool, Refusal> {
         let (app, named) = (&manifest.name, manifest.secrets());
-        let mut secrets = self.secrets.clone();
+        let mut secrets = self.0.clone();
         secrets.named_by.retain(|name, apps| {
             apps.retain(|known| known != app || named.contains_key(name.as_str()));
             !apps.is_empty()
@@ -69,21 +78,16 @@ impl Cluster {
                 apps.push(app.clone());
             }
         }
-        self.replace_secrets(secrets)
+        self.replace(secrets)
     }
 
-    fn replace_secrets(&mut self, secrets: Secrets) -> Result<(), Refusal> {
+    fn replace(&mut self, secrets: Secrets) -> Result<bool, Refusal> {
         if to_json(&secrets).len() > SECRETS_BYTES_MAX {
             return Err(Invalid.because(format!(
                 "secrets and the names of their apps may take {SECRETS_BYTES_MAX} bytes in all"
             )));
         }
-        if secrets != self.secrets {
-            self.secrets = secrets;
-            self.unsaved.urgently(Key::Secrets);
-            self.send_anchor_settings();
-        }
-        Ok(())
+        Ok(std::mem::replace(&mut self.0, secrets) != self.0)
     }
 }
 

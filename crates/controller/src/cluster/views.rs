@@ -47,7 +47,7 @@ impl Cluster {
             anchor.is_saved && !anchor.seems_gone() && !self.settings.is_drained(&anchor.name)
         });
         let anchors = open.map(|anchor| (anchor.name.clone(), anchor.url.clone())).collect();
-        UrlBuilder { key: self.secrets.url_key.clone(), anchors }
+        UrlBuilder { key: self.secrets.record().url_key.clone(), anchors }
     }
 
     /// By name, and without their URLs.
@@ -186,7 +186,7 @@ impl Cluster {
             program: None,
             binding: secret.binding.clone(),
         };
-        self.secrets.values.iter().map(view).chain(self.program_secrets()).collect()
+        self.secrets.record().values.iter().map(view).chain(self.program_secrets()).collect()
     }
 
     /// The latest boot of every name.

@@ -205,7 +205,7 @@ impl Cluster {
             }
             Subject::Program(id) => {
                 let records = self.fleet.programs().get(id).into_iter().flat_map(Program::records);
-                let mut layers = self.inherited_layers(*id).unwrap_or_default();
+                let mut layers = self.forks.inherited_layers(*id, &self.fleet).unwrap_or_default();
                 layers.extend(records.flat_map(|record| record.history.layers()));
                 layers.into_iter().map(|layer| Object::Layer(*id, layer)).collect()
             }
