@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Result, ensure};
 use driftwood_controller::view::StatusView;
-use driftwood_lab::{Cluster, Load, wait};
+use driftwood_lab::{Client, Cluster, Load, Loopback, wait};
 use tempfile::TempDir;
 
 use crate::{DRIFTWOOD, cluster, idle, inspect, listing};
@@ -171,4 +171,63 @@ fn a_cold_restore_runs_at_once_and_deletes_once_it_has_claimed_the_store() -> Re
     drop((restored, load));
     cluster.down();
     Ok(())
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A local cluster's store nodes are indexed in its metadata nodes, so these are started by hand.
+#[test]
+fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_not() -> Result<()> {
+    const TOKEN: &str = "a-token-that-is-long-enough-for-a-test";
+    let (network, dir) = (Loopback::claim()?, tempfile::tempdir()?);
+    let peers = [1, 2, 3].map(|host| format!("{network}.{host}:2181"));
+    let (servers, store) = (peers.join(","), dir.path().join("store"));
+    fs::write(dir.path().join("key"), rand::random::<[u8; 32]>())?;
+    let start = |disks: &str| -> Result<Vec<Process>> {
+        let metadata = peers.iter().enumerate().map(|(index, address)| {
+            format!("metadata --name m{index} --dir {disks}/{index} --listen {address} --peers {servers}")
+        });
+        let controller = format!(
+            "controller --name c --dir c --listen {network}.1:7000 --control-listen {network}.1:7001 \
+             --secrets-key-file key --metadata zk://{servers} --journal file://{0}/journal \
+             --store file://{0}/store",
+            dir.path().display()
+        );
+        let spawn = |args: String| {
+            let mut node = Command::new(DRIFTWOOD);
+            node.current_dir(dir.path())
+                .arg("node")
+                .args(args.split(' '))
+                .env("DRIFTWOOD_TOKEN", TOKEN);
+            Ok(Process(node.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+        };
+        metadata.chain([controller]).map(spawn).collect()
+    };
+    let run_and_stop = || {
+        let (_nodes, before) = (start("original")?, newest_generation(&store));
+        wait::until("a confirmed generation", || Ok(newest_generation(&store) > before + 1))
+    };
+    run_and_stop()?;
+    ensure!(
+        Command::new("cp")
+            .current_dir(dir.path())
+            .args(["-a", "original", "copy"])
+            .status()?
+            .success()
+    );
+
+    let (nodes, client) =
+        (start("copy")?, Client::remote(DRIFTWOOD, &format!("http://{network}.1:7000")));
+    wait::until("the copy to be noticed", || {
+        let status = client.command().env("DRIFTWOOD_TOKEN", TOKEN).arg("status").output()?;
+        Ok(String::from_utf8(status.stdout)?.contains("has been copied to other disks"))
+    })?;
+    drop(nodes);
+    run_and_stop()
 }
