@@ -45,6 +45,9 @@ index, and would have found no generation there.
 - **Anchors.** The copied records name the original's anchors. The copy's executors would dial those, and take their users over with higher epochs. So a leader that starts in doubt ends
   those boots, once, and does not tell the last leader that it is deposed.
 
+At first a leader had custody only once it had confirmed a generation. But a store that is full takes none, and only deleting makes room, so after a restart it would have stayed full for good.
+A look that finds no doubt is now enough if the put fails. A new leader that cannot even list the store deletes nothing, in the journal either, until it can.
+
 ## Names
 
 A layer is `layer-EPOCH-SERIAL-TAG`, and the tag comes from the writing executor's boot. The generation's tag would have had to reach executors first, and a copy in doubt has none.
@@ -62,6 +65,11 @@ A node that starts while the store's disk is not mounted used to accept any dire
 
 For the whole cluster, every 3 s: two commits, three listings of a few keys, a put, a get and a delete, and one question to each metadata node. At S3's list prices that is about $18 a month.
 The same round trip is the test of the leader's permissions.
+
+## How it is tested
+
+Real processes play the drill beside a living original, a paused one and a dead one, and with copies of ZooKeeper's disks. A copy that 0.3.0 had written was tried by hand beside its upgraded original, and refused.
+The simulation has one cluster, so it has no such fault. It runs the same code under all its other faults, where a false doubt would keep `status` from turning green.
 
 ## What is left
 

@@ -19,7 +19,7 @@ use super::fleet::{Fleet, Program};
 use super::forks::Forks;
 use super::jobs::{Finding, Job, Layers};
 use super::membership::Membership;
-use crate::custody::{Custody, SecondCluster, Watch};
+use crate::custody::{Custody, Raise, SecondCluster, Watch};
 use crate::records::{BootRecord, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
@@ -398,7 +398,7 @@ impl Housekeeping {
             return self.custody.handle_failure(facts.now, why.clone());
         }
         match (job, outcome.ok()) {
-            (_, Some(Finding::Custody(custody))) => self.handle_custody(custody),
+            (_, Some(Finding::Raise(raise))) => self.handle_raise(raise, facts.now),
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
                 self.has_listed_logs = true;
@@ -429,9 +429,9 @@ impl Housekeeping {
         self.launch_jobs(facts);
     }
 
-    fn handle_custody(&mut self, custody: Custody) {
-        let had_custody = self.has_custody();
-        if let Err(why) = self.custody.handle_custody(custody) {
+    fn handle_raise(&mut self, raise: Raise, now: Duration) {
+        let (custody, had_custody) = (raise.custody, self.has_custody());
+        if let Err(why) = self.custody.handle_raise(now, raise) {
             return self.decisions.push_back(Decision::Stop(why));
         }
         if had_custody != self.has_custody() {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag};
 
-use crate::custody::Custody;
+use crate::custody::Raise;
 
 /// A background job on the stores. Nobody waits for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ pub enum Layers {
 pub enum Finding {
     Nothing,
     Logs(Vec<Boot>),
-    Custody(Custody),
+    Raise(Raise),
     /// How many ledgers are still short of a copy.
     Degraded(usize),
     /// How many layers each program with any object has, and which modules have machine code.

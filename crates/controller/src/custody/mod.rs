@@ -79,42 +79,62 @@ pub enum Doubt {
     Copied,
 }
 
-/// Raises the generation, unless there is a doubt. `tag` was drawn by this leader.
-pub async fn raise(stores: &Stores, tag: Tag) -> Result<Custody, Failure> {
-    let custody = try_to_raise(stores, tag).await?;
-    stores.store.set_custody(matches!(custody, Custody::Held { .. }));
-    Ok(custody)
+/// What came of a raise that got as far as a look at both sides.
+#[derive(Debug)]
+pub struct Raise {
+    pub custody: Custody,
+    /// Why the generation could not be raised, though there was no doubt.
+    pub failure: Option<String>,
 }
 
-async fn try_to_raise(stores: &Stores, tag: Tag) -> Result<Custody, Failure> {
-    let Look { doubt, sightings, disks, mut record, expect } = Look::take(stores).await?;
+/// Raises the generation, unless there is a doubt. `tag` was drawn by this leader.
+pub async fn raise(stores: &Stores, tag: Tag) -> Result<Raise, Failure> {
+    let look = Look::take(stores).await?;
+    let custody = judge(stores, &look).await?;
+    let is_piling_up = look.sightings.len() >= GENERATIONS_MAX
+        && look.record.confirmed().is_some_and(|it| it.tag == tag);
+    let rival = match custody {
+        Custody::Held { .. } if !is_piling_up => put_next(stores, look, tag).await,
+        _ => Ok(None),
+    };
+    // A store that is full takes no generation, and only deleting can make room in it.
+    let custody = match rival {
+        Ok(Some(rival)) => Custody::InDoubt(Doubt::Behind(Some(rival))),
+        _ => custody,
+    };
+    stores.store.set_custody(matches!(custody, Custody::Held { .. }));
+    Ok(Raise { custody, failure: rival.err().map(|why| why.to_string()) })
+}
+
+async fn judge(stores: &Stores, look: &Look) -> Result<Custody, Failure> {
+    let Look { doubt, sightings, record, expect, .. } = look;
     if let Some(doubt) = doubt {
-        return Ok(Custody::InDoubt(doubt));
+        return Ok(Custody::InDoubt(*doubt));
     }
     if record.is_new() && unmarked::is_behind(stores).await? {
         // It would no longer show once this cluster had started as many programs.
-        save(&*stores.metadata, &Record::behind(), expect).await?;
+        save(&*stores.metadata, &Record::behind(), *expect).await?;
         return Ok(Custody::InDoubt(Doubt::Behind(None)));
     }
-    let held = Custody::Held {
+    Ok(Custody::Held {
         needed_from: record.floor(),
-        was_store_behind: record.is_ahead_of(&sightings),
-    };
-    if sightings.len() >= GENERATIONS_MAX && record.confirmed().is_some_and(|it| it.tag == tag) {
-        return Ok(held);
-    }
+        was_store_behind: record.is_ahead_of(sightings),
+    })
+}
 
+/// Notes, puts and confirms a generation, or returns the rival that has turned up meanwhile.
+async fn put_next(stores: &Stores, look: Look, tag: Tag) -> Result<Option<Generation>, Failure> {
+    let Look { disks, mut record, expect, .. } = look;
     let next = record.note(tag);
     let expect = save(&*stores.metadata, &record, expect).await?;
     stores.store.put_generation(next).await?;
     let sightings = stores.store.generations().await?;
     if let Some(rival) = record.rival(&sightings) {
-        return Ok(Custody::InDoubt(Doubt::Behind(Some(rival))));
+        return Ok(Some(rival));
     }
     let ours = sightings.into_iter().find(|it| it.generation == next);
     record.confirm(ours.ok_or_else(|| format!("the store does not list `{next}`"))?, disks);
-    save(&*stores.metadata, &record, expect).await?;
-    Ok(held)
+    save(&*stores.metadata, &record, expect).await.map(|_| None)
 }
 
 /// Takes an operator's word that no other cluster uses the store. The leader's next raise then succeeds.

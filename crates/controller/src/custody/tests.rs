@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use driftwood_checkpoint::Store;
 use driftwood_checkpoint::object_store::memory::InMemory;
+use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
@@ -37,7 +38,7 @@ async fn copy(original: &Stores, bucket: &Arc<InMemory>, disks: &'static str) ->
 }
 
 async fn doubt(stores: &Stores, tag: u64) -> Option<Doubt> {
-    match raise(stores, Tag(tag)).await.unwrap() {
+    match raise(stores, Tag(tag)).await.unwrap().custody {
         Custody::Held { .. } => None,
         Custody::InDoubt(doubt) => Some(doubt),
     }
@@ -94,7 +95,7 @@ async fn metadata_whose_disks_are_replaced_one_at_a_time_or_copied_with_the_stor
         copy.store.put_generation(generation).await.unwrap();
     }
     assert!(matches!(
-        raise(&copy, Tag(2)).await.unwrap(),
+        raise(&copy, Tag(2)).await.unwrap().custody,
         Custody::Held { was_store_behind: false, .. }
     ));
 }
@@ -107,12 +108,27 @@ async fn a_store_that_has_gone_back_is_reported_once_and_stays_in_custody() {
     for bucket in [old_copy, bucket, Arc::new(InMemory::new())] {
         stores.store = Store::new(bucket, stores.keys.clone());
         for expected in [true, false] {
-            let custody = raise(&stores, Tag(1)).await.unwrap();
+            let custody = raise(&stores, Tag(1)).await.unwrap().custody;
             assert!(
                 matches!(custody, Custody::Held { was_store_behind, .. } if was_store_behind == expected)
             );
         }
     }
+}
+
+/// As after a restart with a store that is full.
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_may_delete_from_a_store_that_takes_no_writes_and_says_that_it_takes_none() {
+    let (bucket, mut stores) = original().await;
+    let full = ThrottleConfig { wait_put_per_call: Duration::from_hours(1), ..<_>::default() };
+    stores.store = Store::new(Arc::new(ThrottledStore::new(bucket, full)), stores.keys.clone());
+    stores.store.set_custody(false);
+    let mut watch = Watch::default();
+    for _ in 0..2 {
+        watch.handle_raise(Duration::ZERO, raise(&stores, Tag(2)).await.unwrap()).unwrap();
+    }
+    assert!(watch.is_held() && watch.problem().unwrap().contains("no answer"));
+    stores.store.delete("programs/1/console").await.unwrap();
 }
 
 #[test]
@@ -127,7 +143,6 @@ fn a_put_that_lands_after_its_leader_has_gone_is_no_rival() {
 /// Each step of one raise is taken at each moment of the other's.
 #[tokio::test(start_paused = true)]
 async fn of_two_exact_copies_that_raise_at_once_at_most_one_gets_custody() {
-    use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStore};
     for delay_ms in (0..60).step_by(3) {
         let (bucket, mut one) = original().await;
         let mut other = copy(&one, &bucket, "abc").await;

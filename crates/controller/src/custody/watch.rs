@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::{Custody, Doubt};
+use super::{Custody, Doubt, Raise};
 
 /// A copy that is older than this is behind its store.
 pub const RAISE_EVERY: Duration = Duration::from_secs(3);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One failure may be a metadata node's restart.
 const REPORTED_FROM: u32 = 2;
 
@@ -50,11 +50,18 @@ impl Watch {
         self.failures = Some((count, why));
     }
 
+    pub fn handle_raise(&mut self, now: Duration, raise: Raise) -> Result<(), SecondCluster> {
+        match raise.failure {
+            Some(why) => self.handle_failure(now, why),
+            None => (self.is_raising, self.failures) = (false, None),
+        }
+        self.handle_custody(raise.custody)
+    }
+
     /// A rival's generation that moves shows that the rival is alive. A leader that has had custody was
     /// there first, so it goes on, though it deletes nothing.
     pub fn handle_custody(&mut self, custody: Custody) -> Result<(), SecondCluster> {
         let has_moved = self.last.replace(custody).is_some_and(|last| last != custody);
-        (self.is_raising, self.failures) = (false, None);
         self.has_held |= self.is_held();
         match custody {
             Custody::InDoubt(Doubt::Behind(Some(_))) if has_moved && !self.has_held => {

@@ -133,7 +133,7 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         Job::ScanStore => return scan_store(store).await,
         Job::TryStore => store.try_write().await?,
         Job::RaiseGeneration(tag) => {
-            return Ok(Finding::Custody(custody::raise(stores, *tag).await?));
+            return Ok(Finding::Raise(custody::raise(stores, *tag).await?));
         }
         Job::DeleteGenerations(needed_from) => {
             let all = store.generations().await?.into_iter().map(|it| it.generation);

@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 
 use super::node::Node;
 use crate::cluster::*;
-use crate::custody::Custody;
+use crate::custody::{Custody, Raise};
 use crate::records::{App, ProgramRecord, decode};
 use crate::view::{Inspection, Migrate, NodeState, ProgramState, Start};
 
@@ -352,7 +352,10 @@ impl World {
                 self.inputs.push_back(Input::JobDone(job, Err("no answer".into())));
             }
             Output::Job(job @ Job::RaiseGeneration(_)) => {
-                self.inputs.push_back(Input::JobDone(job, Ok(Finding::Custody(self.custody))));
+                self.inputs.push_back(Input::JobDone(
+                    job,
+                    Ok(Finding::Raise(Raise { custody: self.custody, failure: None })),
+                ));
             }
             Output::Job(job) if job.deletes() && self.are_deletions_denied => {
                 self.inputs.push_back(Input::JobDone(job, Err("permission is denied".into())));
