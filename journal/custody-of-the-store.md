@@ -68,7 +68,8 @@ The same round trip is the test of the leader's permissions.
 
 ## How it is tested
 
-Real processes play the drill beside a living original, a paused one and a dead one, and with copies of ZooKeeper's disks. A copy that 0.3.0 had written was tried by hand beside its upgraded original, and refused.
+Real processes play the drill beside a living original, a paused one and a dead one, and with copies of ZooKeeper's disks. That last test found that the check did nothing: the id was
+passed in a property that our own `Environment.java` leaves out of `envi`, and a node that gives none is taken to be unable to tell. A copy that 0.3.0 had written was tried by hand beside its upgraded original, and refused.
 The simulation has one cluster, so it has no such fault. It runs the same code under all its other faults, where a false doubt would keep `status` from turning green.
 
 ## What is left

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 public final class Environment {
     public static final String JAAS_CONF_KEY = "java.security.auth.login.config";
 
-    /** A metadata node's {@code user.name} names its cluster. */
-    private static final List<String> PROPERTIES =
-            List.of("java.version", "java.vendor", "java.home", "os.name", "os.arch", "os.version", "user.name");
+    /** A metadata node's {@code user.name} names its cluster, and {@code driftwood.disk} its directory. */
+    private static final List<String> PROPERTIES = List.of(
+            "java.version", "java.vendor", "java.home", "os.name", "os.arch", "os.version", "user.name", "driftwood.disk");
 
     private Environment() {}
 

@@ -20,8 +20,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 /// ZooKeeper knows nothing of clusters, and without a quorum answers little but `envi`, which lists
 /// some of Java's properties. So one that it has no use for carries the id.
 const PROPERTY: &str = "user.name=cluster-";
-/// Another carries what tells its directory from a copy.
-const DISK_PROPERTY: &str = "user.home=disk-";
+/// What tells its directory from a copy. `deps/zookeeper/Environment.java` adds it to that list.
+const DISK_PROPERTY: &str = "driftwood.disk=";
 
 /// Orders waiting nodes by how far their disks got. The id breaks ties, so that no two are ahead of
 /// each other.
