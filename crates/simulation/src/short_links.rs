@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use driftwood_controller::Handle;
-use driftwood_protocol::timeouts::{AWAY_AFTER, KEEPALIVE, LINK_SILENCE_MAX, LINK_STEADY_AFTER};
+use driftwood_protocol::timeouts::{AWAY_AFTER, KEEPALIVE, LINK_STEADY_AFTER};
 
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
@@ -19,31 +19,33 @@ use crate::world::{Host, now, sleep, tally};
 
 const ANCHOR: Host = Host::Anchor(0);
 /// These count from the cluster's start, when the first links are made.
+const FIRST_CUT_AT: Duration = Duration::from_millis(900);
 const SECOND_LINK_AT: Duration = Duration::from_secs(7);
-const THIRD_LINK_AT: Duration = AWAY_AFTER.saturating_sub(Duration::from_secs(2));
+/// Any later, and the history would excuse a repeat for the length of the absence.
+const THIRD_LINK_AT: Duration = Duration::from_millis(13_300);
 
 pub async fn play(operator: &Operator) {
-    let is_first_short = now() + LINK_SILENCE_MAX < LINK_STEADY_AFTER;
-    let has_first_broken = cut_until(operator, SECOND_LINK_AT).await;
+    sleep(FIRST_CUT_AT.saturating_sub(now())).await;
+    let has_first_broken = cut_until(operator, Duration::ZERO, SECOND_LINK_AT).await;
     sleep(KEEPALIVE).await;
     let was_second_made = !is_missed(operator).await;
-    let has_second_broken = cut_until(operator, THIRD_LINK_AT).await;
-    let window = AWAY_AFTER - KEEPALIVE..THIRD_LINK_AT + LINK_STEADY_AFTER;
+    let has_second_broken = cut_until(operator, SECOND_LINK_AT, THIRD_LINK_AT).await;
+    let window = AWAY_AFTER + KEEPALIVE / 4..THIRD_LINK_AT + LINK_STEADY_AFTER;
     sleep(window.end - now()).await;
     let had_effect = operator.cluster.history().had_effect_through(ANCHOR, &window);
-    if is_first_short && has_first_broken && was_second_made && has_second_broken && had_effect {
+    if has_first_broken && was_second_made && has_second_broken && had_effect {
         tally("effects on a third link that had yet to last");
     }
     sleep(LINK_STEADY_AFTER).await;
 }
 
-/// Returns whether that broke a link.
-async fn cut_until(operator: &Operator, until: Duration) -> bool {
+/// Returns whether that broke the link of `made_at` before it had lasted.
+async fn cut_until(operator: &Operator, made_at: Duration, until: Duration) -> bool {
     let nemesis = Nemesis::new(operator.cluster.clone());
     for executor in operator.cluster.all(Host::Executor) {
         nemesis.block(ANCHOR, executor, [true, true], until.saturating_sub(now()));
     }
-    sleep((until - KEEPALIVE).saturating_sub(now())).await;
+    sleep((made_at + LINK_STEADY_AFTER - KEEPALIVE / 4).saturating_sub(now())).await;
     let has_broken = is_missed(operator).await;
     sleep(until.saturating_sub(now())).await;
     has_broken
