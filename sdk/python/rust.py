@@ -21,7 +21,8 @@ from host import SDK, TOOLCHAIN, note, read_toml, renew, run
 ZIG = "ziglang==0.16.0"
 DEBIAN_PACKAGES = ["rustc-web", "rust-web-src"]
 TARGET = "wasm32-wasip1"
-CACHE = TOOLCHAIN / "rust"
+# What is in here depends on none of the other tools, so it outlives their versions.
+CACHE = TOOLCHAIN.parent / "python-rust"
 
 PYO3_CONFIG = """\
 implementation=CPython
