@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use driftwood_runtime::{Code, Engine, Files, module_hash, prepare};
 
-const ZIG: &str = "ziglang==0.17.0";
-
 pub static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
     // A fixed key, so that other processes and later runs can load what this one compiles.
     let engine = Engine::new().with_key(Default::default());
@@ -82,19 +80,15 @@ fn go_output(go: &mut Command, package: &str) -> Vec<u8> {
 }
 
 pub fn c(source: &str) -> Vec<u8> {
-    let (zig, _lock) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.deps/zig"), lock("zig"));
-    if !zig.join(".complete").exists() {
-        run(Command::new("python3")
-            .args(["-m", "pip", "install", "-qU", ZIG, "--target"])
-            .arg(&zig));
-        fs::write(zig.join(".complete"), "").unwrap();
-    }
+    let tools = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.deps/known-issues");
+    assert!(tools.join(".complete").exists(), "run `make test-deps` first");
+    let (cache, _lock) = (tools.join("zig-cache"), lock(source));
     let output = scratch().join(source).with_extension("wasm");
-    let mut cc = Command::new(zig.join("ziglang/zig"));
-    cc.args(["cc", "--target=wasm32-wasi", "-O2", "-o"]).arg(&output).arg(sources().join(source));
-    run(cc
-        .env("ZIG_GLOBAL_CACHE_DIR", zig.join("cache"))
-        .env("ZIG_LOCAL_CACHE_DIR", zig.join("cache")));
+    let mut cc = Command::new(tools.join("bin/python"));
+    cc.args(["-m", "ziglang", "cc", "--target=wasm32-wasi", "-O2", "-o"])
+        .arg(&output)
+        .arg(sources().join(source));
+    run(cc.env("ZIG_GLOBAL_CACHE_DIR", &cache).env("ZIG_LOCAL_CACHE_DIR", &cache));
     fs::read(output).unwrap()
 }
 

@@ -9,22 +9,27 @@ use std::{fs, thread};
 
 use anyhow::Result;
 use driftwood_lab::certificate::CERTIFICATE;
+use driftwood_lab::once_per_run;
 use rustls::{ServerConnection, StreamOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::project::Project;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Place {
     Program,
     Native,
 }
 
 /// How a module's cases ended, and what they printed.
+#[derive(Serialize, Deserialize)]
 struct Outcome {
     status: Option<i32>,
     results: String,
     complaints: String,
 }
+
+type Outcomes = BTreeMap<String, BTreeMap<Place, Outcome>>;
 
 fn outcome(command: &mut Command) -> Result<Outcome> {
     let Output { status, stdout, stderr } = command.output()?;
@@ -67,7 +72,10 @@ fn secure_echo_server() -> Result<u16> {
 }
 
 /// One build serves every test.
-static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::new(|| {
+static OUTCOMES: LazyLock<Result<Outcomes>> =
+    LazyLock::new(|| once_per_run("python-differential", outcomes));
+
+fn outcomes() -> Result<Outcomes> {
     let project = Project::copy_of("crates/driftwood/tests/languages/python/differential")?;
     let (port, tls_port) = (echo_server()?.to_string(), secure_echo_server()?.to_string());
     let variables = [("PORT", &*port), ("TLS_PORT", &tls_port), ("TZ", "America/New_York")];
@@ -80,14 +88,15 @@ static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::
     );
     project.write("driftwood.toml", &(manifest + &network))?;
     project.build()?;
-    let mut outcomes = BTreeMap::new();
+    let mut outcomes = Outcomes::new();
     for cases in
         ["connections", "differences", "modules", "nesting", "threads", "times", "transports"]
     {
         let mut program = project.driftwood();
         let here =
             outcome(program.args(["run", "agent", "--", cases]).env("SSL_CERT_FILE", &authority))?;
-        outcomes.insert((cases, Place::Program), here);
+        let outcomes = outcomes.entry(cases.into()).or_default();
+        outcomes.insert(Place::Program, here);
         if !["differences", "nesting"].contains(&cases) {
             // A shell's background job ignores SIGINT, and Python then raises no `KeyboardInterrupt`.
             let mut python = Command::new("env");
@@ -97,15 +106,15 @@ static OUTCOMES: LazyLock<Result<BTreeMap<(&str, Place), Outcome>>> = LazyLock::
                 .arg(cases)
                 .envs(variables)
                 .env("SSL_CERT_FILE", &authority);
-            outcomes.insert((cases, Place::Native), outcome(&mut python)?);
+            outcomes.insert(Place::Native, outcome(&mut python)?);
         }
     }
     Ok(outcomes)
-});
+}
 
 #[track_caller]
 fn finished(cases: &'static str, place: Place) -> &'static Outcome {
-    let outcome = &OUTCOMES.as_ref().unwrap()[&(cases, place)];
+    let outcome = &OUTCOMES.as_ref().unwrap()[cases][&place];
     let Outcome { results, complaints, .. } = outcome;
     assert!(results.contains("every case has run"), "{place:?}: {results}{complaints}");
     outcome
