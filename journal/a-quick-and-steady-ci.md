@@ -71,7 +71,7 @@ No seed, workload or limit of the checker changed, but for the two regression se
 `languages`, the fixed issues and the format roll keep the host's network. JVMs run with `-XX:TieredStopAtLevel=1` and an archive of classes.
 On 16 cores or more, a test is kept off the cores that are set aside.
 
-**Folders are in memory,** except for the tests that keep the host's network, `faults::{cold_pages, disks, memory, mounts}`,
+**Folders are in memory,** except for the tests that keep the host's network, `faults::{cold_pages, disks, memory, mounts, shared_disk}`,
 `store_node::{damage, full, repair, syncs}`, and the crates `checkpoint` and `image`. A sync there takes no time, so windows around one are narrower.
 
 **Every lab cluster** gets the machine code of a module of 1 to 32 MiB from the memo, after the first has compiled it. It evicts after 5 s instead of 250 ms, also
