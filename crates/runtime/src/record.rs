@@ -67,8 +67,14 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::Connection { anchor: Boot(anchor), serial } => {
                     Stored::Connection { anchor, serial }
                 }
-                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt } => {
-                    Stored::FromParent { anchor, serial, key, attempt }
+                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt, interface } => {
+                    Stored::FromParent {
+                        anchor,
+                        serial,
+                        key,
+                        attempt,
+                        interface: interface.store(),
+                    }
                 }
                 Arrival::ParentsCalls(carried) => Stored::ParentsCalls(carried),
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
@@ -108,8 +114,9 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Connection { anchor, serial } => {
                 Arrival::Connection { anchor: Boot(anchor), serial }
             }
-            Stored::FromParent { anchor, serial, key, attempt } => {
-                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt }
+            Stored::FromParent { anchor, serial, key, attempt, interface } => {
+                let interface = Convert::load(interface)?;
+                Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt, interface }
             }
             Stored::ParentsCalls(carried) => Arrival::ParentsCalls(carried),
             Stored::KeyTag { tag } => return Ok(Self::KeyTag(tag)),

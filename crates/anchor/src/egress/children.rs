@@ -72,13 +72,13 @@ struct Start {
     env: BTreeMap<String, String>,
 }
 
-/// Cancel safe. After a refusal, this attempt has done nothing. An effect that is sent only once has
-/// no `attempt`.
+/// Cancel safe. After a refusal, this attempt has done nothing. A call opens its child's stream with
+/// `opening`, unless it is sent only once.
 pub async fn handle(
     port: &Port,
     app: &str,
     key: &str,
-    attempt: Option<u8>,
+    opening: Option<Opening>,
     request: &[u8],
 ) -> Result<Handled, Notice> {
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
@@ -104,8 +104,6 @@ pub async fn handle(
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             head.headers.remove(CALL_HEADER);
-            let opening =
-                attempt.map(|attempt| Opening::FromParent { key: key.to_owned(), attempt });
             let wire = connect(port, &full_name, key, opening).await?;
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }

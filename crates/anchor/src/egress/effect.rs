@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_http::{Doubt, Malformed, Notice, Outcome, ResponseReader, StatusCode};
-use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -104,10 +104,7 @@ impl Effect {
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
     port.hub.clone().scheduler.spawn(async move {
         let Effect { rule, attempt, interface, stage } = &mut effect;
-        let doubt =
-            if *interface < FormatLevel::V2 { Doubt::BadGateway } else { Doubt::FailedDependency };
-        let attempt =
-            Attempt { port: &port, rule, number: *attempt, in_doubt: Outcome::Unknown(doubt) };
+        let attempt = Attempt { port: &port, rule, number: *attempt, interface: *interface };
         if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
         }
@@ -118,7 +115,7 @@ struct Attempt<'a> {
     port: &'a Port,
     rule: &'a EgressRule,
     number: u8,
-    in_doubt: Outcome,
+    interface: FormatLevel,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -211,8 +208,10 @@ impl Attempt<'_> {
         request: &mut Bytes,
         info: &mut RequestInfo,
     ) -> Option<Wire> {
-        let attempt = (self.rule.retry != Retry::Never || self.number > 1).then_some(self.number);
-        match children::handle(self.port, app, key, attempt, request).await {
+        let (attempt, interface) = (self.number, self.interface);
+        let opening = (self.rule.retry != Retry::Never || attempt > 1)
+            .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
+        match children::handle(self.port, app, key, opening, request).await {
             Ok(Handled::Call(wire, rewritten)) => {
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
@@ -261,7 +260,7 @@ impl Attempt<'_> {
             }
             Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
-                return self.explain(&bad_gateway(message), self.in_doubt, for_head);
+                return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
             }
             Some(Err(AttemptError::Lost(error))) => error,
             None => {
@@ -275,7 +274,7 @@ impl Attempt<'_> {
         let is_last = attempt >= self.rule.retry.attempts_max();
         if is_last || self.port.with(|stream| stream.is_closed_by_program()) {
             let message = format!("{to} gave no answer to attempt {attempt}: {error}");
-            return self.explain(&bad_gateway(message), self.in_doubt, for_head);
+            return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)
     }
@@ -394,9 +393,14 @@ impl Attempt<'_> {
         self.cut(Failure::Unknown)
     }
 
+    fn in_doubt(&self) -> Outcome {
+        let is_level_1 = self.interface < FormatLevel::V2;
+        Outcome::Unknown(if is_level_1 { Doubt::BadGateway } else { Doubt::FailedDependency })
+    }
+
     /// The outcome to assume for earlier attempts, which may have gone through other anchors.
     fn earlier_attempts(&self) -> Outcome {
-        if self.number > 1 { self.in_doubt } else { Outcome::NotSent }
+        if self.number > 1 { self.in_doubt() } else { Outcome::NotSent }
     }
 
     fn refuse<T>(&self, notice: &Notice, for_head: bool) -> Option<T> {

@@ -795,7 +795,8 @@ fn an_anchor_that_closes_resets_a_parents_call_and_does_not_end_it() {
     let mut board = switchboard();
     attach(&mut board, A, 1, Holdings::default());
     received(&mut board, A);
-    let opening = Opening::FromParent { key: "key-1".into(), attempt: 1 };
+    let opening =
+        Opening::FromParent { key: "key-1".into(), attempt: 1, interface: Default::default() };
     board.connect(PROGRAM, Some(opening.clone())).unwrap();
     board.set_phase(Phase::Closed);
     let frames = [Frame::Open(opening.into()), Frame::Reset(Failure::AnchorLost)];

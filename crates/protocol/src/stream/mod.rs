@@ -114,6 +114,8 @@ pub enum Opening {
         key: String,
         /// Which of its attempts this is.
         attempt: u8,
+        /// That of the parent's module, which decides how it is told of a call in doubt.
+        interface: FormatLevel,
     },
 }
 

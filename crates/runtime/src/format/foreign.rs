@@ -49,7 +49,8 @@ convert!(enum Retry as stored::Retry { Default, Never, Idempotent });
 convert!(struct StreamId as stored::StreamId { anchor, serial });
 convert!(enum Serial as stored::Serial { Ingress(number), Egress(number) });
 convert!(enum Opening as stored::Opening {
-    Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface }, FromParent { key, attempt },
+    Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface },
+    FromParent { key, attempt, interface },
 });
 convert!(enum Ending as stored::Ending { Clean, Broken(failure) });
 convert!(enum Failure as stored::Failure { Unreachable, PeerLost, Aborted, AnchorLost, Unknown });

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Opening};
-use driftwood_protocol::{Boot, Frame, StreamId};
-use driftwood_runtime::{Handover, Step, Takeover};
+use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
+use driftwood_runtime::{Handover, Input, Step, Takeover};
 
 use crate::effects::{ANSWER, REQUEST, assert_error};
-use crate::rig::{ANCHOR, OTHER_ANCHOR};
+use crate::guests;
+use crate::rig::{ANCHOR, Disruption, OTHER_ANCHOR, spec};
 use crate::scripted::*;
 
 /// An attempt at the parent's effect with this `number`, of which `request` has come.
@@ -18,7 +19,11 @@ fn attempt(
     request: &str,
 ) -> StreamId {
     let key = format!("parent-0123456789abcdef-{number}");
-    let stream = guest.connect_as(anchor, Opening::FromParent { key, attempt });
+    open(guest, anchor, Opening::FromParent { key, attempt, interface: FormatLevel::V2 }, request)
+}
+
+fn open(guest: &mut ScriptedGuest, anchor: Boot, opening: Opening, request: &str) -> StreamId {
+    let stream = guest.connect_as(anchor, opening);
     guest.peer(stream).sender.write(request.as_bytes());
     guest.run_until_idle();
     stream
@@ -128,6 +133,49 @@ fn a_call_whose_parent_hung_up_is_answered_again_only_if_its_answer_is_whole() {
             }
         });
     }
+}
+
+#[test]
+fn a_parent_of_level_1_is_told_of_a_call_in_doubt_with_a_502() {
+    under_every_disruption(|guest| {
+        let (_, fd) = begin(guest, 1);
+        guest.close(fd);
+        let key = "parent-0123456789abcdef-1".into();
+        let opening = Opening::FromParent { key, attempt: 2, interface: FormatLevel::V1 };
+        let again = open(guest, OTHER_ANCHOR, opening, REQUEST);
+        assert_error(Ok(guest.peer(again).read()), "502");
+    });
+}
+
+#[test]
+fn a_call_that_level_1_may_have_delivered_without_its_key_is_not_run_again() {
+    under_every_disruption(|guest| {
+        let untagged = |key: &str, attempt| Opening::FromParent {
+            key: key.into(),
+            attempt,
+            interface: FormatLevel::V1,
+        };
+        let again = open(guest, OTHER_ANCHOR, untagged("parent-1", 2), REQUEST);
+        assert_eq!(accept(guest), Err(AGAIN));
+        assert_error(Ok(guest.peer(again).read()), "502");
+        // This one had found no anchor.
+        open(guest, OTHER_ANCHOR, untagged("parent-2", 1), REQUEST);
+        assert!(accept(guest).is_ok());
+    });
+}
+
+#[test]
+fn the_half_answer_of_a_child_that_failed_is_not_given_again_as_whole() {
+    let entry = r#"(import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+        (func (export "_start") (call $run_commands) (call $exit (i32.const 3)))"#;
+    let code = guests::wat_with(&source(entry), &files());
+    let guest = &mut ScriptedGuest::running(&code, spec(), Disruption::Nothing);
+    let (_, fd) = begin(guest, 1);
+    guest.write(fd, "HTTP/1.0 200 OK\r\n\r\nthe first half").unwrap();
+    guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
+    assert_eq!(guest.run_until_idle(), Step::Exited(3));
+    let again = attempt(guest, OTHER_ANCHOR, (1, 2), REQUEST);
+    assert_error(Ok(guest.peer(again).read()), "424");
 }
 
 #[test]

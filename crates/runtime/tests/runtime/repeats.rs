@@ -4,7 +4,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, answer, assert_error, chunked, effect};
-use crate::rig::{ANCHOR, egress};
+use crate::rig::{ANCHOR, Disruption, egress};
 use crate::scripted::*;
 
 /// A model SDK's request, after so many tries of the same call.
@@ -197,4 +197,28 @@ fn a_busy_program_gives_no_repeat_a_new_key() {
     assert_eq!(keys, ["uid-2", "uid-600", "uid-4"]);
     // Its first try found no connection.
     assert_eq!(exchange(guest, &named(600, 1), "200 "), "uid-601");
+}
+
+#[test]
+fn without_a_name_a_forgotten_calls_repeat_takes_no_place_of_a_like_call() {
+    let guest = &mut ScriptedGuest::new();
+    let mut others = (0..).map(|number| sdk_try(0, &number.to_string()));
+    let mut forget = |guest: &mut ScriptedGuest| {
+        others.by_ref().take(512).for_each(|other| _ = exchange(guest, &other, "200 "));
+    };
+    // Its answer loses the race with its timeout.
+    exchange(guest, &sdk_try(0, "pay"), "200 ");
+    let slow = ["alone", "twice"].map(|prompt| ask(guest, "model:80", &sdk_try(0, prompt)));
+    forget(guest);
+    exchange(guest, &sdk_try(0, "pay"), "429 ");
+    exchange(guest, &sdk_try(0, "twice"), "200 ");
+    forget(guest);
+    slow.into_iter().for_each(|fd| guest.close(fd));
+    guest.disruption = Disruption::Move;
+
+    assert_refused(guest, "model:80", &sdk_try(1, "pay"));
+    assert_refused(guest, "model:80", &sdk_try(1, "twice"));
+    assert_eq!(exchange(guest, &sdk_try(1, "alone"), "200 "), "uid-2");
+    exchange(guest, &sdk_try(0, "new"), "429 ");
+    assert_eq!(exchange(guest, &sdk_try(1, "new"), "200 "), "uid-1031");
 }

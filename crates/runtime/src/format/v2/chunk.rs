@@ -89,6 +89,7 @@ pub(crate) enum Record<'a> {
         serial: u64,
         key: &'a str,
         attempt: u8,
+        interface: u8,
     },
     /// Holds `EndedCalls`.
     ParentsCalls(#[serde(with = "serde_bytes")] &'a [u8]),

@@ -54,6 +54,7 @@ pub(crate) struct NamedCalls {
     pub failed: Vec<(NamedTry, Fate)>,
     pub taken: Vec<NamedTry>,
     pub forgotten: u64,
+    pub forgotten_contents: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]

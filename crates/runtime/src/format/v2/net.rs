@@ -110,7 +110,7 @@ pub(crate) enum Opening {
     Ingress,
     Raw(EgressRule),
     Effect { rule: EgressRule, key: String, attempt: u8, is_only_attempt: bool, interface: u8 },
-    FromParent { key: String, attempt: u8 },
+    FromParent { key: String, attempt: u8, interface: u8 },
 }
 
 #[derive(Default, Serialize, Deserialize)]

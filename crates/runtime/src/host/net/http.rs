@@ -13,7 +13,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 
 use super::gathering;
-use super::keys::EffectKeys;
+use super::keys::{EffectKeys, doubt};
 use super::repeats::{Abandoned, Fate, Try};
 use super::request::{Request, Splitter};
 use super::stream::Place;
@@ -502,7 +502,7 @@ impl Answer {
 
     fn in_doubt(reason: &str, request: &Request, keys: &EffectKeys) -> Self {
         let notice = Notice::new(StatusCode::BAD_GATEWAY, reason);
-        Self::local(&notice, Outcome::Unknown(keys.doubt()), request)
+        Self::local(&notice, Outcome::Unknown(doubt(keys.interface)), request)
     }
 }
 

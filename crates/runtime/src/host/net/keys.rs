@@ -39,15 +39,15 @@ impl EffectKeys {
         }
     }
 
-    /// How the guest is told that an effect is in doubt.
-    pub fn doubt(&self) -> Doubt {
-        if self.interface < FormatLevel::V2 { Doubt::BadGateway } else { Doubt::FailedDependency }
-    }
-
     pub fn fork(&mut self, uid: &str) {
         (self.uid, self.issued, self.watched) = (uid.to_owned(), 0, None);
         self.repeats.fork();
     }
+}
+
+/// How a guest whose module has this `interface` is told that an effect is in doubt.
+pub(super) fn doubt(interface: FormatLevel) -> Doubt {
+    if interface < FormatLevel::V2 { Doubt::BadGateway } else { Doubt::FailedDependency }
 }
 
 convert!(struct EffectKeys as stored::EffectKeys {

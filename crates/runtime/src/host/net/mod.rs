@@ -166,6 +166,9 @@ impl Net {
 
     pub(super) fn close_all(&mut self, ending: Ending) {
         self.streams.refuse_connections();
+        if ending != Ending::Clean {
+            self.streams.cut_parents_calls();
+        }
         while let Some((&socket, _)) = self.sockets.first_key_value() {
             self.with(socket, |stream| stream.sender.end(ending), Connection::abandon);
             self.close(socket);

@@ -5,6 +5,7 @@
 //! [`named`] finds the try before it. Modules of level 1 keep the [`guessed`] matching that their
 //! journals were made with.
 
+mod filter;
 mod guessed;
 mod named;
 

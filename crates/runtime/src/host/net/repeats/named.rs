@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use driftwood_http::{CALL_HEADER, OUTCOME_HEADER, Request, Response};
 use driftwood_protocol::EgressRule;
 
+use super::filter::Filter;
 use super::{COUNT_HEADER, Fate, content_hash, number_in};
 use crate::format::{convert, stored};
 
@@ -39,6 +40,8 @@ pub(super) struct Calls {
     taken: VecDeque<Try>,
     /// No given name above this has been forgotten.
     forgotten: u64,
+    /// The contents that have been forgotten, each as its complement if it was spent.
+    forgotten_contents: Filter,
 }
 
 impl Try {
@@ -59,6 +62,8 @@ impl Try {
 impl Calls {
     pub fn take_earlier(&mut self, new: &mut Try) -> Option<Fate> {
         let Some((earlier, fate)) = self.remove(new.name) else {
+            // The call that was forgotten may still be under way, or backing off.
+            new.is_spent = matches!(new.name, Name::Content(hash) if self.forgotten_contents.may_contain(hash));
             // The tries before it may have failed inside the guest, for want of a connection.
             let is_unseen = matches!(new.name, Name::Given(call) if call > self.forgotten);
             return (new.number > 0 && !is_unseen).then_some(Fate::Taken);
@@ -93,6 +98,8 @@ impl Calls {
                 (of, fate) = (known, known_fate);
             }
             of.is_spent = is_spent;
+        } else if let Name::Content(hash) = of.name {
+            of.is_spent |= self.forgotten_contents.may_contain(!hash);
         }
         let dropped = if let Fate::Taken = fate {
             self.taken.push_back(of);
@@ -103,8 +110,15 @@ impl Calls {
             let is_full = self.failed.len() > FAILED_MAX;
             self.failed.pop_front_if(|_| is_full).map(|(it, _)| it)
         };
-        if let Some(Try { name: Name::Given(call), .. }) = dropped {
-            self.forgotten = self.forgotten.max(call);
+        dropped.into_iter().for_each(|it| self.forget(it));
+    }
+
+    fn forget(&mut self, of: Try) {
+        match of.name {
+            Name::Given(call) => self.forgotten = self.forgotten.max(call),
+            Name::Content(hash) => {
+                self.forgotten_contents.insert(if of.is_spent { !hash } else { hash });
+            }
         }
     }
 
@@ -138,4 +152,4 @@ impl Calls {
 
 convert!(enum Name as stored::CallName { Given(call), Content(hash) });
 convert!(struct Try as stored::NamedTry { name, number, is_spent });
-convert!(struct Calls as stored::NamedCalls { failed, taken, forgotten });
+convert!(struct Calls as stored::NamedCalls { failed, taken, forgotten, forgotten_contents });

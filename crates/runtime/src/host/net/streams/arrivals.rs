@@ -25,8 +25,10 @@ impl Streams {
                 {
                     let anchor = id.anchor;
                     Some(match **opening {
-                        Opening::FromParent { ref key, attempt } if key.len() <= KEY_BYTES_MAX => {
-                            Arrival::FromParent { anchor, serial, key, attempt }
+                        Opening::FromParent { ref key, attempt, interface }
+                            if key.len() <= KEY_BYTES_MAX =>
+                        {
+                            Arrival::FromParent { anchor, serial, key, attempt, interface }
                         }
                         _ => Arrival::Connection { anchor, serial },
                     })
@@ -126,9 +128,9 @@ impl Streams {
                 let id = self.count_connection(anchor, serial);
                 self.admit_connection(id, Dialogue::new());
             }
-            Arrival::FromParent { anchor, serial, key, attempt } => {
+            Arrival::FromParent { anchor, serial, key, attempt, interface } => {
                 let id = self.count_connection(anchor, serial);
-                self.admit_from_parent(id, key, attempt);
+                self.admit_from_parent(id, key, attempt, interface);
             }
             Arrival::ParentsCalls(carried) => self.inherit_parents_calls(carried)?,
             Arrival::Route(route) => {

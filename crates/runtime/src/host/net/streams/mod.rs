@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
+use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 
 pub(crate) use self::handover::Carried;
 use self::parents_calls::ParentsCalls;
@@ -49,6 +49,7 @@ pub(crate) enum Arrival<'a> {
         serial: u64,
         key: &'a str,
         attempt: u8,
+        interface: FormatLevel,
     },
     /// Those that the old code has had, encoded.
     ParentsCalls(&'a [u8]),

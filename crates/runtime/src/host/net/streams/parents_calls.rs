@@ -14,15 +14,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use driftwood_http::{Body, Doubt, Notice, Outcome, StatusCode};
+use driftwood_http::{Body, Notice, Outcome, StatusCode};
 use driftwood_protocol::egress::{is_earlier_key, split_key};
 use driftwood_protocol::stream::{Ending, Failure, Progress, Receiver, Sender};
-use driftwood_protocol::{Boot, Frame, StreamId};
+use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
 use super::{InvalidArrival, Key, Streams};
 use crate::format::{self, Malformed, convert, require, stored};
 use crate::host::Instant;
 use crate::host::net::dialogue::{Dialogue, final_head};
+use crate::host::net::keys::doubt;
 use crate::host::net::stream::{Place, Stream};
 
 pub(super) const KEY_BYTES_MAX: usize = 128;
@@ -53,7 +54,7 @@ struct OpenCall {
     attempt: u8,
     /// All that the guest has written, unless that is too much.
     answer: Option<Vec<u8>>,
-    /// Whether the guest was shown a hang-up before it had ended its answer.
+    /// Whether the guest was shown a hang-up, or failed, before it had ended its answer.
     was_cut: bool,
     /// How much of what is yet to arrive the guest has read already.
     skip_bytes: usize,
@@ -118,7 +119,10 @@ impl ParentsCalls {
                 [key, latest].map(|it| it.rsplit_once('-').map(|(start, _)| start));
             is_old && (attempt > 1 || ours == theirs)
         });
-        may_be_forgotten || self.ended.iter().any(|it| it == key)
+        // Level 1 made keys without a tag, and delivered its attempts as a user's connections.
+        let may_be_unrecorded =
+            attempt > 1 && split_key(key).is_some_and(|(uid, n)| key == format!("{uid}-{n}"));
+        may_be_forgotten || may_be_unrecorded || self.ended.iter().any(|it| it == key)
     }
 }
 
@@ -136,7 +140,13 @@ impl OpenCall {
 
 /// Arrivals.
 impl Streams {
-    pub(super) fn admit_from_parent(&mut self, id: StreamId, key: &str, attempt: u8) {
+    pub(super) fn admit_from_parent(
+        &mut self,
+        id: StreamId,
+        key: &str,
+        attempt: u8,
+        interface: FormatLevel,
+    ) {
         let calls = &self.parents_calls;
         if let Some((&stream, call)) = calls.open.iter().find(|(_, it)| it.key == key) {
             let first = self.get(stream);
@@ -149,11 +159,11 @@ impl Streams {
             {
                 self.take_over(stream, id, attempt);
             } else {
-                self.answer_repeat(id, call.whole_answer(!first.sender.is_open()));
+                self.answer_repeat(id, call.whole_answer(!first.sender.is_open()), interface);
             }
         } else if calls.may_have_ended(key, attempt) {
             let answer = calls.answers.iter().find(|it| it.key == key);
-            self.answer_repeat(id, answer.map(|it| it.bytes.clone()));
+            self.answer_repeat(id, answer.map(|it| it.bytes.clone()), interface);
         } else if let Some(stream) = self.admit_connection(id, Dialogue::Plain) {
             let call = OpenCall {
                 key: key.to_owned(),
@@ -200,7 +210,7 @@ impl Streams {
         }
     }
 
-    fn answer_repeat(&mut self, id: StreamId, answer: Option<Bytes>) {
+    fn answer_repeat(&mut self, id: StreamId, answer: Option<Bytes>, interface: FormatLevel) {
         if self.is_full() {
             return self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
         }
@@ -208,7 +218,7 @@ impl Streams {
             let reason =
                 "the child may have had this call before, and has no whole answer to give again";
             let notice = Notice::new(StatusCode::BAD_GATEWAY, reason);
-            notice.to_guest(Outcome::Unknown(Doubt::FailedDependency), true).into()
+            notice.to_guest(Outcome::Unknown(doubt(interface)), true).into()
         });
         let key = self.insert(Stream::new(Place::At(id), None));
         self.placed.insert(id, key);
@@ -246,6 +256,12 @@ impl Streams {
         {
             call.was_cut |= stream.sender.is_open();
         }
+    }
+
+    /// The guest has failed, so no answer that it had yet to end is whole.
+    pub(in crate::host::net) fn cut_parents_calls(&mut self) {
+        let open = Vec::from_iter(self.parents_calls.open.keys().copied());
+        open.into_iter().for_each(|key| self.note_hang_up(key));
     }
 
     /// Closes the attempts that the host answers, once their anchors have no more to say.
