@@ -218,12 +218,15 @@ impl Cluster {
     ///
     /// A next leader would start from the saved layers, or from those in the commit in flight, so the
     /// standby keeps those too until then. So it does those that only a fork names, unless they are lost.
+    /// And so it does the fallback of a program that has failed, since no owner keeps that any more.
     pub(super) fn warm(&mut self, id: ProgramId) {
         let Some(program @ Program { record, .. }) = self.fleet.program(id) else { return };
         let latest = &record.history.latest.checkpoint.layers;
         let Some(standby) = record.standby.filter(|_| !latest.is_empty()) else { return };
         let named = program.records().flat_map(|it| &it.history.latest.checkpoint.layers);
         let mut older = self.forks.inherited_layers(id, &self.fleet).unwrap_or_default();
+        let fallback = record.history.fallback.iter().filter(|_| record.outcome.is_some());
+        older.extend(fallback.flat_map(|it| &it.checkpoint.layers));
         older.retain(|layer| !self.audit.is_lacked_by(standby, &Object::Layer(id, *layer)));
         older.extend(named);
         older.retain(|layer| !latest.contains(layer));

@@ -245,8 +245,8 @@ impl Cluster {
             Subject::Module(_) => is_lost,
             Subject::Program(id) => {
                 self.do_without_files(id, is_lost, is_disputed);
-                // The standby must not go on trying to download what only a fork needs, and is lost.
-                if self.harmed(id).any(|it| it.spec.id != id) {
+                // The standby must not go on trying to download what is lost, if only a fork or a fallback needs it.
+                if self.harmed(id).any(|it| it.spec.id != id || it.record.outcome.is_some()) {
                     self.warm(id);
                 }
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())

@@ -141,3 +141,17 @@ fn two_programs_do_not_change_standbys_together_and_back_again() {
     // It is told once as the candidate, and once as the standby.
     assert_eq!((standbys, downloads(&world, "e2")), (["e1".into(), "e2".into()], 2));
 }
+
+#[test]
+fn an_owner_that_becomes_the_standby_of_its_failed_program_keeps_the_fallback_too() {
+    let mut world = World::with_programs(2, 2, 1);
+    let fallback = world.checkpoint("p0", &[1]);
+    world.pass(secs(1));
+    let latest = world.checkpoint("p0", &[2]);
+    world.pass(secs(1));
+    let id = world.incarnation("p0").program;
+    world.kill(&["e1"]);
+    world.end("p0", driftwood_protocol::control::Outcome::Failed("trap".into()));
+    world.pass(secs(1));
+    assert_eq!(world.node("e0").warm[&id], [fallback, latest].concat());
+}
