@@ -64,18 +64,18 @@ impl Trust {
         self.0.replace_with(&newer.0);
     }
 
-    /// Starts TLS, and checks that the server is `host`. Says whether it agreed to `protocol`.
+    /// Starts TLS, and checks that the server is `host`. Says which of `protocols` it agreed to.
     pub(crate) async fn secure(
         &self,
         host: &str,
-        protocol: Option<&str>,
+        protocols: &[&str],
         wire: &mut Wire,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Option<Vec<u8>>> {
         // Boxed, or every effect's task would carry the room for a handshake.
-        let (tls, is_agreed) =
-            Box::pin(Records::connect(&self.0.config(), host, protocol, &mut wire.bare())).await?;
+        let (tls, agreed) =
+            Box::pin(Records::connect(&self.0.config(), host, protocols, &mut wire.bare())).await?;
         wire.tls = Some(Box::new(tls));
-        Ok(is_agreed)
+        Ok(agreed)
     }
 }
 

@@ -2,7 +2,7 @@
 //! where servers insist on that: HTTP/2, and so gRPC, and PostgreSQL.
 //!
 //! A program's first bytes tell which. But in some protocols the server speaks first, and a program
-//! that is silent may also be stalled. So for a silent program the anchor offers HTTP/2, and the
+//! that is silent may also be stalled. So for a silent program the anchor offers both, and the
 //! server's reaction settles it. Nothing passes either way until then, so a wrong guess costs only
 //! another connection.
 
@@ -24,13 +24,14 @@ use crate::wire::Wire;
 const FIRST_BYTES_WAIT: Duration = Duration::from_millis(100);
 
 const HTTP2: &str = "h2";
+const POSTGRESQL: &str = "postgresql";
 
 /// How a client of each protocol begins. PostgreSQL's has a short length, and then major version 3
-/// or the code that cancels a query. `None` stands for any byte.
+/// or the code of a request, such as to cancel a query or to begin TLS. `None` stands for any byte.
 const OPENINGS: [(&str, &[Option<u8>]); 3] = [
     (HTTP2, &[Some(b'P'), Some(b'R'), Some(b'I'), Some(b' '), Some(b'*'), Some(b' ')]),
-    ("postgresql", &[Some(0), Some(0), None, None, Some(0), Some(3), Some(0)]),
-    ("postgresql", &[Some(0), Some(0), None, None, Some(4), Some(210), Some(22), Some(46)]),
+    (POSTGRESQL, &[Some(0), Some(0), None, None, Some(0), Some(3), Some(0)]),
+    (POSTGRESQL, &[Some(0), Some(0), None, None, Some(4), Some(210), Some(22)]),
 ];
 
 /// An HTTP/2 server begins with a short SETTINGS frame for stream 0.
@@ -38,37 +39,42 @@ const HTTP2_GREETING: &[Option<u8>] = &[Some(0), None, None, Some(4), Some(0), S
 
 /// The connection, and what the server has sent on it so far. Cancel safe.
 pub async fn dial(port: &Port, rule: &EgressRule, asker: Asker<'_>) -> io::Result<(Wire, Vec<u8>)> {
-    let offer = async |protocol| match port.hub.upstreams.offer(rule, asker, protocol).await {
-        Err(error) if is_refusal_of_protocol(&error) => {
-            port.hub.upstreams.offer(rule, asker, None).await
-        }
-        dialled => dialled,
-    };
     let protocol = match timeout(FIRST_BYTES_WAIT, port.until(spoken)).await {
         Ok(protocol) => protocol,
         Err(_) => {
-            let (mut wire, is_agreed) = offer(Some(HTTP2)).await?;
+            let (mut wire, agreed) = offer(port, rule, asker, &[HTTP2, POSTGRESQL]).await?;
             let mut received = Vec::new();
-            if !is_agreed {
+            if agreed.as_deref() != Some(HTTP2.as_bytes()) {
                 return Ok((wire, received));
             }
-            let (protocol, is_open) = tokio::select! {
+            let is_right = tokio::select! {
                 biased;
-                protocol = port.until(spoken) => (protocol, true),
-                is_greeted = hear_other_greeting(&mut wire, &mut received) => match is_greeted {
-                    // A proxy has agreed to HTTP/2 for a server that knows nothing of it.
-                    true => (None, true),
-                    false => (None, false),
-                },
+                protocol = port.until(spoken) => protocol == Some(HTTP2),
+                is_other = may_be_other_than_http2(&mut wire, &mut received) => is_other?,
             };
-            if protocol == Some(HTTP2) && is_open {
+            if is_right {
                 return Ok((wire, received));
             }
             close(wire);
-            if is_open { protocol } else { port.until(spoken).await }
+            port.until(spoken).await
         }
     };
-    Ok((offer(protocol).await?.0, Vec::new()))
+    Ok((offer(port, rule, asker, protocol.as_slice()).await?.0, Vec::new()))
+}
+
+/// Names none if the server refuses them all.
+async fn offer(
+    port: &Port,
+    rule: &EgressRule,
+    asker: Asker<'_>,
+    protocols: &[&str],
+) -> io::Result<(Wire, Option<Vec<u8>>)> {
+    match port.hub.upstreams.offer(rule, asker, protocols).await {
+        Err(error) if is_refusal_of_protocol(&error) => {
+            port.hub.upstreams.offer(rule, asker, &[]).await
+        }
+        dialled => dialled,
+    }
 }
 
 /// The protocol to name, if any, once the program's output tells.
@@ -87,15 +93,20 @@ fn spoken(stream: &mut Stream) -> Option<Option<&'static str>> {
     }
 }
 
-/// False if the server, which has said nothing or spoken HTTP/2, has grown tired of waiting.
-async fn hear_other_greeting(wire: &mut Wire, received: &mut Vec<u8>) -> bool {
+/// A proxy agrees to HTTP/2 for whatever is behind it. So another greeting, or a hang-up with none, is
+/// for the program, which may be waiting for it. False once a server of HTTP/2 has grown tired of waiting.
+async fn may_be_other_than_http2(wire: &mut Wire, received: &mut Vec<u8>) -> io::Result<bool> {
     const RECEIVED_BYTES_MAX: usize = 4 << 10;
-    while received.len() < RECEIVED_BYTES_MAX && outside::read_more(wire, received).await.is_ok() {
-        if !agrees(received, HTTP2_GREETING) {
-            return true;
+    while received.len() < RECEIVED_BYTES_MAX {
+        match outside::read_more(wire, received).await {
+            Ok(()) if agrees(received, HTTP2_GREETING) => {}
+            Ok(()) => return Ok(true),
+            Err(_) if received.len() >= HTTP2_GREETING.len() => break,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(true),
+            Err(error) => return Err(error),
         }
     }
-    false
+    Ok(false)
 }
 
 fn agrees(bytes: &[u8], pattern: &[Option<u8>]) -> bool {

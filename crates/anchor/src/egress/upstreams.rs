@@ -49,25 +49,28 @@ impl Upstreams {
 
     /// Waits for as long as the asker has used up its share of the ports to that server.
     pub async fn dial(&self, rule: &EgressRule, asker: Asker<'_>) -> io::Result<Wire> {
-        Ok(self.offer(rule, asker, None).await?.0)
+        Ok(self.offer(rule, asker, &[]).await?.0)
     }
 
-    /// Dials, and names `protocol` in the handshake of TLS. Also says whether the server agreed to it.
+    /// Dials, and names `protocols` in the handshake of TLS. Also says which the server agreed to.
     pub async fn offer(
         &self,
         rule: &EgressRule,
         asker: Asker<'_>,
-        protocol: Option<&str>,
-    ) -> io::Result<(Wire, bool)> {
+        protocols: &[&str],
+    ) -> io::Result<(Wire, Option<Vec<u8>>)> {
         let (to, authority) = (&rule.to, rule.to.authority());
         let mut time_left = CONNECT_TIMEOUT;
         let mut wire = match rule.public_only {
             true => self.connect_in_public(&authority, asker, &mut time_left).await?,
             false => self.connect(&authority, asker, &mut time_left).await?,
         };
-        let is_agreed = to.scheme.is_encrypted()
-            && within(&mut time_left, self.trust.secure(&to.host, protocol, &mut wire)).await??;
-        Ok((wire, is_agreed))
+        if !to.scheme.is_encrypted() {
+            return Ok((wire, None));
+        }
+        let agreed = within(&mut time_left, self.trust.secure(&to.host, protocols, &mut wire));
+        let agreed = agreed.await??;
+        Ok((wire, agreed))
     }
 
     async fn connect_in_public(

@@ -1,9 +1,12 @@
 //! What the anchor names in the handshake of a `tls://` rule, whoever speaks first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_net::Socket;
-use driftwood_protocol::stream::Opening;
+use driftwood_protocol::stream::{Ending, Opening};
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::raw::with_certificate;
@@ -13,6 +16,11 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const SETTINGS: &[u8] = b"\0\0\0\x04\0\0\0\0\0";
 const GET: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
 const STARTUP: &[u8] = b"\0\0\0\x09\0\x03\0\0\0";
+const ASK_FOR_TLS: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
+
+async fn soon<T>(event: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), event).await.expect("it never came")
+}
 
 /// The next connection whose handshake agrees on `agreed`, at a server that knows these protocols.
 async fn accept(server: &mut Server, tls: &TlsAcceptor, known: &[&str], agreed: &str) -> Peer {
@@ -20,7 +28,7 @@ async fn accept(server: &mut Server, tls: &TlsAcceptor, known: &[&str], agreed: 
     config.alpn_protocols = known.iter().map(|it| Vec::from(*it)).collect();
     let tls = TlsAcceptor::from(Arc::new(config));
     loop {
-        let Socket { reader, writer, .. } = server.accept().await.0;
+        let Socket { reader, writer, .. } = soon(server.accept()).await.0;
         if let Ok(secured) = tls.accept(tokio::io::join(reader, writer)).await
             && secured.get_ref().1.alpn_protocol().unwrap_or_default() == agreed.as_bytes()
         {
@@ -38,6 +46,7 @@ async fn the_protocol_that_a_program_begins_with_is_named_unless_the_server_refu
         (PREFACE, &["other"], ""),
         (GET, &["h2", "http/1.1"], ""),
         (STARTUP, &["postgresql"], "postgresql"),
+        (ASK_FOR_TLS, &["postgresql"], "postgresql"),
         (b"\0", &["h2", "postgresql"], ""),
     ] {
         let (mut server, rule) = rig.server("tls://localhost").await;
@@ -60,7 +69,7 @@ async fn a_program_that_is_slow_to_speak_gets_the_right_protocol_and_nothing_of_
         let mut upstream = accept(&mut server, &tls, &["h2"], "h2").await;
         upstream.write(SETTINGS).await;
         if !is_patient {
-            tokio::io::AsyncWriteExt::shutdown(&mut upstream.0.writer).await.unwrap();
+            upstream.0.writer.shutdown().await.unwrap();
             _ = upstream.read_to_end().await;
         }
         executor.write(serial, first);
@@ -80,16 +89,34 @@ async fn a_program_that_is_slow_to_speak_gets_the_right_protocol_and_nothing_of_
 async fn a_server_that_speaks_first_is_heard_whatever_it_makes_of_the_offer() {
     let (rig, tls) = with_certificate().await;
     let mut executor = rig.executor().await;
-    for known in [&[][..], &["imap"], &["h2"]] {
+    // The last is a proxy, which agrees for whatever is behind it.
+    for (known, agreed) in [(&[][..], ""), (&["imap"], ""), (&["h2"], "h2")] {
         let (mut server, rule) = rig.server("tls://localhost").await;
         let serial = executor.open(Opening::Raw(rule));
-        let mut behind_proxy;
-        if known == ["h2"] {
-            behind_proxy = accept(&mut server, &tls, known, "h2").await;
-            behind_proxy.write("* OK").await;
-        }
-        let mut upstream = accept(&mut server, &tls, known, "").await;
+        let mut upstream = accept(&mut server, &tls, known, agreed).await;
         upstream.write("* OK ready").await;
-        assert_eq!(executor.read(serial, 10).await, b"* OK ready");
+        assert_eq!(soon(executor.read(serial, 10)).await, b"* OK ready");
     }
+}
+
+#[tokio::test]
+async fn a_program_that_waits_for_a_greeting_hears_that_a_proxy_has_hung_up() {
+    let (rig, tls) = with_certificate().await;
+    let mut executor = rig.executor().await;
+    let (mut server, rule) = rig.server("tls://localhost").await;
+    let serial = executor.open(Opening::Raw(rule));
+    let mut proxy = accept(&mut server, &tls, &["h2"], "h2").await;
+    proxy.0.writer.shutdown().await.unwrap();
+    assert_eq!(soon(executor.read_to_end(serial)).await, (String::new(), Ending::Clean));
+}
+
+#[tokio::test]
+async fn postgresql_is_named_for_a_program_that_is_slow_to_speak() {
+    let (rig, tls) = with_certificate().await;
+    let mut executor = rig.executor().await;
+    let (mut server, rule) = rig.server("tls://localhost").await;
+    let serial = executor.open(Opening::Raw(rule));
+    let mut upstream = accept(&mut server, &tls, &["postgresql"], "postgresql").await;
+    executor.write(serial, STARTUP);
+    assert_eq!(upstream.read(STARTUP.len()).await, STARTUP);
 }

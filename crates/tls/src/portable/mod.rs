@@ -32,18 +32,18 @@ impl Records {
         Ok(shake_hands(connection.into(), &secrets, stream).await?.0)
     }
 
-    /// Starts TLS, and checks that the server is `host`. Also says whether it agreed to `protocol`,
-    /// which is offered by ALPN.
+    /// Starts TLS, and checks that the server is `host`. Also says which of `protocols`, which are
+    /// offered by ALPN, it agreed to.
     pub async fn connect(
         config: &ClientConfig,
         host: &str,
-        protocol: Option<&str>,
+        protocols: &[&str],
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<(Self, bool)> {
+    ) -> io::Result<(Self, Option<Vec<u8>>)> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let (mut config, secrets) = (config.clone(), Arc::<TrafficSecrets>::default());
         (config.enable_secret_extraction, config.key_log) = (true, secrets.clone());
-        config.alpn_protocols = Vec::from_iter(protocol.map(Vec::from));
+        config.alpn_protocols = protocols.iter().copied().map(Vec::from).collect();
         let connection = ClientConnection::new(config.into(), name).map_err(invalid)?;
         shake_hands(connection.into(), &secrets, stream).await
     }
@@ -54,7 +54,7 @@ async fn shake_hands(
     mut connection: Connection,
     secrets: &TrafficSecrets,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<(Records, bool)> {
+) -> io::Result<(Records, Option<Vec<u8>>)> {
     let (mut received, mut count) = (Vec::new(), 0);
     send_pending(&mut connection, stream).await?;
     while connection.is_handshaking() {
@@ -75,12 +75,12 @@ async fn shake_hands(
         handled.and(send_pending(&mut connection, stream).await)?;
     }
     let is_client = matches!(connection, Connection::Client(_));
-    let has_protocol = connection.alpn_protocol().is_some();
+    let agreed = connection.alpn_protocol().map(Vec::from);
     let extracted = connection.dangerous_extract_secrets().map_err(invalid)?;
     let [client, server] = std::mem::take(&mut *secrets.0.lock());
     let (ours, theirs) = if is_client { (client, server) } else { (server, client) };
     let (sending, receiving) = (Keys::new(extracted.tx, ours)?, Keys::new(extracted.rx, theirs)?);
-    Ok((Records::new(sending, receiving, is_client, &received), has_protocol))
+    Ok((Records::new(sending, receiving, is_client, &received), agreed))
 }
 
 fn handle_record(connection: &mut Connection, mut record: &[u8]) -> io::Result<()> {

@@ -50,7 +50,7 @@ async fn pairs() -> Vec<(Records, Connection)> {
 
         let (mut near, far) = tokio::io::duplex(1 << 16);
         let theirs = TlsAcceptor::from(Arc::new(server)).accept(far);
-        let (ours, theirs) = tokio::join!(Records::connect(&client, "a", None, &mut near), theirs);
+        let (ours, theirs) = tokio::join!(Records::connect(&client, "a", &[], &mut near), theirs);
         let (mut ours, (_, theirs)) = (ours.unwrap().0, theirs.unwrap().into_inner());
         let mut tickets = Vec::new();
         near.read_to_end(&mut tickets).await.unwrap();
