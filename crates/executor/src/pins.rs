@@ -42,8 +42,14 @@ struct Standby {
     due_since: Option<Instant>,
     /// What the controller was last told: whether the layers are on disk.
     reported: Option<bool>,
-    /// How many bytes of them the cache had no room for.
-    excess_bytes: u64,
+    /// Those that were found good in the store, and that the cache had no room for.
+    excess: Vec<Layer>,
+}
+
+impl Standby {
+    fn excess_bytes(&self) -> u64 {
+        self.excess.iter().map(|layer| layer.bytes).sum()
+    }
 }
 
 #[derive(Default)]
@@ -165,7 +171,7 @@ impl Pins {
     pub fn handle_dropped(&self, program: ProgramId, layer: Layer) {
         let mut wanted = self.wanted.lock();
         let Some(standby) = wanted.fetched.get_mut(&program) else { return };
-        standby.excess_bytes += layer.bytes;
+        standby.excess.push(layer);
         if standby.reported.replace(false) != Some(false) {
             self.layers.auditor.outbox.report(Report::Warmed(program, false));
         }
@@ -242,12 +248,14 @@ impl Pins {
         if let Some((program, layers, drafts)) = parts {
             self.layers.assemble(program, &layers, drafts).await;
         }
-        let (cache, mut excess_bytes) = (&self.layers.cache, 0);
+        let (cache, mut excess) = (&self.layers.cache, Vec::new());
         let download_all = async {
             for object in objects.iter().filter(|object| !cache.contains(&object.key())) {
-                self.layers.auditor.warm(object).await.ok()?;
+                if !self.still_has_no_room(object) {
+                    self.layers.auditor.warm(object).await.ok()?;
+                }
                 if let (Object::Layer(_, layer), false) = (object, cache.contains(&object.key())) {
-                    excess_bytes += layer.bytes;
+                    excess.push(*layer);
                 }
             }
             Some(())
@@ -268,13 +276,19 @@ impl Pins {
         if !is_current && standby.reported == Some(false) {
             return;
         }
-        (standby.excess_bytes, standby.due_since) =
-            (excess_bytes, (!is_current).then(Instant::now));
+        (standby.excess, standby.due_since) = (excess, (!is_current).then(Instant::now));
         // An executor that was given no cache is not expected to keep anything.
-        let is_warm = !cache.keeps_copies() || (is_verified && excess_bytes == 0);
+        let is_warm = !cache.keeps_copies() || (is_verified && standby.excess.is_empty());
         if standby.reported.replace(is_warm) != Some(is_warm) {
             self.layers.auditor.outbox.report(Report::Warmed(program, is_warm));
         }
+    }
+
+    /// Each checkpoint names its base again, which would be downloaded each time only to be thrown away.
+    fn still_has_no_room(&self, object: &Object) -> bool {
+        let Object::Layer(program, layer) = object else { return false };
+        layer.bytes > self.layers.cache.free_bytes()
+            && self.wanted.lock().fetched.get(program).is_some_and(|it| it.excess.contains(layer))
     }
 
     /// Deletes layers that the wanted ones have replaced. Newer ones may be about to count.
@@ -293,7 +307,7 @@ impl Pins {
         self.report_leftovers();
         let Wanted { fetched, modules, changed, .. } = &mut *self.wanted.lock();
         let free_bytes = self.layers.cache.free_bytes();
-        let may_fit = fetched.iter().filter(|(_, it)| it.excess_bytes <= free_bytes);
+        let may_fit = fetched.iter().filter(|(_, it)| it.excess_bytes() <= free_bytes);
         changed.extend(may_fit.map(|(&program, _)| Subject::Program(program)));
         changed.extend(modules.iter().cloned().map(Subject::Module));
     }
@@ -371,6 +385,32 @@ mod tests {
         assert!(pins.wanted.lock().changed.contains(&Subject::Program(PROGRAM)));
         pins.download(Subject::Program(PROGRAM)).await;
         assert!(cache.contains(&key));
+    }
+
+    #[tokio::test]
+    async fn a_base_that_has_no_room_is_not_downloaded_again_for_each_checkpoint() {
+        // SAFETY: there is no memory, and none is reserved.
+        let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
+        let object = tracker.capture(&[], vec![7; 1000]).encode();
+        let base = Layer { bytes: object.len() as u64, ..layer(5) };
+        let dir = tempfile::tempdir().unwrap();
+        let pins = pins(&dir).await;
+        let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
+        cache.store().put(&key, object).await.unwrap();
+        let filler = (base.bytes / 2..cache.free_bytes()).map(|_| 0).collect();
+        cache.insert("filler", filler, Trust::Verified).await;
+
+        for _ in 0..2 {
+            pins.fetch(PROGRAM, vec![base], Vec::new());
+            pins.download(Subject::Program(PROGRAM)).await;
+            pins.wanted.lock().changed.clear();
+            pins.sweep();
+            let wanted = pins.wanted.lock();
+            assert_eq!((wanted.fetched[&PROGRAM].reported, wanted.changed.len()), (Some(false), 0));
+            drop(wanted);
+            // A second download would fail, and be tried again at the next sweep.
+            cache.store().bar(Some("it was read already".into()));
+        }
     }
 
     #[tokio::test]
