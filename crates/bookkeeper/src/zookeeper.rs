@@ -43,7 +43,7 @@ use crate::{
 const ROOT: &str = "/ledgers";
 pub const INSTANCE: &str = "/ledgers/INSTANCEID";
 pub const AVAILABLE: &str = "/ledgers/available";
-const READ_ONLY: &str = "/ledgers/available/readonly";
+pub const READ_ONLY: &str = "/ledgers/available/readonly";
 const COOKIES: &str = "/ledgers/cookies";
 const BOOTS: &str = "/bookie-boots";
 pub const FAILING_SUFFIX: &[u8] = b"\nfailing";

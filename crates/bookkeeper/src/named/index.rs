@@ -33,7 +33,8 @@ use super::losses::{LOSSES, add_notice};
 use super::progress::PROGRESS;
 use crate::proto::ledger::Ledger;
 use crate::zookeeper::{
-    AVAILABLE, FAILING_SUFFIX, PERSISTENT, applied, boot_path, if_exists, read_children, read_data,
+    AVAILABLE, FAILING_SUFFIX, PERSISTENT, READ_ONLY, applied, boot_path, if_exists, read_children,
+    read_data,
 };
 use crate::{Bookie, Error, LedgerId, Version, ZooKeeper};
 
@@ -190,7 +191,8 @@ impl Index for ZooKeeper {
                 let mut multi = zk.new_multi_writer();
                 for member in members {
                     multi.add_check_version(&boot_path(&member.address), member.boot.0)?;
-                    multi.add_check_version(&format!("{AVAILABLE}/{}", member.address), -1)?;
+                    let list = if member.is_writable() { AVAILABLE } else { READ_ONLY };
+                    multi.add_check_version(&format!("{list}/{}", member.address), -1)?;
                 }
                 multi.add_delete(&reservation_path(id), None)?;
                 multi.add_create(&reservation_path(next), &[], &EPHEMERAL)?;

@@ -48,7 +48,11 @@ impl NamedLedgers {
         list_age: Duration,
     ) -> Result<(), Error> {
         let bookie_list = self.client.bookie_list_within(list_age).await?;
-        let writable: Vec<_> = bookie_list.iter().filter(|it| it.is_writable()).collect();
+        // A leader writes an empty one before it deletes anything, and deleting is how room is made.
+        let has_room = |it: &&Bookie| {
+            it.is_writable() || entries.is_empty() && it.state == BookieState::ReadOnly
+        };
+        let writable: Vec<_> = bookie_list.iter().filter(has_room).collect();
         if writable.len() < self.copies {
             let full = bookie_list.iter().filter(|it| it.state == BookieState::ReadOnly).count();
             return Err(

@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use driftwood_checkpoint::Generation;
 use driftwood_controller::view::Inspection;
 use driftwood_lab::{Load, Role, Workload, wait, with_own_mounts};
 
@@ -47,6 +48,11 @@ fn fill_with_a_foreign_file(rig: &Rig, node: &str) -> Result<PathBuf> {
     Ok(path)
 }
 
+fn generations(rig: &Rig) -> Result<Vec<Generation>> {
+    let sightings = rig.runtime.block_on(rig.store.generations())?;
+    Ok(sightings.into_iter().map(|it| it.generation).collect())
+}
+
 #[test]
 fn a_full_store_holds_checkpoints_up_says_so_loses_nothing_and_recovers_by_itself() -> Result<()> {
     with_own_mounts(|| {
@@ -78,6 +84,16 @@ fn a_full_store_holds_checkpoints_up_says_so_loses_nothing_and_recovers_by_itsel
         executors.iter().try_for_each(|it| cluster.wipe(it).and_then(|()| cluster.restart(it)))?;
         load.wait_until_served()?;
         assert_eq!(layers()?, held_up);
+
+        // Deleting is how room is made, so a new leader must not need any before it may delete.
+        let controllers = cluster.names(Role::Controller)?;
+        cluster.kill_all(&controllers)?;
+        let by_the_old_leader = generations(&rig)?;
+        assert!(!by_the_old_leader.is_empty());
+        controllers.iter().try_for_each(|it| cluster.restart(it))?;
+        wait::until("the new leader to delete what the old one wrote", || {
+            Ok(generations(&rig)?.iter().all(|it| !by_the_old_leader.contains(it)))
+        })?;
 
         // This one has no room to start until it has deleted what is no longer wanted.
         cluster.kill(NODES[0])?;
