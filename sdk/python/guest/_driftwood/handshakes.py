@@ -135,6 +135,11 @@ def connect_ex(sock: socket.socket, address: object, /) -> int:
     return _connect_ex(sock, address)
 
 
+def detach(sock: socket.socket) -> int:
+    _drop_reply(sock.fileno())
+    return _detach(sock)
+
+
 def _real_close(sock: socket.socket) -> None:
     _drop_reply(sock.fileno())
     _close(sock)
@@ -145,4 +150,5 @@ _recv = _replacing(recv)
 _recv_into = _replacing(recv_into)
 _connect = _replacing(connect)
 _connect_ex = _replacing(connect_ex)
+_detach = _replacing(detach)
 _close = _replacing(_real_close)

@@ -174,7 +174,7 @@ class _Connection:
         raise NotImplementedError
 
     cipher = compression = shared_ciphers = selected_alpn_protocol = version = verify_client_post_handshake = _nothing
-    getpeercert = get_channel_binding = get_unverified_chain = get_verified_chain = _nothing
+    get_channel_binding = get_unverified_chain = get_verified_chain = _nothing
 
 
 class _OverSocket(_Connection):
@@ -190,6 +190,20 @@ class _OverSocket(_Connection):
 
     def pending(self) -> int:
         return 0
+
+    def getpeercert(self, binary_form: bool = False, /) -> dict[str, object] | None:
+        """All that is known of it: the anchor has checked the name that was dialled. boto3 checks again."""
+        if binary_form or self.server_side:
+            return None
+        self.do_handshake()
+        address = self.shutdown().getpeername()[0]
+        name = self.server_hostname or address
+        try:
+            is_dialled = any(found[4][0] == address for found in socket.getaddrinfo(name, None))
+        except OSError:
+            is_dialled = False
+        kind = "IP Address" if name == address else "DNS"
+        return {"subjectAltName": ((kind, name),) if is_dialled else ()}
 
     def _ask(self) -> str:
         return handshakes.refusal(self.shutdown())
@@ -215,7 +229,7 @@ class _OverBuffers(_Connection):
         self._incoming, self._outgoing = incoming, outgoing
         self._hello: handshakes.Hello | None = None
 
-    shutdown = _nothing
+    getpeercert = shutdown = _nothing
 
     def pending(self) -> int:
         return self._incoming.pending

@@ -79,6 +79,24 @@ def case_tls_cannot_begin_inside_the_anchors():
     assert "in use already" in str(error_of(lambda: ssl.create_default_context().wrap_socket(tunnel, server_hostname="far")))
 
 
+def case_the_certificate_has_only_the_name_that_the_anchor_has_checked():
+    for name, names in [("localhost", (("DNS", "localhost"),)), ("other.invalid", ())]:
+        with ssl.create_default_context().wrap_socket(socket.create_connection(SECURE), server_hostname=name) as secured:
+            assert (secured.getpeercert(), secured.getpeercert(True)) == ({"subjectAltName": names}, None)
+
+
+def case_an_abandoned_handshake_leaves_nothing_for_the_next_socket_with_its_descriptor():
+    outgoing, abandoned = ssl.MemoryBIO(), socket.create_connection(SECURE)
+    buffered = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="localhost")
+    error_of(buffered.do_handshake)
+    abandoned.sendall(outgoing.read())
+    os.close(descriptor := abandoned.detach())
+    with socket.create_connection(PLAIN) as plain:
+        plain.sendall(b"echo")
+        plain.shutdown(socket.SHUT_WR)
+        assert (plain.fileno(), plain.makefile("rb").read()) == (descriptor, b"echo")
+
+
 def case_a_full_tmp_has_no_space_until_some_is_freed():
     def fill(file):
         while True:
