@@ -24,6 +24,8 @@ No byte passes either way until it is settled, so dialling again is invisible to
 
 grpc-go's health check, against a real gRPC server behind `tls://`, failed at 0.3.0 with "error reading server preface", and now says `SERVING`. PostgreSQL was tried only with a mock.
 
+[A review](review-of-layers-disks-anchors-and-python.md) has since added `postgresql` to the guess, and passes on whatever such a proxy does.
+
 ## What it costs
 
 The anchor waits up to 100 ms for the first bytes before it guesses, so a protocol in which the server speaks first begins that much later.
