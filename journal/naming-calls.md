@@ -49,8 +49,8 @@ If a later version has none of this, its calls go unnamed, and are treated as be
 | Go on guessing | That is the bug. |
 | **The content is the name, and a second call with that name spoils it** | |
 
-The price falls on an unnamed guest that samples one prompt under a rate limit: it gets a 424 where it used to get an answer. One case is left. If a call is forgotten after 512 others, and
-a like call has failed since, the first one's repeat can take the second one's place. The server then still gets no more calls than the program made.
+The price falls on an unnamed guest that samples one prompt under a rate limit: it gets a 424 where it used to get an answer. A call that has been forgotten, after 512 others,
+was left as a gap, which [a review closed](review-of-calls.md#what-broke).
 
 Modules of level 1 keep the old matching, in `guessed.rs`, because their journals replay only with it. That is 170 lines which can never change.
 

@@ -154,6 +154,27 @@ fn a_post_of_mcp_is_sent_once_unless_its_rule_says_that_it_is_idempotent() {
     }
 }
 
+/// Level 1 leaves such an attempt behind if its anchors are stopped first. So does a change of the rule.
+#[test]
+fn a_second_attempt_at_a_post_of_mcp_that_an_earlier_incarnation_left_waiting_is_not_sent() {
+    let mut idempotent = spec();
+    idempotent.egress[0].retry = Retry::Idempotent;
+    let guest = &mut ScriptedGuest::with(idempotent, DISRUPTIONS[0]);
+    let [mcp, other] = [(); 2].map(|()| guest.connect("model:80").unwrap());
+    guest.write(mcp, &REQUEST.replace("Content", "Mcp-Session-Id: a\r\nContent")).unwrap();
+    guest.write(other, REQUEST).unwrap();
+    guest.lose_anchor(ANCHOR);
+    guest.run_until_idle();
+    guest.spec.egress = spec().egress;
+    for _ in 0..2 {
+        guest.crash(Default::default());
+        guest.run_until_idle();
+    }
+    guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+    assert_error(guest.read(mcp), "424");
+    assert_eq!((effect(guest, egress(OTHER_ANCHOR, 1)).1, guest.peers.len()), (REQUEST.into(), 1));
+}
+
 #[test]
 fn a_program_that_is_set_back_gives_new_effects_new_keys_and_keeps_those_under_way() {
     // The second has a module of level 1.

@@ -86,6 +86,40 @@ fn the_next_attempt_takes_a_call_over_wherever_its_anchor_died() {
 }
 
 #[test]
+fn a_request_longer_than_a_window_goes_on_at_the_byte_that_the_guest_has_reached() {
+    let request = String::from_iter((0..200_000).map(|number| format!("{number:07}")));
+    let guest = &mut ScriptedGuest::new();
+    let mut stream = attempt(guest, ANCHOR, (1, 1), &request);
+    let (fd, mut read) = (accept(guest).unwrap(), String::new());
+    for (number, until) in [(2, 300_000), (3, 1_200_000), (4, request.len())] {
+        while read.len() < until {
+            read += &guest.read(fd).unwrap();
+        }
+        guest.lose_anchor(stream.anchor);
+        stream = attempt(guest, Boot(0x100 + u64::from(number)), (1, number), &request);
+    }
+    assert!(read == request && guest.read(fd) == Err(AGAIN));
+    guest.write(fd, ANSWER).unwrap();
+    assert_eq!(guest.peer(stream).read(), ANSWER);
+}
+
+#[test]
+fn a_parked_call_holds_up_new_code_and_breaks_in_a_fork() {
+    let guest = &mut ScriptedGuest::new();
+    let (_, fd) = begin(guest, 1);
+    guest.lose_anchor(ANCHOR);
+    assert_eq!((guest.read(fd), guest.program.is_between_turns()), (Err(AGAIN), false));
+
+    guest.program = guest.replay_on(&guest.code).unwrap();
+    let (spec, world) = (guest.spec.clone(), guest.world.clone());
+    guest.program.fork(&spec);
+    guest.program.tap_console();
+    guest.program.go_live(world, None);
+    assert_eq!(guest.read(fd), Err(RESET));
+    assert_eq!(guest.run_until_idle(), Step::Blocked { until: None });
+}
+
+#[test]
 fn a_later_attempt_takes_over_from_a_silent_anchor_and_an_earlier_one_takes_nothing() {
     under_every_disruption(|guest| {
         let (silent, fd) = begin(guest, 1);

@@ -432,6 +432,17 @@ impl Connection {
         self.rule.retry == Retry::Default && keys.tag.is_some() && is_mcp_post(&request.bytes)
     }
 
+    /// Level 1 may have left such a request waiting for an anchor, to be sent again.
+    pub fn call_off_second_attempt(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
+        if let Answer::Awaited(Effect { request, stream, sends: 2.., .. }) = &self.answer
+            && matches!(streams.get(*stream).place, Place::Unrouted { .. })
+            && self.is_sent_once(request, keys)
+        {
+            streams.sever(*stream);
+            self.advance(streams, keys);
+        }
+    }
+
     fn send(
         &self,
         request: &Request,

@@ -58,6 +58,11 @@ impl Net {
 
     pub(super) fn set_key_tag(&mut self, tag: u64) {
         self.keys.tag = Some(tag);
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                connection.call_off_second_attempt(&mut self.streams, &mut self.keys);
+            }
+        }
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {

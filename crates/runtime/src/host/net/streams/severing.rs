@@ -43,7 +43,7 @@ impl Streams {
     }
 
     /// An effect that is broken in this way is not sent again.
-    pub(super) fn sever(&mut self, key: Key) {
+    pub(in crate::host::net) fn sever(&mut self, key: Key) {
         let stream = self.touch(key);
         let place = stream.place;
         if !matches!(place, Place::Dead { .. }) {
