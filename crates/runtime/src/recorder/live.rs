@@ -1,5 +1,6 @@
 //! Recording: what is admitted and when, and where chunks are cut.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -127,10 +128,10 @@ impl Recorder {
             return;
         }
         if let Hold::Released { refused } = hold {
-            for key in refused {
-                if let Some(stream) = self.state.host.net.streams.held_effect(key) {
-                    self.admit_own(Record::Network(Arrival::Refuse(stream)));
-                }
+            let streams = &self.state.host.net.streams;
+            let refused = refused.iter().flat_map(|key| streams.held_effects_like(key));
+            for stream in BTreeSet::from_iter(refused) {
+                self.admit_own(Record::Network(Arrival::Refuse(stream)));
             }
         }
         self.admit_own(Record::Network(Arrival::Hold(hold.is_held())));

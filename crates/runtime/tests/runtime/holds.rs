@@ -47,6 +47,22 @@ fn a_release_sends_what_waits_but_nothing_that_was_abandoned_or_refused() {
 }
 
 #[test]
+fn a_refused_effect_that_was_made_again_under_a_new_key_is_refused_too() {
+    under_every_disruption(|guest| {
+        set_hold(guest, Hold::Held);
+        let [_, first] = ["/earlier", "/pay"].map(|it| post(guest, "model:80", it, ""));
+        let refused = vec![guest.program.streams()[1].key.clone().unwrap()];
+        guest.close(first);
+        let second = post(guest, "model:80", "/pay", "");
+        set_hold(guest, Hold::Released { refused });
+
+        assert_eq!(guest.peers.len(), 1, "the payment has left");
+        assert!(effect(guest, egress(ANCHOR, 1)).1.starts_with("POST /earlier"));
+        assert!(guest.read(second).unwrap().starts_with("HTTP/1.1 403"));
+    });
+}
+
+#[test]
 fn an_sdk_that_times_out_for_ever_while_it_is_held_fills_nothing_and_its_last_try_is_sent() {
     let guest = &mut ScriptedGuest::new();
     set_hold(guest, Hold::Held);

@@ -4,6 +4,7 @@
 //! dropped at once, so that it is never sent and takes up no room.
 
 use driftwood_protocol::Frame;
+use driftwood_protocol::egress::is_earlier_key;
 use driftwood_protocol::stream::Opening;
 
 use super::{Key, Streams};
@@ -19,10 +20,19 @@ impl Streams {
         self.is_held && matches!(stream.place, Place::Unrouted { .. })
     }
 
-    /// The stream of the waiting effect that has this key.
-    pub fn held_effect(&self, wanted: &str) -> Option<Key> {
-        let is_wanted = |stream: &Stream| matches!(stream.opening.as_deref(), Some(Opening::Effect { key, .. }) if key == wanted);
-        self.all.iter().find(|(_, it)| self.is_holding(it) && is_wanted(it)).map(|(key, _)| *key)
+    /// The stream of the waiting effect that has this key. If the guest has given that up, then those
+    /// of all that it has made since, as any may be the same under a new key.
+    pub fn held_effects_like(&self, wanted: &str) -> Vec<Key> {
+        let held = self.all.iter().filter(|(_, it)| self.is_holding(it));
+        let effects = held.filter_map(|(stream, it)| match it.opening.as_deref()? {
+            Opening::Effect { key, .. } => Some((*stream, key)),
+            _ => None,
+        });
+        let mut since = Vec::from_iter(effects.filter(|(_, key)| !is_earlier_key(key, wanted)));
+        if since.iter().any(|(_, key)| *key == wanted) {
+            since.retain(|(_, key)| *key == wanted);
+        }
+        since.into_iter().map(|(stream, _)| stream).collect()
     }
 
     pub(super) fn set_held(&mut self, is_held: bool) {
