@@ -1,6 +1,9 @@
 package main
 
-import "os"
+import (
+	"bytes"
+	"os"
+)
 
 // What /tmp/notes held when the program started.
 var foundAtStart []byte
@@ -22,6 +25,9 @@ func appendNote(text string) (string, error) {
 // openNotes reads the notes as a program reads its database, and adds $NOTE_AT_START to them.
 func openNotes() {
 	foundAtStart, _ = os.ReadFile("/tmp/notes")
+	if !bytes.HasSuffix(foundAtStart, []byte(os.Getenv("NOTES_MUST_END"))) {
+		trap()
+	}
 	if note := os.Getenv("NOTE_AT_START"); note != "" {
 		appendNote(note)
 	}

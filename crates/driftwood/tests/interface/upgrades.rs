@@ -293,3 +293,20 @@ fn new_code_starts_with_the_files_as_the_old_code_left_them_and_a_refusal_change
     assert_eq!(user.ask("compare")?, "true");
     Ok(())
 }
+
+#[test]
+fn new_code_is_judged_by_the_files_as_they_are_handed_over_and_not_by_half_written_ones()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let mut idle = User::connect(&cluster.start("probe", "idle", &[])?, "anchor-0")?;
+    deploy(&cluster, "env.NOTE_AT_END = ')'")?;
+    let mut writer = User::connect(&cluster.start("probe", "writer", &[])?, "anchor-0")?;
+    assert_eq!([idle.ask("note (half")?, writer.ask("note (half")?], ["(half"; 2]);
+
+    deploy(&cluster, "env.NOTES_MUST_END = ')'")?;
+    cluster.cli(&["upgrade", "writer"])?;
+    assert_eq!(writer.ask("found")?, "(half)");
+    assert!(refusal(&cluster, &["upgrade", "idle"]).contains("new code"));
+    assert_eq!(idle.ask("note !")?, "(half!");
+    Ok(())
+}

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! New code is started early, with a copy of `/tmp`, so that users do not wait for that. If the old code
-//! has changed its files by the time that it hands over, the new code is started again with those.
+//! has changed its files by the time that it hands over, the new code is started again with those. That also
+//! goes for new code that has failed on the copy, in which a file may have been half written.
 //!
 //! Nothing here is durable. If the incarnation ends in any other way, the upgrade has not happened.
 
@@ -36,6 +37,8 @@ pub struct Upgrade {
     /// What the old code has handed over so far.
     files: Vec<Bytes>,
     legacy: Vec<Bytes>,
+    /// Why the new code did not start with the early copy.
+    false_start: Option<NotUpgraded>,
 }
 
 enum Step {
@@ -54,7 +57,14 @@ impl Incarnation {
     pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, give_up_at: Duration) {
         if self.upgrade.is_none() {
             let (step, files, legacy) = (Step::Due, Vec::new(), Vec::new());
-            self.upgrade = Some(Box::new(Upgrade { spec, give_up_at, step, files, legacy }));
+            self.upgrade = Some(Box::new(Upgrade {
+                spec,
+                give_up_at,
+                step,
+                files,
+                legacy,
+                false_start: None,
+            }));
             self.wake();
             self.begin_upgrade();
         }
@@ -70,7 +80,9 @@ impl Incarnation {
     }
 
     pub(super) fn handle_upgrade_event(&mut self, now: Duration, event: Event) {
-        let Some(Upgrade { spec, step, files, legacy, .. }) = self.upgrade.as_deref_mut() else {
+        let Some(Upgrade { spec, step, files, legacy, false_start, .. }) =
+            self.upgrade.as_deref_mut()
+        else {
             return;
         };
         let (next, action) = match (&*step, event) {
@@ -89,6 +101,10 @@ impl Incarnation {
                 (Step::Starting(given), start)
             }
             (Step::Asking(given), Event::HandedOver(Ok(()))) if given.files == *files => {
+                if let Some(why) = false_start.take() {
+                    self.command(Command::GoOn);
+                    return self.call_off_upgrade(why);
+                }
                 (Step::TakingOver, SuccessorAction::TakeOver(std::mem::take(legacy)))
             }
             (Step::Asking(given), Event::HandedOver(Ok(()))) => {
@@ -98,7 +114,10 @@ impl Incarnation {
                     SuccessorAction::Start(spec.clone(), given, START_AGAIN_WITHIN),
                 )
             }
-            (Step::Asking(_), Event::HandedOver(Err(why))) => return self.call_off_upgrade(why),
+            (Step::Asking(_), Event::HandedOver(Err(why))) => {
+                let why = false_start.take().unwrap_or(why);
+                return self.call_off_upgrade(why);
+            }
             _ => return,
         };
         *step = next;
@@ -128,8 +147,13 @@ impl Incarnation {
                 self.command(Command::GoOn);
                 self.call_off_upgrade(why);
             }
-            (Step::Starting(given), Ok(_)) => {
+            (Step::Starting(given), started)
+                if started.is_ok()
+                    || !given.files.is_empty()
+                        && matches!(started, Err(NotUpgraded::Refused(_))) =>
+            {
                 let until = upgrade.give_up_at;
+                upgrade.false_start = started.err();
                 upgrade.step = Step::Asking(given.clone());
                 self.command(Command::HandOver(until));
             }
