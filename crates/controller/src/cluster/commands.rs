@@ -14,7 +14,7 @@ use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Sp
 use super::fleet::Program;
 use super::goals::Goal;
 use super::{Census, Cluster, Expected, Output, RequestId, millis};
-use crate::manifest::{check_env, check_name};
+use crate::manifest::{check_env, check_env_fits, check_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
@@ -133,7 +133,9 @@ impl Cluster {
             }
             Command::Reserve(module) => Ok(Goal::Reserved(module)),
             Command::Deploy(app) => self.deploy(app),
-            Command::Start(start) => self.start(start).map(Goal::Live),
+            Command::Start(start) => {
+                check_env(&start.env).and_then(|()| self.start(start)).map(Goal::Live)
+            }
             Command::Migrate(name, Migrate { to, from_epoch }) => {
                 let program = self.named_program(&name)?;
                 Ok(Goal::Moved {
@@ -248,7 +250,7 @@ impl Cluster {
             return Ok(id);
         }
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
-        check_env(&start.env)?;
+        check_env_fits(&start.env)?;
         let spec = self.apps.specify(&start)?;
         let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };

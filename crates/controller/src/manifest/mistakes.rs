@@ -35,7 +35,10 @@ struct WrittenRule {
 pub fn check_as_written(text: &str) -> Result<(), Refusal> {
     let Written { env, egress, settings } =
         toml::from_str(text).map_err(|error| invalid(error.to_string().trim_end()))?;
-    let is_stray = |key: &&&str| env.contains_key(**key) && !settings.contains_key(**key);
+    let is_stray = |key: &&&str| {
+        let value = env.get(**key).and_then(|it| it.as_str());
+        value.is_some_and(|it| could_set(key, it)) && !settings.contains_key(**key)
+    };
     if let Some(key) = SETTINGS.iter().find(is_stray) {
         return Err(invalid(format!("`{key}` is below `[env]`, so it would only be a variable"))
             .help(format!("{}, or spell the variable in capitals", place_of(key))));
@@ -68,6 +71,18 @@ fn check_rule(WrittenRule { to, allow, headers }: &WrittenRule) -> Result<(), Re
     Ok(())
 }
 
+/// Whether `value` looks like one of the setting's. With any other, it is a variable of the same name.
+fn could_set(setting: &str, value: &str) -> bool {
+    match setting {
+        "journal" => matches!(value, "pipelined" | "strict"),
+        "retry" => matches!(value, "idempotent" | "never"),
+        "memory" | "max_delay" => {
+            value.starts_with(char::is_numeric) && value.ends_with(char::is_alphabetic)
+        }
+        _ => true,
+    }
+}
+
 fn place_of(setting: &str) -> &'static str {
     match setting {
         "retry" => "move it up to its rule's `to`",
@@ -76,8 +91,13 @@ fn place_of(setting: &str) -> &'static str {
 }
 
 /// Refuses `text` if it seems to ask for a secret, since only a rule's headers are ever given one.
+///
+/// It may be a prompt or code, so another tool's spelling counts only if the text is nothing else.
 pub fn check_names_no_secret(what: &str, text: &str) -> Result<(), Refusal> {
-    if names_secret(text) {
+    let reference = text.strip_prefix("Bearer ").unwrap_or(text);
+    let bare = reference.trim_matches(['$', '{', '}', '(', ')', ' ']);
+    let is_one_name = bare.chars().all(|it| it.is_ascii_alphanumeric() || "._-".contains(it));
+    if text.contains("${secret.") || is_one_name && names_secret(reference) {
         return Err(invalid(format!("{what} names a secret, which would be passed on as text"))
             .help(
                 "a program never holds a secret: name it in the `headers` of an egress rule, and \
@@ -133,7 +153,10 @@ mod tests {
     fn what_only_looks_like_a_mistake_is_taken() {
         for rest in [
             "env = { HOST = 'secret.example.com', MEMORY = 'long', A = '${HOME} $secret' }",
-            "memory = '1GiB'\n[env]\nmemory = 'long'",
+            "memory = '1GiB'\n[env]\nmemory = '2GiB'",
+            "env = { memory = 'long', retry = '3', journal = 'Nature', max_delay = '5' }",
+            "env.PROMPT = 'In a workflow, write ${{ secrets.NAME }}'",
+            "args = ['print(f\"{secrets.token_hex()}\")', '{secret.example.com,b}']",
             "[[egress]]\nto = 'http://a'\nheaders = { Retry = '${secret.A}:${secret.secret.B}' }",
         ] {
             parse(rest).unwrap();

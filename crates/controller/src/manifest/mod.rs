@@ -182,19 +182,24 @@ pub fn check_name(of: &str, name: &str) -> Result<(), Refusal> {
     )))
 }
 
-/// Refuses variables that a program would not get as they are meant. WASI hands it `KEY=value\0`.
+/// Refuses variables that a program would not get as their author means them.
 pub fn check_env(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
+    check_env_fits(env)?;
+    env.iter()
+        .try_for_each(|(key, value)| check_names_no_secret(&format!("the variable {key}"), value))
+}
+
+/// WASI hands a guest its environment as `KEY=value\0`.
+pub(crate) fn check_env_fits(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
     let mut pairs = env.iter();
     match pairs.find(|(k, v)| k.is_empty() || k.contains(['=', '\0']) || v.contains('\0')) {
         Some((key, _)) => Err(invalid(format!("{key:?} cannot be put in an environment"))
             .help("a key is not empty and has no `=`, and neither key nor value has a NUL")),
-        None => env.iter().try_for_each(|(key, value)| {
-            check_names_no_secret(&format!("the variable {key}"), value)
-        }),
+        None => Ok(()),
     }
 }
 
-/// The same for arguments.
+/// As [`check_env`], for arguments.
 pub fn check_args(args: &[String]) -> Result<(), Refusal> {
     if args.iter().any(|arg| arg.contains('\0')) {
         return Err(invalid("an argument holds a NUL, which would cut it short"));
