@@ -130,7 +130,8 @@ impl Cluster {
 
     /// The children that a program only remembers count too, which bounds its record.
     fn check_room_in_family(&self, parent: ProgramId, more: usize) -> Result<(), Refusal> {
-        let remembered = self.surviving(parent)?.record.remembered.len();
+        let is_anothers = |(_, id): &&(_, ProgramId)| self.families.parent(*id) != Some(parent);
+        let remembered = self.remembered(parent).filter(is_anothers).count();
         if self.families.size_of_family(parent) + remembered + more > DESCENDANTS_MAX {
             let error = format!("a program may have {DESCENDANTS_MAX} descendants; remove some");
             return Err(Overloaded.because(error));
@@ -144,12 +145,13 @@ impl Cluster {
             && self.families.parent(id).is_none_or(|parent| Some(parent) == failed)
     }
 
+    /// The new parent goes on remembering the child. Records are saved in the order of their ids, and a
+    /// leader may die between two, so no program may need a later record to keep a child that it loses.
     fn adopt_child(&mut self, parent: ProgramId, name: &ChildName, child: ProgramId) {
-        if let Some(former) = self.families.parent(child) {
+        if let Some(former) = self.families.parent(child)
+            && !self.remembered(former).any(|(_, id)| *id == child)
+        {
             self.change_record(former, |it| it.remembered.push((name.clone(), child)));
-        }
-        if self.remembered(parent).any(|(it, _)| it == name) {
-            self.change_record(parent, |it| it.remembered.retain(|(it, _)| it != name));
         }
         let of = ChildOf { parent, name: name.clone() };
         self.change_record(child, |it| it.child_of = Some(of.clone()));
@@ -184,6 +186,15 @@ impl Cluster {
                 // It is refused until the program has ended.
                 _ = self.remove(&name);
             }
+        }
+    }
+
+    /// Called as a child is deleted, so that its name is free for its parent.
+    pub(super) fn forget_child(&mut self, child: ProgramId) {
+        if let Some(parent) = self.families.parent(child)
+            && self.remembered(parent).any(|(_, id)| *id == child)
+        {
+            self.change_record(parent, |it| it.remembered.retain(|(_, id)| *id != child));
         }
     }
 

@@ -228,6 +228,7 @@ impl Cluster {
         self.housekeeping.purge_soon(id, self.now);
         let changed = self.accesses.handle_removal(id);
         self.save_accesses(changed);
+        self.forget_child(id);
         self.families.handle_removal(id).into_iter().for_each(|it| self.pass_secrets_down(it));
         self.release_parent(id, None);
         self.audit.reconsider(Subject::Program(id), self.now);

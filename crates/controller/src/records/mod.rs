@@ -177,7 +177,7 @@ pub struct ProgramRecord {
     /// Its parent has removed it, so it and its descendants are to be stopped and deleted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_dismissed: bool,
-    /// The children that its memory knows of and that it does not own, because of a fork.
+    /// The children that its memory knows of because of a fork, whether or not it owns them now.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub remembered: Vec<(ChildName, ProgramId)>,
     /// The key of the effect by which its parent started it, if it is a child.

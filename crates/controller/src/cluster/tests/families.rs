@@ -210,6 +210,56 @@ fn a_rescue_has_its_parents_children_for_as_long_as_it_exists() {
 }
 
 #[test]
+fn no_child_is_forgotten_if_the_leader_dies_when_half_of_an_adoption_is_saved() {
+    let mut family = Family::new();
+    family.ask("p", "PUT a/notes");
+    family.world.end("p", Outcome::Failed("it trapped".into()));
+    family.fork("p", "q");
+    family.world.checkpoint("q", &[1]);
+    family.world.end("q", Outcome::Failed("it trapped".into()));
+    family.world.pass(secs(1));
+    // Records are saved in the order of their ids, and only the first so many of them were.
+    let elect_with_only = |family: &mut Family, mut before: Vec<_>, saved: ProgramId| {
+        let path = format!("programs/{saved}");
+        before.extend(
+            family
+                .world
+                .metadata
+                .iter()
+                .map(|(a, b)| (a.clone(), b.clone()))
+                .filter(|(it, _)| *it == path || it.starts_with("cluster/")),
+        );
+        family.world.metadata = before.into_iter().collect();
+        family.world.elect();
+    };
+
+    let (before, child) = (Vec::from_iter(family.world.metadata.clone()), family.id("p.notes"));
+    family.fork("q", "r");
+    elect_with_only(&mut family, before, child);
+    family.fork("q", "r");
+    assert_eq!(family.ask("r", "PUT a/notes"), "p.notes");
+
+    family.remove("r");
+    family.world.command(Command::Retry("p".into(), Default::default())).unwrap();
+    let (before, parent) = (Vec::from_iter(family.world.metadata.clone()), family.id("p"));
+    family.ask("p", "GET a/notes");
+    elect_with_only(&mut family, before, parent);
+    assert_eq!(family.ask("p", "GET a/notes"), "p.notes");
+
+    family.remove("p.notes");
+    assert_eq!(family.ask("p", "GET a/notes"), "404");
+}
+
+#[test]
+fn a_program_may_give_its_child_any_text() {
+    let mut family = Family::new();
+    let env = [("TASK".into(), "explain `${secret.value}`".into())].into();
+    let request =
+        ChildRequest { action: ChildAction::Start(env), ..family.request("p", "PUT a/coder") };
+    assert_eq!(family.answer(&request), "p.coder");
+}
+
+#[test]
 fn a_fork_is_never_silently_given_an_empty_child_nor_can_it_remove_its_parents() {
     let mut family = Family::new();
     family.ask("p", "PUT a/notes");
