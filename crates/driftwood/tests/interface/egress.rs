@@ -1,10 +1,10 @@
 //! What servers see of programs.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 use anyhow::Result;
-use driftwood_lab::{Cluster, guest};
+use driftwood_lab::{Cluster, guest, wait};
 
 use crate::rig::{User, cluster, move_then_crash};
 
@@ -16,7 +16,15 @@ pub fn server() -> Result<(TcpListener, String)> {
 
 /// Accepts a connection and reads the probe's request from it.
 pub fn request(listener: &TcpListener) -> Result<(TcpStream, String)> {
-    let (mut socket, mut text) = (listener.accept()?.0, String::new());
+    listener.set_nonblocking(true)?;
+    let mut socket = wait::for_value("a request", wait::TIMEOUT, || match listener.accept() {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        accepted => Ok(Some(accepted?.0)),
+    })?;
+    listener.set_nonblocking(false)?;
+    socket.set_nonblocking(false)?;
+    socket.set_read_timeout(Some(wait::TIMEOUT))?;
+    let mut text = String::new();
     while !text.ends_with("\r\n\r\nbody") {
         let mut byte = [0];
         socket.read_exact(&mut byte)?;
