@@ -29,5 +29,5 @@ as nothing, so scratch files that come and go in it cost no second start.
 
 ## What it costs
 
-The export is made twice, and is 32 MiB at most. It was not timed. The early copy is taken at any moment, so it may hold a half-written file. New code that fails on that is refused, and the
-command can be run again. A much larger workspace should not be copied like this.
+The export is made twice, and is 32 MiB at most. It was not timed. The early copy is taken at any moment, so it may hold a half-written file. New code that fails on that was at first refused, and
+now [gets the final files](review-of-lifecycle.md). A much larger workspace should not be copied like this.

@@ -30,7 +30,7 @@ The refused keys are saved with the release, and the host journals the refusals 
 refusal had been journaled before a release could be trusted. Keys are never used again, so the list can stay in the record, which also makes a repeat of the command harmless.
 
 A mistyped key would release the very payment that it was meant to stop. So the API first asks the executor what waits, and changes nothing unless every key is there. An effect that the program
-gives up and makes again under a new key in the moment between that and the release is sent.
+gives up and makes again under a new key in the moment between that and the release was at first sent: see [the review](review-of-lifecycle.md).
 
 ## Who is held
 

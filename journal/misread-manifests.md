@@ -20,7 +20,7 @@ type in all four, to express a rule that allows nothing, which is the same as no
 **Filling secrets into variables** was not considered for long. They would be in the heap and in checkpoints, which is what secrets exist to prevent.
 
 One test of spelling serves headers, variables and arguments: `secret.` or `secrets.`, in any case, after a `$` or a `{`. A bare `secret.X` is left alone, since `secret.example.com` is a host.
-A variable may still be called `memory` if the setting is given too.
+A variable may still be called `memory` if the setting is given too. Both tests were too wide, and [a review](review-of-lifecycle.md) narrowed them.
 
 `--checkpoint-after-ms` had the same fault in another place: it was only ever a minimum with the default, so 300000 meant 40000. It now sets the age. The limits that bound a failover, which
 are those of drafts and of a program whose standby gets none, are still only lowered by it.
