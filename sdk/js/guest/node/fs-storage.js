@@ -64,7 +64,7 @@ const CONTENT = {
 export function keepOnHost(core) {
   const links = Object.getPrototypeOf(core.root);
   const { createChild } = links;
-  const { deleteLink, rename, rm, symlink } = core;
+  const { deleteLink, getLinkParentAsDirOrThrow, rename, rm, symlink } = core;
   /** Set while a symbolic link is being made, which the package first makes as a file. @type {string | undefined} */
   let target;
 
@@ -107,7 +107,7 @@ export function keepOnHost(core) {
   function remove(link) {
     for (const child of childrenOf(link)) remove(child);
     keepIfOpen(link.node, () => attempt("unlink", () => host.remove(inodeOf(link.parent), link.name)));
-    if (link.node.isDirectory() || link.node.nlink <= 1) delete core.inodes[link.node.ino];
+    if (link.node.isDirectory() || --link.node.nlink <= 0) delete core.inodes[link.node.ino];
   }
 
   /**
@@ -142,7 +142,17 @@ export function keepOnHost(core) {
       remove(link);
       return deleteLink.call(core, link);
     },
+    /** The package would refuse a directory that is named by a symbolic link. */
+    getLinkParentAsDirOrThrow(/** @type {string | string[]} */ path, /** @type {string} */ syscall) {
+      const steps = Array.isArray(path) ? path : core.filenameToSteps(path);
+      const dir = core.getResolvedLink(steps.slice(0, -1));
+      return dir?.node.isDirectory() ? dir : getLinkParentAsDirOrThrow.call(core, path, syscall);
+    },
     rm: onLinkItself(rm),
+    unlink(/** @type {string} */ path) {
+      if (core.getLinkOrThrow(path, "unlink").node.isDirectory()) throw coded(Error, "EISDIR", `EISDIR: illegal operation on a directory, unlink '${path}'`);
+      core.rm(path);
+    },
     rename: onLinkItself((/** @type {string} */ from, /** @type {string} */ to) => {
       const [link, dir, name] = [core.getLinkOrThrow(from, "rename"), core.getLinkParentAsDirOrThrow(to, "rename"), core.filenameToSteps(to).at(-1)];
       const old = dir.getChild(name);

@@ -30,6 +30,14 @@ probe("files", async () => {
     () => fs.renameSync(at("none"), at("a")),
     () => fs.writeFileSync(at("x".repeat(300)), ""),
     () => (fs.renameSync(at("a"), at("c")), fs.cpSync(at("copy"), at("c/b/again")), fs.readFileSync(at("c/b/again")).equals(bytes)),
+    () => (fs.symlinkSync("c/b", at("way")), fs.renameSync(at("way/again"), at("way/one")), fs.readdirSync(at("c/b"))),
+    () => {
+      for (const name of ["c/b/two", "three", "four"]) fs.linkSync(at("c/b/one"), at(name));
+      const fd = fs.openSync(at("three"), "r");
+      const counts = ["three", "four", "c"].map((name) => (fs.rmSync(at(name), { recursive: true }), fs.fstatSync(fd).nlink));
+      return [counts, fs.readFileSync(fd).equals(bytes), fs.closeSync(fd)];
+    },
+    () => fs.unlinkSync(dir),
     () => (fs.rmSync(dir, { recursive: true }), fs.existsSync(dir)),
   ];
   const results = [];
