@@ -12,6 +12,8 @@ import { HASHES } from "./hashes.js";
 /** With random candidates of 512 bits or more, this lets fewer than one composite in 2^100 through (FIPS 186-4, C.3). */
 const PRIMALITY_ROUNDS = 7;
 const SIEVE_LIMIT = 4096;
+/** OpenSSL's limits. A key may come from a stranger, and a larger one would keep the program busy for minutes. */
+const [MAX_BITS, MAX_BITS_FOR_ANY_EXPONENT, MAX_EXPONENT] = [16384, 3072, 1n << 64n];
 
 /** @type {(key: RsaKey) => number} */
 export const bitsOf = ({ n }) => n.toString(2).length;
@@ -35,7 +37,7 @@ export const areEqual = (one, other) => one.length === other.length && one.reduc
  * @returns {RsaKey}
  */
 export function generate(bits, e) {
-  if (!(Number.isInteger(bits) && bits >= 512 && bits <= 16384) || e < 3n || e % 2n === 0n) {
+  if (!(Number.isInteger(bits) && bits >= 512 && bits <= MAX_BITS) || e < 3n || e % 2n === 0n) {
     throw new RangeError("an RSA key needs from 512 to 16384 bits, and an odd exponent of 3 or more");
   }
   const [p, q] = [drawPrime(Math.ceil(bits / 2), e), drawPrime(Math.floor(bits / 2), e)];
@@ -76,11 +78,12 @@ function passesMillerRabin(candidate, bits) {
 }
 
 /**
- * Gives nothing if `bytes` is no number of this key's.
+ * Gives nothing if `bytes` is no number of this key's, or the key is beyond the limits.
  * @param {RsaKey} key
  * @param {Uint8Array} bytes
  */
 function applyPublic(key, bytes) {
+  if (bitsOf(key) > MAX_BITS || key.e >= (bitsOf(key) > MAX_BITS_FOR_ANY_EXPONENT ? MAX_EXPONENT : key.n)) return undefined;
   const number = numberOf(bytes);
   return bytes.length === lengthOf(key) && number < key.n ? bytesOf(pow(number, key.e, key.n), bytes.length) : undefined;
 }
@@ -192,7 +195,9 @@ export function encryptOaep(key, hash, label, text) {
   if (room < 0) throw new RangeError("the data is too long for the RSA key");
   const seed = draw(hash.outputLen);
   const block = masked(hash, seed, concat([hash(label), new Uint8Array(room), Uint8Array.of(1), text]));
-  return applyPublic(key, concat([Uint8Array.of(0), masked(hash, block, seed), block]));
+  const sealed = applyPublic(key, concat([Uint8Array.of(0), masked(hash, block, seed), block]));
+  if (!sealed) throw new RangeError("the RSA key, or its exponent, is too large");
+  return sealed;
 }
 
 /**

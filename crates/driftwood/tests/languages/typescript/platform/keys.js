@@ -108,3 +108,15 @@ probe("misuse of crypto.subtle", async () => {
   ];
   return Promise.all(misuses.map(outcome));
 });
+
+probe("RSA keys that are too large to use", () => {
+  const ones = (length) => Buffer.alloc(length, 255).toString("base64url");
+  const isUsable = ([n, e]) => {
+    try {
+      return crypto.publicEncrypt(crypto.createPublicKey({ key: { kty: "RSA", n: ones(n), e: ones(e) }, format: "jwk" }), Buffer.of(1)).length;
+    } catch {
+      return false;
+    }
+  };
+  return [[2049, 1], [385, 9], [385, 8], [128, 129]].map(isUsable);
+});
