@@ -1,11 +1,13 @@
 // Local time in `Date`. The engine knows only UTC, so each method works on a date that is shifted by the zone's offset.
 
-import { localZone } from "./zones.js";
+import { CYCLE_MS, localZone } from "./zones.js";
 
 const EngineDate = Date;
 const { parse: parseAsUtc, UTC: timeOfFields } = EngineDate;
 /** @type {Record<string, Function>} */
 const engine = Object.fromEntries(Object.entries(Object.getOwnPropertyDescriptors(EngineDate.prototype)).map(([name, { value }]) => [name, value]));
+
+const LAST_INSTANT = 8.64e15;
 
 /** Text in one of these forms does not mean local time. */
 const ISO_DAY = /^([+-]\d{6}|\d{4})(-\d\d){0,2}$/;
@@ -24,11 +26,22 @@ export function shownIn(date, zone = localZone()) {
   return new EngineDate(instant + zone.offsetAt(instant));
 }
 
+/**
+ * What the clocks show at the first or the last instant may be no valid date, so it is read 400 years nearer.
+ * @type {(date: Date, field: string) => number}
+ */
+function localField(date, field) {
+  const instant = timeOf(date);
+  const cycles = Math.abs(instant) > LAST_INSTANT - CYCLE_MS ? Math.sign(instant) : 0;
+  const shown = new EngineDate(instant - cycles * CYCLE_MS + localZone().offsetAt(instant));
+  return engine[`get${field}`].call(shown) + (field.endsWith("Year") ? 400 * cycles : 0);
+}
+
 /** @param {unknown} given */
 function parse(given) {
   const text = `${given}`;
   const [time, plain] = [parseAsUtc(text), text.replace(/\(.*?(\)|$)/g, "")];
-  return ISO_DAY.test(text) || NAMED_ZONE.test(plain) || OFFSET.test(plain) ? time : localZone().instantOf(time);
+  return ISO_DAY.test(text) || NAMED_ZONE.test(plain) || OFFSET.test(plain) ? time : timeOf(new EngineDate(localZone().instantOf(time)));
 }
 
 /** @type {(value: any) => unknown} */
@@ -58,13 +71,13 @@ function defineMethod(name, method) {
 }
 
 for (const field of ["FullYear", "Year", "Month", "Date", "Day", "Hours", "Minutes", "Seconds", "Milliseconds"]) {
-  defineMethod(`get${field}`, (date) => engine[`get${field}`].call(process.env.TZ ? shownIn(date) : date));
+  defineMethod(`get${field}`, (date) => (process.env.TZ ? localField(date, field) : engine[`get${field}`].call(date)));
   if (field === "Day") continue;
   defineMethod(`set${field}`, (date, args) => engine.setTime.call(date, localZone().instantOf(engine[`set${field}`].apply(shownIn(date), args))));
 }
 
 /** @param {Date} date */
-const minutesWest = (date) => Math.trunc((timeOf(date) - timeOf(shownIn(date))) / 60_000) + 0;
+const minutesWest = (date) => (Number.isNaN(timeOf(date)) ? NaN : Math.trunc(-localZone().offsetAt(timeOf(date)) / 60_000) + 0);
 
 /** @param {Date} date */
 function timeText(date) {

@@ -5,7 +5,7 @@ import TABLE from "generated:zones";
 const DAY_MS = 86_400_000;
 /** The rules are written out until then. The calendar repeats itself every 400 years, and they do too. */
 const LAST_MS = Date.UTC(2500, 0);
-const CYCLE_MS = 146_097 * DAY_MS;
+export const CYCLE_MS = 146_097 * DAY_MS;
 
 /** @type {Map<string, Zone>} */
 const known = new Map();

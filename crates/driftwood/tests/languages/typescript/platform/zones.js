@@ -21,6 +21,7 @@ for (const zone of ["America/New_York", "Europe/Dublin", "Australia/Lord_Howe", 
       TEXTS.map((text) => [Date.parse(text), new Date(text).getTime()]),
       [moved("setDate", 11), moved("setHours", 48, 5), moved("setMonth", 11), moved("setFullYear", 2020, 6), new Date(NaN).setFullYear(2024)],
       new (class extends Date {})(2024, 0).getTime(),
+      [-8.64e15, 8.64e15].map((time) => GETTERS.map((name) => new Date(time)[`get${name}`]())),
     ];
     delete process.env.TZ;
     return seen;
