@@ -100,8 +100,11 @@ export class Connection {
     return bytes;
   }
 
-  /** Calls back if the peer goes away while nobody reads. Returns a function that must be called before the next read. */
-  watchForEnd(callback) {
+  /**
+   * Calls back if the peer goes away while nobody reads, or calls `handleFull` once too much is unread to tell.
+   * Returns a function that must be called before the next read.
+   */
+  watchForEnd(callback, handleFull) {
     const look = () => {
       const bytes = this.#poll();
       if (!bytes) return callback();
@@ -109,7 +112,9 @@ export class Connection {
       wait();
     };
     const wait = () => {
-      if (!this.#isClosing && this.#unread.length < MAX_AHEAD_BYTES) this.#watcher = when({ tag: "readable", val: this.#handle }, look);
+      if (this.#isClosing) return;
+      if (this.#unread.length >= MAX_AHEAD_BYTES) handleFull?.();
+      else this.#watcher = when({ tag: "readable", val: this.#handle }, look);
     };
     wait();
     return () => cancelTask(this.#watcher);

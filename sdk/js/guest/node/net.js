@@ -17,6 +17,9 @@ import { abortError } from "./events.js";
 /** An event of a user's socket. Unlike `end`, it does not wait until all has been read. */
 export const LEFT = Symbol("left");
 
+/** How long a user's socket may be full and unread, unless its server has a `requestTimeout`. */
+const UNREAD_MS = 300_000;
+
 export class Socket extends Duplex {
   connecting = false;
   bytesRead = 0;
@@ -28,6 +31,7 @@ export class Socket extends Duplex {
   #isUsers = false;
   #isReferenced = true;
   #stopWatching;
+  #unreadTimer;
 
   constructor(options) {
     super({ allowHalfOpen: options?.allowHalfOpen ?? false, signal: options?.signal });
@@ -128,6 +132,7 @@ export class Socket extends Duplex {
     if (!this.#connection || this.connecting || this.#isReading) return;
     this.#isReading = true;
     this.#stopWatching?.();
+    this.#unreadTimer?.close();
     this.#connection.readSome().then(this.#asEvent(this.#handleBytes), this.#asEvent(this.destroy));
   }
 
@@ -143,7 +148,15 @@ export class Socket extends Duplex {
     this.#idleTimer?.refresh();
     this.bytesRead += bytes.length;
     const hasRoom = this.push(Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length));
-    if (!hasRoom && this.#isUsers && !this.#isReading) this.#stopWatching = this.#connection.watchForEnd(this.#asEvent(this.#handleDeparture));
+    if (hasRoom || !this.#isUsers || this.#isReading) return;
+    this.#stopWatching = this.#connection.watchForEnd(this.#asEvent(this.#handleDeparture), () => this.#awaitReader());
+  }
+
+  /** The connection's end cannot be seen behind so many bytes, so a user who has left would keep it for ever. */
+  #awaitReader() {
+    const [unread, limitMs] = [this.readableLength, this.server?.requestTimeout ?? UNREAD_MS];
+    const giveUp = () => this.destroy(coded(Error, "ETIMEDOUT", `nothing has read what the user sent for ${limitMs} ms`));
+    if (limitMs > 0) this.#unreadTimer = setTimeout(() => (this.readableLength === unread ? giveUp() : this.#awaitReader()), limitMs).unref();
   }
 
   #handleEnd() {
@@ -187,6 +200,7 @@ export class Socket extends Duplex {
   _destroy(error, done) {
     this.#idleTimer?.close();
     this.#stopWatching?.();
+    this.#unreadTimer?.close();
     this.#connection?.close();
     this.connecting = false;
     release(this);

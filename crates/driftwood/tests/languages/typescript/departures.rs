@@ -39,6 +39,12 @@ pub fn check(cluster: &Cluster) -> Result<()> {
             drop(users);
             until_count_is(after, after)?;
         }
+        if kind == "net" {
+            // The program cannot see the end of this, and may cut it off before all is written.
+            drop(arrive(&format!("{url}flood"), 2 << 20));
+            let users = ROUNDS.len() * USERS_IN_A_ROUND + 1;
+            until_count_is(users, users)?;
+        }
         if kind == "http" {
             let answer = get(&format!("{url}address"))?;
             assert!(answer.contains("127.0.0.1, EADDRINUSE"), "{answer}");

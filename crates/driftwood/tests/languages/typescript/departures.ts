@@ -35,14 +35,17 @@ const KINDS = {
     const second = new Promise((resolve) => http.createServer().listen(81).on("error", ({ code }) => resolve(code)));
   },
 
-  net: () =>
-    net.createServer((socket) => {
+  net() {
+    const server = net.createServer((socket) => {
       socket.once("data", (head) => {
         if (head.includes("/count")) return socket.end(`HTTP/1.1 200 OK\r\ncontent-length: ${count().length}\r\n\r\n${count()}`);
         arrived++;
+        if (head.includes("/flood")) socket.pause();
         socket.on("error", () => {}).on("close", leave);
       });
-    }).listen(80),
+    });
+    Object.assign(server, { requestTimeout: 100 }).listen(80);
+  },
 };
 
 /** Writes for twice as long as the timeout, and then falls silent. Its timers fire in order, however slow the machine. */
