@@ -9,7 +9,7 @@ import { print } from "./console.js";
 import { isServer } from "./lifetime.js";
 import { findModule, unsupported } from "./node/modules.js";
 import { hasFailed } from "./report.js";
-import { queueMicrotask } from "./timers.js";
+import { nextTick } from "./ticks.js";
 
 /** The release whose modules ours imitate. Libraries choose their ways by it. */
 const NODE_VERSION = "22.16.0";
@@ -40,7 +40,7 @@ export const process = Object.assign(new EventEmitter(), {
   getgid: () => 0,
   getuid: () => 0,
   hrtime: Object.assign(hrtime, { bigint: now }),
-  nextTick: (callback, ...args) => queueMicrotask(() => callback(...args)),
+  nextTick,
   uptime: () => performance.now() / 1000,
 
   exit(code = process.exitCode) {

@@ -1,44 +1,29 @@
 // The client of `node:http` and `node:https`. To an http:// or https:// rule, each request is an effect.
 
 import { Buffer } from "node:buffer";
-import { EventEmitter } from "node:events";
 import { urlToHttpOptions } from "node:url";
 
 import { callBack } from "../report.js";
-import { callable } from "./callable.js";
 import { coded } from "./errors.js";
 import { abortError } from "./events.js";
+import { agentFor, connectLater, DEFAULT_PORTS } from "./http-agent.js";
 import { checkUnsent, FIELDS, fieldsIn, validateHeaderName } from "./http-headers.js";
 import { IncomingMessage, Next, readMessage, resetError } from "./http-incoming.js";
 import { attach, emitClose, OutgoingMessage } from "./http-outgoing.js";
-import { net, tls } from "./net.js";
+import { findModule } from "./modules.js";
+import { net } from "./net.js";
 
-const DEFAULT_PORTS = { "http:": 80, "https:": 443 };
 const BODILESS_METHODS = ["GET", "HEAD", "DELETE", "OPTIONS", "TRACE", "CONNECT"];
 const FAILURE = Symbol("failure");
-const MODULES_AGENT = Symbol("agent");
-
-/** The anchor keeps the pool of connections, so there is nothing for an agent to do. */
-function agentFor(protocol) {
-  class Agent extends EventEmitter {
-    constructor(options) {
-      super();
-      const { keepAlive = false, maxSockets = Infinity, maxFreeSockets = 256 } = options ?? {};
-      Object.assign(this, { protocol, defaultPort: DEFAULT_PORTS[protocol], options: { ...options }, keepAlive, maxSockets, maxFreeSockets });
-      Object.assign(this, { requests: {}, sockets: {}, freeSockets: {} });
-    }
-
-    destroy() {}
-  }
-  return callable(Agent);
-}
+const MODULE = Symbol("module");
+const AWAITED = Symbol("awaited");
 
 /** Takes a URL, options and a callback, of which any may be left out. */
 function optionsIn(args) {
   const callback = args.find((argument) => typeof argument === "function");
   const parts = args.map((part) => (typeof part === "string" || part instanceof URL ? urlToHttpOptions(new URL(part)) : part));
   const options = Object.assign({}, ...parts.filter((part) => part !== callback));
-  const usual = options[MODULES_AGENT]?.protocol ?? "http:";
+  const usual = `${options[MODULE] ?? "http"}:`;
   const [protocol, agents] = [options.protocol || usual, options.agent?.protocol];
   // An agent for proxies guesses its protocol from Node's own stack, and here always says `http:`.
   const expected = agents === "https:" ? agents : usual;
@@ -48,7 +33,10 @@ function optionsIn(args) {
   validateHeaderName(options.method || "GET", "Method");
   const defaultPort = options.defaultPort || DEFAULT_PORTS[protocol];
   const [port, host] = [Number(options.port || defaultPort), options.hostname || options.host || "localhost"];
-  return { ...options, protocol, defaultPort, callback, port, host, agent: options.agent || options[MODULES_AGENT] };
+  const { Agent, globalAgent } = findModule(usual.slice(0, -1));
+  const agent = options.agent === false ? new Agent() : (options.agent ?? (options.createConnection ? undefined : globalAgent));
+  if (agent && typeof agent.addRequest !== "function") throw coded(TypeError, "ERR_INVALID_ARG_TYPE", "the agent must have the method `addRequest`");
+  return { ...options, protocol, defaultPort, callback, port, host, agent };
 }
 
 class ClientRequest extends OutgoingMessage {
@@ -73,7 +61,22 @@ class ClientRequest extends OutgoingMessage {
     if (signal?.aborted) handleAbort();
     signal?.addEventListener("abort", handleAbort);
     this.once("close", () => signal?.removeEventListener("abort", handleAbort));
-    process.nextTick(() => connect(this, options));
+    this[AWAITED] = { mustEncrypt: protocol === "https:" && Boolean(agent) };
+    if (agent) agent.addRequest(this, { ...options, secureEndpoint: protocol === "https:" });
+    else connectLater(this, (settle) => settle(null, options.createConnection(options, settle)));
+  }
+
+  /** An agent calls this with the request's socket, or with the reason why there is none. */
+  onSocket(socket, error) {
+    const awaited = this[AWAITED];
+    if (!awaited) return;
+    this[AWAITED] = undefined;
+    if (socket && awaited.mustEncrypt && !socket.encrypted) error ??= new Error("the agent gave a request for https: a connection without TLS");
+    if (socket && !error && !this.destroyed) return void new Call(this, socket);
+    socket?.destroy();
+    error ??= this[FAILURE] ?? (this.aborted ? undefined : resetError("socket hang up"));
+    if (error) callBack(this.emit, this, "error", error);
+    emitClose(this);
   }
 
   abort() {
@@ -115,28 +118,6 @@ class ClientRequest extends OutgoingMessage {
     this.useChunkedEncodingByDefault = !BODILESS_METHODS.includes(this.method) || this._contentLength !== 0;
     this._storeHeader(`${this.method} ${this.path} HTTP/1.1\r\n`, [...this[FIELDS].values()]);
   }
-}
-
-function connect(request, options) {
-  let isSettled = false;
-  const settle = (error, socket) => {
-    if (isSettled) return;
-    isSettled = true;
-    if (socket && !request.destroyed) return void new Call(request, socket);
-    socket?.destroy();
-    error ??= request[FAILURE] ?? (request.aborted ? undefined : resetError("socket hang up"));
-    if (error) callBack(request.emit, request, "error", error);
-    emitClose(request);
-  };
-  if (request.destroyed) return settle();
-  const { host, port, protocol, createConnection } = options;
-  let socket;
-  try {
-    socket = createConnection ? createConnection(options, settle) : (protocol === "https:" ? tls : net).connect({ host, port });
-  } catch (error) {
-    return settle(error);
-  }
-  if (socket) settle(undefined, socket);
 }
 
 /** A request on its socket, until the answer is whole or the socket is upgraded. */
@@ -216,6 +197,6 @@ class Call {
 export function clientFor(protocol) {
   const Agent = agentFor(protocol);
   const globalAgent = new Agent({ keepAlive: true });
-  const request = (...args) => new ClientRequest(...args, { [MODULES_AGENT]: globalAgent });
+  const request = (...args) => new ClientRequest(...args, { [MODULE]: protocol.slice(0, -1) });
   return { Agent, ClientRequest, get: (...args) => request(...args).end(), globalAgent, request };
 }

@@ -18,6 +18,39 @@ const SINGLE = new Set([
 const Parser = Object.assign(HTTPParser, { encoding: "latin1" });
 Parser.methods.push("QUERY");
 
+/** As in the package, which checks it only between pieces of input. */
+export const MAX_HEAD_BYTES = 80 << 10;
+
+/** @type {(code: string, reason: string) => Error} */
+const flaw = (code, reason) => coded(Error, code, reason);
+
+/**
+ * The package skips what it cannot read, and guesses where such a message ends. This one refuses it.
+ * @param {"REQUEST" | "RESPONSE"} type
+ */
+function strictParser(type) {
+  const parser = new Parser(type);
+  let headBytes = 0;
+  parser.consumeLine = () => {
+    const line = Parser.prototype.consumeLine.call(parser);
+    if (headBytes + (line ?? parser.line).length > MAX_HEAD_BYTES) throw flaw("HPE_HEADER_OVERFLOW", "Header overflow");
+    if (line === "") headBytes = 0;
+    return line;
+  };
+  parser.parseHeader = (/** @type {string} */ line, /** @type {string[]} */ raw) => {
+    headBytes += line.length;
+    if (!/^[\^`\w\-!#$%&'*+.|~]+:/.test(line)) throw flaw("HPE_INVALID_HEADER_TOKEN", "Invalid header token");
+    Parser.prototype.parseHeader.call(parser, line, raw);
+    if (!/^(content-length|transfer-encoding):/i.test(line)) return;
+    const { "content-length": lengths = [], "transfer-encoding": codings = [] } = distinct(raw);
+    if (lengths.length + codings.length > 1) throw flaw("HPE_UNEXPECTED_CONTENT_LENGTH", "The length of the body is given twice");
+    if (codings.some((coding) => !/^chunked$/i.test(coding) && (type === "REQUEST" || /chunked/i.test(coding)))) {
+      throw flaw("HPE_INVALID_TRANSFER_ENCODING", "Only the coding `chunked` is supported on Driftwood");
+    }
+  };
+  return parser;
+}
+
 /** @type {(message: string) => Error} */
 export const resetError = (message) => coded(Error, "ECONNRESET", message);
 
@@ -131,7 +164,7 @@ export const Next = { BODY: 0, NO_BODY: 1, OTHER_PROTOCOL: 2 };
  * @returns {() => void} To be called when the peer has sent all, which ends a body that has no length.
  */
 export function readMessage(socket, type, receiver) {
-  const parser = new Parser(type);
+  const parser = strictParser(type);
   /** @type {any} */
   let message;
   let [next, isDone] = [Next.BODY, false];

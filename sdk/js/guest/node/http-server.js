@@ -5,7 +5,7 @@ import { callBack } from "../report.js";
 import { callable } from "./callable.js";
 import { coded } from "./errors.js";
 import { checkUnsent, FIELDS, fieldsIn, linesOf, validateHeaderValue } from "./http-headers.js";
-import { IncomingMessage, Next, readMessage, resetError } from "./http-incoming.js";
+import { IncomingMessage, MAX_HEAD_BYTES, Next, readMessage, resetError } from "./http-incoming.js";
 import { attach, emitClose, OutgoingMessage } from "./http-outgoing.js";
 import { findModule } from "./modules.js";
 import { LEFT } from "./net.js";
@@ -13,7 +13,7 @@ import { Server as NetServer } from "./net-server.js";
 
 export { validateHeaderName, validateHeaderValue } from "./http-headers.js";
 export { IncomingMessage, OutgoingMessage };
-export const maxHeaderSize = 80 << 10;
+export const maxHeaderSize = MAX_HEAD_BYTES;
 
 const DEFAULTS = { timeout: 0, requestTimeout: 300_000, headersTimeout: 60_000, keepAliveTimeout: 5000, maxHeadersCount: null, maxRequestsPerSocket: 0 };
 const STATE = Symbol("state");
@@ -182,7 +182,7 @@ class Exchange {
   handleMalformed(error) {
     const socket = this.#socket;
     if (this.#server.emit("clientError", error, socket)) return;
-    const status = error.code === "ERR_HTTP_REQUEST_TIMEOUT" ? 408 : 400;
+    const status = { ERR_HTTP_REQUEST_TIMEOUT: 408, HPE_HEADER_OVERFLOW: 431 }[error.code] ?? 400;
     if (socket.writable && !this.#response?._headerSent) socket.write(`HTTP/1.1 ${status} ${textOf(status)}\r\nConnection: close\r\n\r\n`);
     socket.destroy();
   }

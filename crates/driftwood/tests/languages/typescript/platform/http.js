@@ -127,3 +127,37 @@ calling("a signal", { signal: controller.signal }, (req) => req.end(() => contro
 probe("a client's arguments", () =>
   [() => http.get("https://h"), () => https.get("http://h"), () => http.get({ agent: new https.Agent() }), () => http.get({ path: "/a b" }), () => http.get({ method: "A B" })].map(codeOf),
 );
+
+for (const [name, rest] of Object.entries({
+  "two lengths": "Content-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+  "a space before a colon": "Content-Length : 1\r\n\r\na",
+  "a folded line": "A: b\r\n c\r\n\r\n",
+  "a long head": `A: ${"a".repeat(100_000)}\r\n\r\n`,
+})) {
+  probe(`a server refuses ${name}`, async () => {
+    const socket = connectTo(http.createServer((_, res) => res.end()));
+    socket.write(`POST / HTTP/1.1\r\n${HEAD}${rest}`);
+    return (await text(socket)).slice(0, 12);
+  });
+}
+
+probe("an agent makes the connection", async () => {
+  const server = http.createServer((req, res) => res.end(req.url));
+  class Proxying extends http.Agent {
+    addRequest(req, options) {
+      req.path = `http://${options.host}${req.path}`;
+      super.addRequest(req, options);
+    }
+
+    createConnection(_, done) {
+      setImmediate(() => done(null, connectTo(server)));
+    }
+  }
+  const get = (agent) => once(http.get("http://h/a", { agent }), "response").then(([res]) => text(res), ({ code }) => code);
+  const { globalAgent } = http;
+  http.globalAgent = new Proxying();
+  const byDefault = get();
+  http.globalAgent = globalAgent;
+  const failing = Object.assign(new http.Agent(), { createConnection: (_, done) => done(Object.assign(new Error(), { code: "EBARRED" })) });
+  return [await byDefault, await get(new Proxying()), await get(failing), codeOf(() => http.get({ agent: {} }))];
+});

@@ -81,3 +81,15 @@ probeEach("signals", {
     return heard;
   },
 });
+
+probeEach("ticks", {
+  "in a timer": async () => {
+    const log = [];
+    setTimeout(() => {
+      Promise.resolve().then(() => log.push("promise"));
+      process.nextTick(() => (log.push("tick"), process.nextTick(() => log.push("its tick"))));
+    });
+    await sleep(2);
+    return log;
+  },
+});
