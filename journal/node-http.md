@@ -39,6 +39,6 @@ A user's socket has the address from `X-Forwarded-For`, which the anchor vouches
 
 - There is one request on each connection, so an answer says `Connection: close` unless its author says otherwise.
 - The body of a `GET` or `DELETE` gets a length. Node.js sends it with none.
-- An agent is ignored, but for its `timeout`. `http.request` with an `https:` URL or agent now throws, as in Node.js. It used to be sent in the clear to port 80.
+- An agent keeps no pool. At first it was ignored altogether, which [a review](review-of-typescript-and-go.md) mended. `http.request` with an `https:` URL or agent now throws, as in Node.js. It used to be sent in the clear to port 80.
 
 **Tests.** `http.js` and `servers.js` in `web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node`, and `departures.rs`.

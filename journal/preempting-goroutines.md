@@ -68,7 +68,7 @@ it back is to let one test serve both. The runtime's code has no test, and it is
 
 ## Evidence
 
-- `go_busy.rs` runs eleven kinds of spinning beside a timer, a collection and a user. It also keeps lists only in registers while another goroutine
+- `go_busy.rs` runs twelve kinds of spinning beside a timer, a collection and a user. It also keeps lists only in registers while another goroutine
   collects without pause, with `clobberfree` and `gccheckmark`, through moves, and compares the result with native Go's.
 - By hand, with slices of 1,999 steps, `GOGC=20` and `clobberfree`: the tests of `sync`, `sync/atomic`, `sort`, `slices`, `container/heap`, `reflect`, `encoding/json`,
   `math/big`, `regexp`, `compress/flate`, `text/template`, `iter`, `weak`, `unique`, `strings` and `context`. Over 2,000 passed. Three failed for want of a file or of a listener.

@@ -11,14 +11,25 @@ import "internal/abi"
 const (
 	// About 10 ms of ordinary code.
 	sliceSteps = 4 << 20
-	// How soon to try again, if the goroutine could not be preempted.
-	retrySteps = 4 << 10
+	// How soon to try again at the latest, if the goroutine could not be preempted.
+	retryStepsMax = 8 << 10
 )
 
 // beginSlice has asyncPreempt called once the program has taken so many more steps.
 func beginSlice(steps int64)
 
 func init() { beginSlice(sliceSteps) }
+
+var retryDraw uint32
+
+// retrySoon varies the distance. With a fixed one, a loop can meet every deadline at the same place,
+// such as inside sync.Pool, where it may not be preempted.
+//
+//go:nosplit
+func retrySoon() {
+	retryDraw = retryDraw*1664525 + 1013904223
+	beginSlice(1 + int64(retryDraw>>16)%retryStepsMax)
+}
 
 // A program that waits now and then never reaches the end of a slice.
 //
@@ -37,7 +48,7 @@ func netpoll(delay int64) (gList, int32) {
 func sliceEnded(pc uintptr) {
 	gp := getg()
 	if gp != gp.m.curg || !canPreemptM(gp.m) {
-		beginSlice(retrySteps)
+		retrySoon()
 		return
 	}
 	canStop := false
@@ -55,7 +66,7 @@ func sliceEnded(pc uintptr) {
 func requestPreemption(gp *g) {
 	if gp.preempt {
 		// It has ignored the request for a whole slice, so look for a loop to stop it in.
-		beginSlice(retrySteps)
+		retrySoon()
 	} else if beginSlice(sliceSteps); netpollinited() && netpollAnyWaiters() {
 		woken, delta := stock_netpoll(0)
 		injectglist(&woken)

@@ -101,6 +101,17 @@ var spinners = []func(){
 	},
 }
 
+// A goroutine may not be preempted inside a Pool. Loops of some lengths are there at every regular try.
+func drainPool(padding int) {
+	var pool sync.Pool
+	for !stop.Load() {
+		pool.Put(pool.Get())
+		for range padding {
+			stop.Load()
+		}
+	}
+}
+
 func spin() {
 	listener, err := net.Listen("tcp", ":80")
 	if err != nil {
@@ -108,6 +119,9 @@ func spin() {
 	}
 	for _, spinner := range spinners {
 		go spinner()
+	}
+	for padding := range 16 {
+		go drainPool(padding)
 	}
 	time.Sleep(time.Millisecond)
 	runtime.GC()
