@@ -312,8 +312,8 @@ impl Layers {
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.
-    pub async fn save_console(&self, program: ProgramId, from: Offset, bytes: &[u8]) {
-        let (key, this) = (program.console_key(), self.clone());
+    pub async fn save_console(&self, spec: &Spec, from: Offset, bytes: &[u8]) {
+        let (key, this) = (spec.id.console_key(&spec.uid), self.clone());
         let object = Bytes::from([&from.0.to_be_bytes()[..], bytes].concat());
         let put = tokio::spawn(async move {
             let put = retry(&this.meters, || this.cache.store().put(&key, object.clone()));

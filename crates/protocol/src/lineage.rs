@@ -23,8 +23,20 @@ impl ProgramId {
 
     /// The store key of the last of its stdout and stderr, saved when it ends: the offset of the
     /// first byte as eight big-endian bytes, then the bytes.
-    pub fn console_key(self) -> String {
+    ///
+    /// It has the spec's `uid`, since a cluster that is restored from a backup gives ids out again.
+    pub fn console_key(self, uid: &str) -> String {
+        format!("{}-{uid}", self.level_1_console_key())
+    }
+
+    /// Where format level 1 saved that.
+    pub fn level_1_console_key(self) -> String {
         format!("{}console", self.prefix())
+    }
+
+    /// Whether `key` is one of those, for any uid.
+    pub fn is_console_key(self, key: &str) -> bool {
+        key.starts_with(&self.level_1_console_key())
     }
 }
 
@@ -328,9 +340,9 @@ mod tests {
         };
         let layers = [(2, 9), (2, 10), (10, 1)].map(layer);
         assert!(layers.is_sorted_by(|older, newer| older < newer));
-        let mut keys = layers.into_iter().chain([program.console_key()]);
+        let mut keys = layers.into_iter().chain([program.console_key("u")]);
         assert!(keys.all(|key| key.starts_with(&program.prefix())));
-        assert!(!other.console_key().starts_with(&program.prefix()));
+        assert!(!other.console_key("u").starts_with(&program.prefix()));
     }
 
     #[test]

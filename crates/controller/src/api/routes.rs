@@ -211,7 +211,9 @@ pub async fn logs(
 ) -> Result<Response, Refusal> {
     let ((from, bytes), has_ended) =
         match api.handle.command(which.only(Command::ReadConsole(name, from))).await? {
-            Answer::ConsoleStored(id) => (stored_console(&api.store, id, from).await?, true),
+            Answer::ConsoleStored(id, uid) => {
+                (stored_console(&api.store, id, &uid, from).await?, true)
+            }
             Answer::Console(from, bytes) if !bytes.is_empty() => ((from, bytes.into()), false),
             _ => ((from, Bytes::new()), false),
         };
@@ -222,9 +224,14 @@ pub async fn logs(
 async fn stored_console(
     store: &Store,
     id: ProgramId,
+    uid: &str,
     from: Offset,
 ) -> Result<(Offset, Bytes), Refusal> {
-    let stored = match store.get(&id.console_key()).await {
+    let stored = match store.get(&id.console_key(uid)).await {
+        Err(Error::NotFound(_)) => store.get(&id.level_1_console_key()).await,
+        stored => stored,
+    };
+    let stored = match stored {
         Err(Error::NotFound(_)) => Bytes::new(),
         stored => stored.map_err(store_refusal)?,
     };

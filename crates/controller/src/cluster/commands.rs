@@ -108,7 +108,7 @@ pub enum Answer {
     /// Output of a live program, and the offset that it starts at.
     Console(Offset, Vec<u8>),
     /// The program has ended, so its output is in the checkpoint store.
-    ConsoleStored(ProgramId),
+    ConsoleStored(ProgramId, String),
     /// A program's connections and effects.
     Streams(Vec<StreamView>),
 }

@@ -151,7 +151,7 @@ impl Cluster {
             Goal::KeysCounted => self.keys.check_counted(waiter.since)?,
             &Goal::Console(id) => {
                 self.check_ended(id)?;
-                return Ok(Answer::ConsoleStored(id));
+                return Ok(Answer::ConsoleStored(id, self.surviving(id)?.spec.uid.clone()));
             }
             &Goal::Streams(id) => {
                 self.check_ended(id)?;

@@ -145,12 +145,12 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         Job::SweepLog(log) => journal.sweep(*log).await?,
         Job::ForgetLog(log) => journal.forget(*log).await?,
         Job::Collect(id, Layers::All) => {
-            delete(store, &id.prefix(), |key| key != id.console_key()).await?;
+            delete(store, &id.prefix(), |key| !id.is_console_key(key)).await?;
         }
         Job::Collect(id, Layers::Superseded(named)) => {
             let named: BTreeSet<_> = named.iter().map(|layer| layer.key(*id)).collect();
             let is_older = |key: &str| named.last().is_some_and(|newest| key < newest.as_str());
-            let is_unneeded = |key: &str| key != id.console_key() && !named.contains(key);
+            let is_unneeded = |key: &str| !id.is_console_key(key) && !named.contains(key);
             delete(store, &id.prefix(), |key| is_older(key) && is_unneeded(key)).await?;
         }
         Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
@@ -171,7 +171,7 @@ async fn scan_store(store: &Store) -> Result<Finding, Failure> {
     let mut layers = BTreeMap::new();
     for key in store.list_for_deletion("programs/").await? {
         if let Some(id) = key.split('/').nth(1).and_then(|id| id.parse().ok()).map(ProgramId) {
-            *layers.entry(id).or_default() += usize::from(key != id.console_key());
+            *layers.entry(id).or_default() += usize::from(!id.is_console_key(&key));
         }
     }
     let keys = store.list_for_deletion("modules/").await?;
@@ -214,7 +214,7 @@ mod tests {
         let [base, zombies, merged, newest, pending] =
             [layer(1, 0), layer(1, 99), layer(2, 9), layer(2, 10), layer(2, 11)];
         let keys = [base, zombies, merged, newest, pending].map(|layer| layer.key(id));
-        for key in keys.into_iter().chain([id.console_key(), base.key(other)]) {
+        for key in keys.into_iter().chain([id.console_key("u"), base.key(other)]) {
             stores.store.put(&key, "x".into()).await.unwrap();
         }
         let left_by = async |job| {
@@ -225,10 +225,10 @@ mod tests {
         assert_eq!(left_by(Job::Collect(id, Layers::Superseded([].into()))).await.len(), 7);
         assert_eq!(
             left_by(Job::Collect(id, Layers::Superseded([base, newest].into()))).await,
-            [id.console_key(), base.key(id), newest.key(id), pending.key(id), base.key(other)]
+            [id.console_key("u"), base.key(id), newest.key(id), pending.key(id), base.key(other)]
         );
         let left = left_by(Job::Collect(id, Layers::All)).await;
-        assert_eq!(left, [id.console_key(), base.key(other)]);
+        assert_eq!(left, [id.console_key("u"), base.key(other)]);
         assert_eq!(left_by(Job::Purge(id)).await, [base.key(other)]);
     }
 }

@@ -169,7 +169,12 @@ async fn calls_through_a_follower_outlive_the_leader() {
 
     let id = client.stop("p0").await.unwrap().id;
     let console = [&10u64.to_be_bytes()[..], b"abcdef"].concat();
-    rig.store.put(&id.console_key(), console.into()).await.unwrap();
+    rig.store
+        .put(&id.console_key("of-another-program"), "12345678 its output".into())
+        .await
+        .unwrap();
+    assert_eq!(client.console("p0", Offset(0)).await.unwrap().bytes, "");
+    rig.store.put(&id.level_1_console_key(), console.into()).await.unwrap();
     for (asked, from, text) in [(0, 10, "abcdef"), (13, 13, "def"), (99, 99, "")] {
         let console = client.console("p0", Offset(asked)).await.unwrap();
         assert_eq!(

@@ -373,10 +373,10 @@ impl Driver {
                 });
             }
             Action::SaveConsole(from, bytes) => {
-                let (layers, log) = (layers(), ports.log.clone());
+                let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());
                 self.spawn(async move {
                     log.sync().await;
-                    layers.save_console(program, from, &bytes).await;
+                    layers.save_console(&spec, from, &bytes).await;
                     Done::Input(Input::ConsoleSaved)
                 });
             }

@@ -146,7 +146,8 @@ fn the_console_is_read_from_the_owner_and_after_the_end_from_the_store() {
     world.command(migrate("p0", "e1")).unwrap();
     assert_eq!(world.command(read.clone()), Ok(Answer::Console(Offset(5), b"e1".into())));
     world.end("p0", Outcome::Exited(0));
-    assert_eq!(world.command(read), Ok(Answer::ConsoleStored(world.incarnation("p0").program)));
+    let id = world.incarnation("p0").program;
+    assert!(matches!(world.command(read), Ok(Answer::ConsoleStored(it, _)) if it == id));
 }
 
 #[test]
