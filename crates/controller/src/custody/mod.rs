@@ -15,6 +15,7 @@
 //! Custody gates neither leading nor a failover. New layers are safe to write, since their names carry a tag.
 
 mod anchors;
+mod original;
 mod record;
 mod unmarked;
 mod watch;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use driftwood_checkpoint::{Generation, Sighting};
 use driftwood_metadata::{Expect, Metadata, Op};
 use driftwood_protocol::{FormatLevel, Tag};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
@@ -56,6 +58,16 @@ pub trait MetadataDisks: Send + Sync + 'static {
     fn hold_the_store(&self) -> bool {
         false
     }
+
+    /// Where their nodes listen, if they have any.
+    fn addresses(&self) -> &[String] {
+        &[]
+    }
+
+    /// The ids of whichever metadata nodes answer at `addresses`, which need not be ours.
+    fn ids_at<'a>(&'a self, _addresses: &'a [String]) -> BoxFuture<'a, Vec<String>> {
+        std::future::ready(Vec::new()).boxed()
+    }
 }
 
 /// What a leader has found.
@@ -77,6 +89,8 @@ pub enum Doubt {
     Behind(Option<Generation>),
     /// The store is the very one that was last written to, but the metadata is on other disks.
     Copied,
+    /// The metadata is on other disks, and a node still serves one of the old ones.
+    OriginalRuns,
 }
 
 /// What came of a raise that got as far as a look at both sides.
@@ -130,10 +144,13 @@ async fn put_next(stores: &Stores, look: Look, tag: Tag) -> Result<Option<Genera
     stores.store.put_generation(next).await?;
     let sightings = stores.store.generations().await?;
     if let Some(rival) = record.rival(&sightings) {
-        return Ok(Some(rival));
+        // This fails if another leader of ours has noted that generation since the record was read.
+        return save(&*stores.metadata, &record, expect).await.map(|_| Some(rival));
     }
     let ours = sightings.into_iter().find(|it| it.generation == next);
-    record.confirm(ours.ok_or_else(|| format!("the store does not list `{next}`"))?, disks);
+    let ours = ours.ok_or_else(|| format!("the store does not list `{next}`"))?;
+    let addresses = stores.metadata_disks.as_ref().map(|it| it.addresses().to_vec());
+    record.confirm(ours, disks, addresses.unwrap_or_default());
     save(&*stores.metadata, &record, expect).await.map(|_| None)
 }
 
@@ -156,6 +173,7 @@ pub async fn look_for_original(stores: &Stores) -> Result<bool, SecondCluster> {
         match Look::take_promptly(stores).await.map(|look| look.doubt) {
             Ok(Some(doubt)) => watch.handle_custody(Custody::InDoubt(doubt))?,
             Err(_) if looks > 0 => {}
+            Err(_) if original::is_found_without_store(stores).await => return Err(SecondCluster),
             _ => return Ok(false),
         }
         if looks == 0 {
@@ -190,14 +208,12 @@ impl Look {
     async fn take(stores: &Stores) -> Result<Self, Failure> {
         let disks = disk_ids(stores.metadata_disks.as_ref()).await?;
         let sightings = stores.store.generations().await?;
-        let found = within(CALL_TIMEOUT, stores.metadata.get(KEY)).await?;
-        let record = found.as_ref().map(|it| decode(&it.value)).transpose().map_err(|why| {
-            format!("cannot read `{KEY}` in the metadata store ({why}); `driftwood claim-store` replaces it")
-        })?;
-        let expect = found.map(|it| it.version).into();
-        let record: Record = record.unwrap_or_default();
+        let (record, expect) = load(&*stores.metadata).await?;
         let has_own_store = stores.metadata_disks.as_ref().is_some_and(|it| it.hold_the_store());
-        let doubt = record.doubt(&sightings, if has_own_store { &[] } else { &disks });
+        let doubt = match original::runs(stores, &record, &disks).await {
+            true => Some(Doubt::OriginalRuns),
+            false => record.doubt(&sightings, if has_own_store { &[] } else { &disks }),
+        };
         Ok(Self { doubt, sightings, disks, record, expect })
     }
 }
@@ -205,6 +221,16 @@ impl Look {
 async fn disk_ids(disks: Option<&Arc<dyn MetadataDisks>>) -> Result<Vec<String>, Failure> {
     let Some(disks) = disks else { return Ok(Vec::new()) };
     Ok(disks.ids().await.ok_or("too few of the metadata store's nodes answer")?)
+}
+
+async fn load(metadata: &dyn Metadata) -> Result<(Record, Expect), Failure> {
+    let found = within(CALL_TIMEOUT, metadata.get(KEY)).await?;
+    let record = found.as_ref().map(|it| decode(&it.value)).transpose().map_err(|why| {
+        format!(
+            "cannot read `{KEY}` in the metadata store ({why}); `driftwood claim-store` replaces it"
+        )
+    })?;
+    Ok((record.unwrap_or_default(), found.map(|it| it.version).into()))
 }
 
 async fn save(metadata: &dyn Metadata, record: &Record, expect: Expect) -> Result<Expect, Failure> {

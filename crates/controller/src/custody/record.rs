@@ -16,6 +16,8 @@ pub struct Record {
     confirmed: Option<Sighting>,
     /// Where the metadata was when that was confirmed.
     disks: Vec<String>,
+    /// Where its nodes listened then.
+    addresses: Vec<String>,
     /// Later ones that we may have put, oldest first. A put can land after its leader has gone.
     noted: Vec<Generation>,
     /// Whether a store without generations was found to have layers that we never wrote.
@@ -56,13 +58,22 @@ impl Record {
         if rival.is_some() || self.is_behind {
             return Some(Doubt::Behind(rival));
         }
-        // Metadata nodes get new disks one at a time.
-        let is_elsewhere = !disks.is_empty()
-            && !self.disks.is_empty()
-            && !disks.iter().any(|disk| self.disks.contains(disk));
         // A store that was copied together with the metadata is not the original's.
         let is_same_store = self.confirmed.as_ref().is_some_and(|it| sightings.contains(it));
-        (is_elsewhere && is_same_store).then_some(Doubt::Copied)
+        (self.is_elsewhere(disks) && is_same_store).then_some(Doubt::Copied)
+    }
+
+    /// Whether the metadata has left all its disks at once. Its nodes get new ones one at a time.
+    pub fn is_elsewhere(&self, disks: &[String]) -> bool {
+        !disks.is_empty() && !self.disks.is_empty() && !self.was_on_any(disks)
+    }
+
+    pub fn was_on_any(&self, disks: &[String]) -> bool {
+        disks.iter().any(|disk| self.disks.contains(disk))
+    }
+
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
     }
 
     /// Whether the store lacks the generation that it was last seen to have.
@@ -81,9 +92,9 @@ impl Record {
         next
     }
 
-    pub fn confirm(&mut self, sighting: Sighting, disks: Vec<String>) {
+    pub fn confirm(&mut self, sighting: Sighting, disks: Vec<String>, addresses: Vec<String>) {
         let floor = sighting.generation.number;
-        *self = Self { floor, confirmed: Some(sighting), disks, ..Self::default() };
+        *self = Self { floor, confirmed: Some(sighting), disks, addresses, ..Self::default() };
     }
 
     fn highest(&self) -> u64 {

@@ -163,6 +163,20 @@ async fn of_two_exact_copies_that_raise_at_once_at_most_one_gets_custody() {
     }
 }
 
+/// A deposed leader goes on raising until it finds out.
+#[tokio::test(start_paused = true)]
+async fn two_leaders_of_one_cluster_never_take_each_other_for_a_copy() {
+    for delay_ms in (0..60).step_by(3) {
+        let (bucket, mut slow) = original().await;
+        let (quick, step) = (slow.clone(), Duration::from_millis(10));
+        let waits =
+            ThrottleConfig { wait_list_per_call: step, wait_put_per_call: step, ..<_>::default() };
+        slow.store = Store::new(Arc::new(ThrottledStore::new(bucket, waits)), slow.keys.clone());
+        let late = sleep(Duration::from_millis(delay_ms)).then(|()| doubt(&quick, 1));
+        assert_eq!(tokio::join!(doubt(&slow, 2), late), (None, None), "{delay_ms} ms apart");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_controller_of_a_copy_stops_before_it_leads_only_if_the_original_shows_signs_of_life() {
     let (bucket, original) = original().await;

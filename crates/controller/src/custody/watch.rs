@@ -13,9 +13,10 @@ const REPORTED_FROM: u32 = 2;
 /// This cluster's metadata is a copy, and the original is running.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "another cluster with the same id is using this checkpoint store, so this one's metadata is a copy\n\
-     help: nothing has been deleted or overwritten. Stop this cluster, and give it a copy of the store \
-     too. If it is to replace the other, stop that one, start this one, and run `driftwood claim-store`"
+    "another cluster with the same id is running, so this one's metadata is a copy\n\
+     help: nothing has been deleted or overwritten. Stop this cluster, give it a copy of the store \
+     too, and keep it from reaching the other's nodes. If it is to replace the other, stop that one, \
+     start this one, and run `driftwood claim-store`"
 )]
 pub struct SecondCluster;
 
@@ -67,6 +68,7 @@ impl Watch {
             Custody::InDoubt(Doubt::Behind(Some(_))) if has_moved && !self.has_held => {
                 Err(SecondCluster)
             }
+            Custody::InDoubt(Doubt::OriginalRuns) if !self.has_held => Err(SecondCluster),
             _ => Ok(()),
         }
     }
@@ -77,7 +79,7 @@ impl Watch {
                 "the checkpoint store has been written to by a cluster that this metadata does not \
                  know of, as if the metadata were an old copy"
             }
-            Some(Custody::InDoubt(Doubt::Copied)) => {
+            Some(Custody::InDoubt(Doubt::Copied | Doubt::OriginalRuns)) => {
                 "the metadata has been copied to other disks, and the checkpoint store has not"
             }
             _ => {

@@ -39,17 +39,32 @@ struct Nodes {
     security: Security,
 }
 
+impl Nodes {
+    /// One item for each node that answers, with its disk's id if it gives one.
+    async fn ask(&self, addresses: &[String]) -> Vec<Option<String>> {
+        let network = &*self.security.server_network();
+        let answers = join_all(addresses.iter().map(|it| disk_of(network, it))).await;
+        answers.into_iter().flatten().collect()
+    }
+}
+
 impl MetadataDisks for Nodes {
     fn hold_the_store(&self) -> bool {
         self.hold_the_store
     }
 
+    fn addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    fn ids_at<'a>(&'a self, addresses: &'a [String]) -> BoxFuture<'a, Vec<String>> {
+        self.ask(addresses).map(|answers| answers.into_iter().flatten().collect()).boxed()
+    }
+
     /// Any two majorities share a node.
     fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
         async {
-            let network = &*self.security.server_network();
-            let answers = join_all(self.addresses.iter().map(|it| disk_of(network, it))).await;
-            let answers = Vec::from_iter(answers.into_iter().flatten());
+            let answers = self.ask(&self.addresses).await;
             let is_majority = 2 * answers.len() > self.addresses.len();
             is_majority.then(|| answers.into_iter().flatten().collect())
         }

@@ -186,17 +186,18 @@ impl Drop for Process {
 fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_not() -> Result<()> {
     const TOKEN: &str = "a-token-that-is-long-enough-for-a-test";
     let (network, dir) = (Loopback::claim()?, tempfile::tempdir()?);
-    let peers = [1, 2, 3].map(|host| format!("{network}.{host}:2181"));
-    let (servers, store) = (peers.join(","), dir.path().join("store"));
+    let store = dir.path().join("store");
     fs::write(dir.path().join("key"), rand::random::<[u8; 32]>())?;
-    let start = |disks: &str| -> Result<Vec<Process>> {
+    let start_at = |first: u8, disks: &str, store: &str| -> Result<Vec<Process>> {
+        let peers = [0, 1, 2].map(|host| format!("{network}.{}:2181", first + host));
+        let servers = peers.join(",");
         let metadata = peers.iter().enumerate().map(|(index, address)| {
             format!("metadata --name m{index} --dir {disks}/{index} --listen {address} --peers {servers}")
         });
         let controller = format!(
-            "controller --name c --dir c --listen {network}.1:7000 --control-listen {network}.1:7001 \
-             --secrets-key-file key --metadata zk://{servers} --journal file://{0}/journal \
-             --store file://{0}/store",
+            "controller --name c --dir c{first} --listen {network}.{first}:7000 \
+             --control-listen {network}.{first}:7001 --secrets-key-file key --metadata zk://{servers} --journal file://{0}/journal \
+             --store file://{0}/{store}",
             dir.path().display()
         );
         let spawn = |args: String| {
@@ -205,22 +206,24 @@ fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_n
                 .arg("node")
                 .args(args.split(' '))
                 .env("DRIFTWOOD_TOKEN", TOKEN);
-            Ok(Process(node.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+            let log = dir.path().join(format!("log-{first}"));
+            let log = fs::File::options().create(true).append(true).open(log)?;
+            Ok(Process(node.stdout(Stdio::null()).stderr(log).spawn()?))
         };
         metadata.chain([controller]).map(spawn).collect()
     };
-    let run_and_stop = || {
-        let (_nodes, before) = (start("original")?, newest_generation(&store));
-        wait::until("a confirmed generation", || Ok(newest_generation(&store) > before + 1))
+    let start = |disks| start_at(1, disks, "store");
+    let run = || -> Result<_> {
+        let (nodes, before) = (start("original")?, newest_generation(&store));
+        wait::until("a confirmed generation", || Ok(newest_generation(&store) > before + 1))?;
+        Ok(nodes)
     };
-    run_and_stop()?;
-    ensure!(
-        Command::new("cp")
-            .current_dir(dir.path())
-            .args(["-a", "original", "copy"])
-            .status()?
-            .success()
-    );
+    drop(run()?);
+    for paths in [["original", "copy"], ["original", "drill"], ["store", "drills-store"]] {
+        ensure!(
+            Command::new("cp").current_dir(dir.path()).arg("-a").args(paths).status()?.success()
+        );
+    }
 
     let (nodes, client) =
         (start("copy")?, Client::remote(DRIFTWOOD, &format!("http://{network}.1:7000")));
@@ -229,5 +232,12 @@ fn a_copy_of_the_metadata_nodes_disks_is_in_doubt_and_the_disks_themselves_are_n
         Ok(String::from_utf8(status.stdout)?.contains("has been copied to other disks"))
     })?;
     drop(nodes);
-    run_and_stop()
+
+    // As with store nodes, no generation of the original's shows in this one's store.
+    let _original = run()?;
+    let mut drill = start_at(4, "drill", "drills-store")?;
+    wait::until("the drill's controller to stop", || Ok(drill[3].0.try_wait()?.is_some()))?;
+    let log = fs::read_to_string(dir.path().join("log-4"))?;
+    assert!(log.contains("this one's metadata is a copy"), "{log}");
+    Ok(())
 }
