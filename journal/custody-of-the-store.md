@@ -36,6 +36,7 @@ in place of the latest, shows that it is behind.
 
 **Store nodes** are indexed in the metadata nodes, so a copy has an index of its own. I first skipped generations for them. But a drill that changes only `--metadata` uses the original's
 index, and would have found no generation there.
+A copy with its own index sees no generation of the original's, and [looks for its metadata nodes instead](review-of-custody-and-the-controllers-parts.md).
 
 ## What a doubt gates
 
