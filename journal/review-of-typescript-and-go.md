@@ -8,12 +8,21 @@ A third, in Go, spun in other ways than the tests do.
 | Seen | Cause | Now |
 |---|---|---|
 | **A goroutine that looped over `sync.Pool` stopped all others for good.** | A goroutine may not be preempted inside a pool, so the runtime tried again 4,096 steps later. Steps are exact, so the loop was at such a place again, every time. Natively the clock's jitter prevents this. | The distance comes from a generator in the program's memory, so it varies and still replays. |
+| **A Go program with 48 MB of live pointers and large garbage trapped at 1 GiB.** | A collection ended, but late: one went from 111 to 581 MB, with a goal of 130. Native Go on one core does the same (168 to 2,058 MB), but gives memory back and has no limit. | A goroutine that allocates a quarter past the goal waits for the collection. See below. |
 | **An agent, such as one for a proxy, was passed by in silence.** | The client called none of its methods. | It calls `addRequest`, `createSocket` and `createConnection` as Node.js does, and heeds a new `globalAgent`. `agentkeepalive` and `http-proxy-agent` give Node's results under `http`, axios and `node-fetch`. `https-proxy-agent` 5 and 7 fail, since a socket cannot be switched to TLS. |
 | `Transfer-Encoding: gzip, chunked` gave a server an empty body, and a client the chunks' framing. Two lengths, `Content-Length : 1` and a head of 100 kB were accepted. | The parser skips lines that it cannot read, and checks its limit only between pieces. | Each is refused. No second request could have been smuggled, since a connection has one. |
 | A file that was open could not be read once its two hard links had been removed with `rm`. | `rm` never lowered the count of links. | It does. `rename` into a directory that a symbolic link names failed too, and works. |
 | A stranger's RSA key of any size, with any exponent, was used. | No limits. | OpenSSL's: 16,384 bits, and an exponent of 64 bits above 3,072. |
 | A timer's `nextTick` ran after its promises. | It was a microtask. | It runs first. |
 | With `TZ`, the getters of the first and last `Date` gave `NaN`, and `Date.parse` could pass the last. | The shifted date was out of range. | As in Node.js. |
+
+| 2 GB of garbage beside those pointers, in three variants | Memory in MB | CPU in s |
+|---|---|---|
+| As it was, 9 runs | 501 to 2,051 | 0.7 to 2.2 |
+| Dropping a goroutine's credit with the collector every 4 MB, 9 runs. Our guess was that it earned too much near the end; that was wrong, or not all. | 271 to 1,429 | 1.5 to 2.8 |
+| **Waiting for the collection,** 12 runs | 262 to 344 | 2.1 to 2.9 |
+
+The CPU leaves out runs that compiled the module. It rises because a smaller heap is collected more often, as `GOGC` asks. A program that stays near its goal never waits.
 
 Under `node:net`, a user who left behind more than 1 MiB of unread bytes kept their connection for ever. That was known from reading. Their leaving cannot be seen without reading all that they sent,
 and to read without bound is no cure. So such a socket fails after five minutes in which nothing was read, which is the time that `node:http` allows.

@@ -16,7 +16,17 @@ func deductAssistCredit(size uintptr) {
 	if gp := getg().m.curg; gp != nil && allocatedWhileMarking >= allocationSliceBytes {
 		allocatedWhileMarking = 0
 		gp.preempt, gp.stackguard0 = true, stackPreempt
+		if getg() == gp && canPreemptM(gp.m) && isFarPastGoal() {
+			gcWaitOnMark(work.cycles.Load())
+		}
 	}
+}
+
+// On one core, the pacer can let a goroutine allocate many times the goal before a collection ends.
+// Memory never shrinks here, and a program ends at its limit, so such a goroutine has to wait.
+func isFarPastGoal() bool {
+	live := gcController.heapLive.Load()
+	return live-live/5 > gcController.heapGoal()
 }
 
 // The collector asks this while it works in idle time. The runtime's own loops are not interrupted, so

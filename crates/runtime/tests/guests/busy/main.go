@@ -193,7 +193,20 @@ func compute() {
 }
 
 // Gigabytes of garbage, in few steps.
+// Marking these pointers takes long, and making garbage takes no time at all.
+func litterBesidePointers() {
+	var live [][]*int
+	for range 400 {
+		live = append(live, make([]*int, 10_000))
+	}
+	for range 4000 {
+		large = make([]byte, 1<<19)
+	}
+	runtime.KeepAlive(live)
+}
+
 func litter() {
+	litterBesidePointers()
 	var history []string
 	for range 20 {
 		time.Sleep(time.Millisecond)
