@@ -1,5 +1,5 @@
 .PHONY: browser build check componentizers demo deps doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts mutants nextest nightly postgres python-extensions queue s3 soak test test-build test-deps
+.PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -47,7 +47,7 @@ nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
 test-build:
 	cargo test --workspace --locked --no-run --quiet
 
-test-deps: deps go-guests python-extensions s3 componentizers browser postgres .deps/known-issues/.complete nextest
+test-deps: deps go-guests packages python-extensions s3 componentizers browser postgres .deps/known-issues/.complete nextest
 
 # Fills Go's caches, since most tests have no network. Each builds the guests that it needs from there.
 go-guests:
@@ -57,17 +57,30 @@ go-guests:
 		nice go -C sdk/go tool wasm-build $(CURDIR)/$${sum%/*} -o $(CURDIR)/target/lab/warm.wasm || exit; \
 	done
 
+# What tests' builds install with pip and npm. .ci/isolate lets them take nothing else.
+packages: .deps/packages/.complete
+
+npm_locks = deps/guests/package-lock.json sdk/js/package-lock.json \
+	$(wildcard examples/*/package-lock.json crates/driftwood/tests/languages/*/*/package-lock.json)
+.deps/packages/.complete: .ci/fetch-packages deps/guests/requirements.txt sdk/python/toolchain.txt $(npm_locks)
+	$(call need,python3,Python 3.10 or later with pip)
+	$(call need,npm,Node.js 20 or later)
+	rm -rf $(@D)
+	.ci/fetch-packages $(CURDIR)/$(@D) $(npm_locks)
+	touch $@
+
 # Compiles the extensions that the tests of Python's frameworks need, which would be the longest wait
 # of all. The SDK does that once per machine, and keeps the results two folders above its own.
 python-extensions: .deps/toolchains/python-early/.complete
 
 with_rust = crates/driftwood/tests/languages/python/with_rust
-.deps/toolchains/python-early/.complete: sdk/python/rust.py $(with_rust)/requirements.txt
+.deps/toolchains/python-early/.complete: sdk/python/rust.py $(with_rust)/requirements.txt deps/guests/requirements.txt
 	$(call need,python3,Python 3.10 or later with pip)
 	rm -rf $(@D)
 	install -D --mode 644 --target-directory $(@D)/sdk sdk/python/*.py
 	$(pip_install) --target $(@D)/packages --requirement sdk/python/toolchain.txt
-	nice python3 $(@D)/sdk/install.py $(CURDIR)/$(with_rust) $(CURDIR)/$(@D)/work
+	PIP_CONSTRAINT=$(CURDIR)/deps/guests/requirements.txt \
+		nice python3 $(@D)/sdk/install.py $(CURDIR)/$(with_rust) $(CURDIR)/$(@D)/work
 	rm -r $(@D)/*
 	touch $@
 

@@ -24,6 +24,10 @@ impl Project {
     pub fn new(language: &str) -> Result<Self> {
         let project = Self(tempfile::tempdir()?);
         output(project.driftwood().args(["new", "--lang", language, APP]))?;
+        if language == "typescript" {
+            let lock = guest::repository().join("deps/guests/package-lock.json");
+            fs::copy(lock, project.path("package-lock.json"))?;
+        }
         Ok(project)
     }
 

@@ -56,6 +56,7 @@ fn pydantic_core_passes_its_own_tests() -> Result<()> {
     let pip = Path::new(stamp.lines().next().context("no SDK is named")?).join("target_pip.py");
     let source = tempfile::tempdir_in(project.path(".driftwood-build"))?;
     let mut fetch = Command::new("python3");
+    fetch.env_remove("PIP_NO_INDEX");
     output(fetch.arg(pip).args(["source", "pydantic-core==2.50.5"]).arg(source.path()))?;
     fs::rename(source.path().join("tests"), project.path("tests"))?;
     project.build()?;
