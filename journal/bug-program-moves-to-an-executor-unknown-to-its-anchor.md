@@ -29,4 +29,6 @@ The journal must be out of their reach too: otherwise they learn within seconds 
 A shorter search takes more names at a time, and those all reach the leader when only the anchor has lost it. A cure is for an executor to tell its anchors whether it has a leader, which takes a new message.
 Meanwhile, `driftwood migrate` to an executor that reaches the anchor should end the wait.
 
+Since executors say when a program has left them, this needs an old owner that is cut off too, and so says nothing ([how that was found](review-of-the-tests.md)).
+
 **Test.** `expected_failure_an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader`.

@@ -59,6 +59,8 @@ pub enum Scenario {
     MovesToUnknownExecutor,
     /// The same, where dozens of executors reach the anchor, and all but one of them reach no controller or store.
     OneGoodRelayAmongMany,
+    /// The same, where the programs' old owner is among those, and so cannot say that they have left.
+    OneGoodRelayAndASilentOwner,
     /// Executors' first two links to an anchor break early, and the anchor is back before effects may leave it.
     TwoShortLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
@@ -83,6 +85,7 @@ impl Scenario {
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
                 | Self::OneGoodRelayAmongMany
+                | Self::OneGoodRelayAndASilentOwner
         )
     }
 
@@ -98,6 +101,7 @@ impl Scenario {
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
                 | Self::OneGoodRelayAmongMany
+                | Self::OneGoodRelayAndASilentOwner
                 | Self::TwoShortLinks
                 | Self::Trial(_)
         )
@@ -135,6 +139,7 @@ impl FromStr for Scenario {
             Self::UnheardWithBadLinks,
             Self::MovesToUnknownExecutor,
             Self::OneGoodRelayAmongMany,
+            Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
             Self::TrapsAmidCorruption,
         ];
@@ -153,7 +158,9 @@ pub async fn play(scenario: Option<Scenario>) {
     };
     let may_block =
         !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
-    let executors = (scenario == Scenario::OneGoodRelayAmongMany).then_some(2 * MANY_RELAYS + 1);
+    let has_many =
+        matches!(scenario, Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner);
+    let executors = has_many.then_some(2 * MANY_RELAYS + 1);
     let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
     let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
@@ -207,8 +214,9 @@ pub async fn play(scenario: Option<Scenario>) {
             move_to_unknown_executor(&operator).await;
             false
         }
-        Scenario::OneGoodRelayAmongMany => {
-            leave_one_good_relay(&operator).await;
+        Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner => {
+            leave_one_good_relay(&operator, scenario == Scenario::OneGoodRelayAndASilentOwner)
+                .await;
             false
         }
         Scenario::TwoShortLinks => {
@@ -354,7 +362,7 @@ async fn move_to_unknown_executor(operator: &Operator) {
     tally_returns(operator, executors[1], until).await;
 }
 
-async fn leave_one_good_relay(operator: &Operator) {
+async fn leave_one_good_relay(operator: &Operator, is_owner_cut_off: bool) {
     await_health(operator).await;
     let (cluster, anchor) = (&operator.cluster, Host::Anchor(0));
     let (executors, controllers) = (cluster.all(Host::Executor), cluster.all(Host::Controller));
@@ -367,7 +375,7 @@ async fn leave_one_good_relay(operator: &Operator) {
     // The good one dials again, since the newest link has the last turn.
     nemesis.block(anchor, known[0], [true, true], LINK_SILENCE_MAX + 2 * KEEPALIVE);
     sleep(settling - 4 * KEEPALIVE).await;
-    migrate_all(operator, known[0]).await;
+    migrate_all(operator, known[usize::from(is_owner_cut_off)]).await;
     sleep((back_at - KEEPALIVE).saturating_sub(now())).await;
     let until = now() + SUSTAINED_WITH_RANDOM_LASTS;
     for &host in controllers.iter().chain(unknown) {
@@ -380,7 +388,7 @@ async fn leave_one_good_relay(operator: &Operator) {
         lost.iter().for_each(|&host| nemesis.block(executor, host, [true, true], until - now()));
     }
     migrate_all(operator, unknown[0]).await;
-    sleep(until.saturating_sub(now())).await;
+    tally_returns(operator, unknown[0], until).await;
 }
 
 async fn recover(operator: &Operator, has_lost_disk: bool) {

@@ -90,6 +90,7 @@ fn mark_of(scenario: Scenario) -> Option<&'static str> {
         }
         Scenario::MovesOutOfReach
         | Scenario::UnheardWithBadLinks
+        | Scenario::OneGoodRelayAmongMany
         | Scenario::MovesToUnknownExecutor => Some("programs brought back within reach"),
         Scenario::TwoShortLinks => Some("effects on a third link that had yet to last"),
         _ => None,
@@ -143,10 +144,13 @@ fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_h
 #[test]
 fn traps_amid_corruption_harm_only_programs_of_which_no_good_copy_is_left() {
     let play_one = |seed| simulate_scenario(Scenario::TrapsAmidCorruption, seed);
-    for (seed, report) in play(0..48, play_one, |_| false) {
-        let other = report.violation.filter(|it| !it.contains("no good copy"));
-        assert_eq!(other, None, "seed {seed}");
+    let reports = play(0..48, play_one, |_| false);
+    let losses = reports.iter().filter_map(|(seed, it)| Some((seed, it.violation.as_ref()?)));
+    for (seed, violation) in losses.clone() {
+        assert!(violation.contains("no good copy"), "seed {seed}: {violation}");
     }
+    // That is the cluster's own word, so it must stay rare. It is so in about one seed of 16.
+    assert!(4 * losses.count() <= reports.len(), "too many programs have lost every copy");
 }
 
 #[test]
@@ -170,9 +174,14 @@ fn a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
 }
 
 #[test]
+fn an_anchor_asks_through_all_of_dozens_of_executors_for_a_program_that_is_known_to_have_left() {
+    assert_survived(Scenario::OneGoodRelayAmongMany, 0..4);
+}
+
+#[test]
 fn expected_failure_an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader() {
     let bug = "an anchor that has lost the leader asks through only three executors at a time";
-    expect_failure(bug, Some(Scenario::OneGoodRelayAmongMany), 0..4, "stall");
+    expect_failure(bug, Some(Scenario::OneGoodRelayAndASilentOwner), 0..4, "stall");
 }
 
 #[test]
