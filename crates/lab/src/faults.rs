@@ -22,6 +22,7 @@ use crate::workload::{Action, Fault, Victim};
 
 /// Victims are chosen this far ahead, so that asking the cluster does not make the fault late.
 const LEAD: Duration = Duration::from_millis(200);
+/// For a cluster that may have no leader.
 const PS_LIMIT: Duration = Duration::from_secs(1);
 /// An anchor that is paused for less than this has no excuse for closing anything.
 const BRIEF_PAUSE_S: f64 = 15.0;
@@ -193,9 +194,15 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A fault must not wait for a harmed controller to recover, so it uses the last known
-    /// placement.
+    /// placement. Until a fault may have harmed the leader, only a busy machine makes the answer late.
     fn placement(&self) -> Vec<Program> {
-        if let Ok(programs) = self.client.clone().with_limit(PS_LIMIT).ps() {
+        let soon_s = (self.began.elapsed() + PS_LIMIT).as_secs_f64();
+        let faults = &self.load.observer.workload.faults;
+        let client = match faults.iter().any(|it| it.at_s <= soon_s && may_harm_leader(it)) {
+            true => self.client.clone().with_limit(PS_LIMIT),
+            false => self.client.clone(),
+        };
+        if let Ok(programs) = client.ps() {
             *self.last_placement.lock() = programs;
         }
         self.last_placement.lock().clone()
@@ -352,6 +359,10 @@ impl<'a> Nemesis<'a> {
     fn local(&self) -> Result<&Cluster> {
         self.cluster.context("the cluster's processes are on other machines")
     }
+}
+
+fn may_harm_leader(fault: &Fault) -> bool {
+    matches!(fault.role, Victim::Node(Role::Controller | Role::Metadata))
 }
 
 fn hits_anchor(fault: &Fault) -> bool {
