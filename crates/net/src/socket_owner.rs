@@ -82,9 +82,18 @@ mod tests {
 
     use super::*;
 
+    /// As the lab's `skip`, which this crate cannot depend on.
+    fn skip(why: &str) {
+        assert!(
+            std::env::var_os("DRIFTWOOD_TEST_NO_SKIPS").is_none(),
+            "it would be skipped: {why}"
+        );
+        eprintln!("SKIPPED: {why}");
+    }
+
     #[test]
     fn a_connection_has_a_user_for_just_as_long_as_it_is_open() {
-        let Ok(us) = own_user() else { return eprintln!("skipped: this kernel cannot tell") };
+        let Ok(us) = own_user() else { return skip("this kernel cannot tell") };
         assert_eq!(us, std::fs::metadata("/proc/self").unwrap().uid());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let to = listener.local_addr().unwrap();
@@ -99,7 +108,7 @@ mod tests {
     /// As `curl --interface lo` makes it.
     #[test]
     fn a_connection_has_a_user_though_its_socket_is_bound_to_a_device() {
-        let Ok(us) = own_user() else { return eprintln!("skipped: this kernel cannot tell") };
+        let Ok(us) = own_user() else { return skip("this kernel cannot tell") };
         for address in ["127.0.0.1:0", "[::1]:0"] {
             let Ok(listener) = TcpListener::bind(address) else {
                 return eprintln!("skipped: cannot listen on {address}");

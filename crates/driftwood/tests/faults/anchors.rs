@@ -35,7 +35,7 @@ fn a_dead_anchors_users_and_guests_see_errors_and_the_conversations_go_on() -> R
 
 #[test]
 fn an_anchor_that_is_only_paused_closes_nothing() -> Result<()> {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     let load = Load::start(&cluster, Workload::light(4))?;
     load.wait_until_served()?;
     cluster.pause("anchor-0")?;

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use driftwood_lab::{Cluster, Load, Range, Workload, tree, wait};
+use driftwood_lab::{Cluster, ClusterBuilder, Load, Range, Workload, tree, wait};
 
 use crate::{cluster, write_heavy};
 
@@ -17,8 +17,8 @@ fn worker(cluster: &Cluster, load: &Load) -> Result<Option<i32>> {
 }
 
 /// A cluster, and one harness whose heap has mostly left memory.
-fn evicted() -> Result<(Cluster, Load)> {
-    let cluster = cluster().set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500").executors(2).up()?;
+fn evicted(cluster: ClusterBuilder) -> Result<(Cluster, Load)> {
+    let cluster = cluster.set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500").executors(2).up()?;
     let heap_mb = Range(HEAP_MB, HEAP_MB);
     let load = Load::start(&cluster, Workload { heap_mb, ..Workload::light(1) })?;
     wait::until("its heap to leave memory", || {
@@ -32,7 +32,7 @@ fn evicted() -> Result<(Cluster, Load)> {
 
 #[test]
 fn a_heap_that_has_left_memory_is_whole_when_it_is_read() -> Result<()> {
-    let (cluster, load) = evicted()?;
+    let (cluster, load) = evicted(cluster().as_shipped())?;
     let events = load.counts().events;
     load.wait_until("more turns", |counts| counts.events > events + 600)?;
     assert_eq!(cluster.program(&load.program(0))?.epoch, 1);
@@ -41,7 +41,7 @@ fn a_heap_that_has_left_memory_is_whole_when_it_is_read() -> Result<()> {
 
 #[test]
 fn a_program_whose_cold_pages_are_corrupted_on_disk_goes_on_from_another_copy() -> Result<()> {
-    let (cluster, load) = evicted()?;
+    let (cluster, load) = evicted(cluster())?;
     let program = load.program(0);
     let cache = cluster.node(&cluster.executor_of(&program)?)?.dir.join("cache");
     for layer in fs::read_dir(cache)?.flatten() {

@@ -27,7 +27,7 @@ fn reason_for_failure(cluster: &Cluster) -> Result<String> {
 
 #[test]
 fn a_program_that_outgrows_every_executor_fails_alone_and_says_why() -> Result<()> {
-    let cluster = cluster().executors(2).set("DRIFTWOOD_MEMORY_MIB", "800").up()?;
+    let cluster = cluster().as_shipped().executors(2).set("DRIFTWOOD_MEMORY_MIB", "800").up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
     let grow_to_900_mib = r#"(func (export "_start") (loop $again
         (if (i32.lt_u (memory.size) (i32.const 14400)) (then (memory.fill

@@ -26,7 +26,7 @@ fn a_program_moved_back_and_forth_200_times_misses_no_event() -> Result<()> {
 
 #[test]
 fn killing_a_drained_executor_moves_nobody() -> Result<()> {
-    let cluster = cluster().executors(3).up()?;
+    let cluster = cluster().as_shipped().executors(3).up()?;
     let load = Load::start(&cluster, Workload::light(6))?;
     load.wait_until_served()?;
     let executor = cluster.executor_of(&load.program(0))?;
@@ -44,7 +44,7 @@ fn killing_a_drained_executor_moves_nobody() -> Result<()> {
 
 #[test]
 fn an_executor_that_is_told_to_end_hands_its_programs_over_first() -> Result<()> {
-    let cluster = cluster().up()?;
+    let cluster = cluster().as_shipped().up()?;
     let load = Load::start(&cluster, Workload::light(6))?;
     load.wait_until_served()?;
     let executor = cluster.executor_of(&load.program(0))?;

@@ -84,7 +84,7 @@ fn an_executor_that_dies_while_no_controller_leads_is_replaced_once_one_does() -
 
 #[test]
 fn with_two_bookies_dead_output_stops_and_nothing_resets_until_one_returns() -> Result<()> {
-    let (cluster, load) = loaded()?;
+    let (cluster, load) = load_on(cluster().as_shipped())?;
     let dead = &cluster.names(Role::Journal)?[1..];
     cluster.kill_all(dead)?;
     let blocked = Instant::now();
