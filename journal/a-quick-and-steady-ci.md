@@ -65,6 +65,8 @@ The memo and the stop points are Cargo features that only tests turn on, and a r
 
 ## Fault tests whose timing or set-up changed
 
+[An independent review](review-of-the-tests.md) then gave six more tests the shipped timeouts, and locked all packages.
+
 No seed, workload or limit of the checker changed, but for the two regression seeds below.
 
 **Every test but those of the simulation, the runtime and the transform** has its own session and process namespace, and a network of only loopback.
