@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
+use crate::older_cluster::older_leader;
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
 
@@ -80,12 +81,7 @@ impl LeaseWatch {
         if level >= FormatLevel::OLDEST || lease.term != self.term || version == self.version {
             return Ok(());
         }
-        let problem = format!(
-            "{} leads at format level {level}, and this version of Driftwood cannot run beside it\n\
-             help: stop every node of the older version first; see docs/upgrading.md",
-            lease.holder.name
-        );
-        Err(Unreadable { path: LEASE_KEY.to_owned(), problem })
+        Err(older_leader(&lease.holder.name, level))
     }
 
     /// Takes in a read of the lease, and returns for how long the leader has shown no sign of life.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::{self as checkpoint, Generation, Store};
-use driftwood_controller::{cluster_format, confirmed_generation};
+use driftwood_controller::{cluster_format, confirmed_generation, wait_until_raised};
 use driftwood_encryption::Keys;
 use driftwood_metadata::{Metadata, Op};
 use driftwood_protocol::ClusterId;
@@ -58,7 +58,7 @@ impl<'a> Joining<'a> {
         store
     }
 
-    /// Waits for a controller to have made the cluster.
+    /// Waits for a controller to have made the cluster, or to have raised an older release's.
     pub async fn join(&self, metadata: &dyn Metadata, store: &Store) -> anyhow::Result<ClusterId> {
         loop {
             let has_been_led = cluster_format(metadata).await?.is_some();
@@ -66,6 +66,7 @@ impl<'a> Joining<'a> {
             let found = read_id(metadata).await?;
             refuse_mismatch(&claims, &self.urls.metadata, found)?;
             if let Some(cluster) = found.filter(|_| has_been_led) {
+                wait_until_raised(metadata).await?;
                 super::stay_with(cluster);
                 return self.settle(cluster, metadata, store, false).await;
             }
