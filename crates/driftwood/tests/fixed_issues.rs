@@ -12,7 +12,8 @@ fn run(script: &Path) -> Result<()> {
     let mut runner = Command::new(repository().join(".deps/known-issues/bin/python"));
     runner.arg(repository().join("known-issues/run"));
     runner.args(["--driftwood", env!("CARGO_BIN_EXE_driftwood")]);
-    runner.arg(script.file_name().context("a script has a name")?);
+    // One script's name is the end of another's.
+    runner.arg(Path::new("/").join(script.file_name().context("a script has a name")?));
     let status =
         runner.status().context("cannot run the script; `make test-deps` installs Python")?;
     ensure!(status.success(), "{} has failed", script.display());
