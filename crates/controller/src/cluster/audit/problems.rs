@@ -73,7 +73,7 @@ impl Cluster {
             let executors = Names::from_iter(&self.unsearched_disks()).list();
             let executors = executors.map(|it| format!("start {it} with what its disk had, "));
             format!(
-                "no good copy can be found of a checkpoint of {names}, which cannot run until one \
+                "no good copy can be found of a checkpoint of {names}, which may not run until one \
                  turns up: {}mount the disk of {STORE} on every node, or put the objects back \
                  from a backup; to give up, `driftwood stop NAME` and then `rm`",
                 executors.unwrap_or_default()
