@@ -14,4 +14,6 @@ journaled rules, so it needs no record.
 
 - **`fetch` and `wasi:http`** name their scheme to the host, so the host refuses. A module of level 1 is still let through, or its journal would not replay.
 - **Go's `net/http`** fails, and names the rule. A connection that no anchor carries, such as one to `httptest.NewTLSServer`, now gets real TLS. It had been skipped there too.
+- **A dialer of the program's own** could tunnel through a proxy with a `tls://` rule, and the request then went on from the proxy in the clear. An independent review found that by reading.
+  The peer must now be the server that the URL names. Python refuses a connection that has already sent bytes, but Go's wrapped connections do not show that.
 - **Go's `crypto/tls`** never sent anything in the clear: it does its own handshake. That works under `tcp://`, as Postgres needs, and fails under `http://`.

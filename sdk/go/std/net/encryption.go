@@ -5,6 +5,7 @@ package net
 import (
 	"errors"
 	"internal/strconv"
+	"slices"
 	"syscall"
 	_ "unsafe"
 )
@@ -13,11 +14,12 @@ import (
 //go:noescape
 func hostEncrypts(address string, answer *uint32) syscall.Errno
 
-// leaveTLSToAnchor reports whether the anchor encrypts the connection to peer. It fails if the anchor
-// carries that in the clear. For any other connection, such as one to httptest, it is false.
+// leaveTLSToAnchor reports whether the anchor encrypts the connection to peer, which was dialled to
+// reach server. It fails if the anchor carries that in the clear, or only as far as a proxy. For any
+// other connection, such as one to httptest, it is false.
 //
 //go:linkname leaveTLSToAnchor
-func leaveTLSToAnchor(peer Addr) (bool, error) {
+func leaveTLSToAnchor(peer Addr, server string) (bool, error) {
 	address, isTCP := peer.(*TCPAddr)
 	if !isTCP || address == nil || isInProcess(address) {
 		return false, nil
@@ -32,7 +34,17 @@ func leaveTLSToAnchor(peer Addr) (bool, error) {
 			return false, errors.New("TLS was asked for, but the [[egress]] rule for " + target +
 				" in driftwood.toml does not encrypt: make it https:// or tls://")
 		}
+		if !isAddressOf(server, address) {
+			return false, errors.New("TLS was asked for with " + server + ", but the connection is to " +
+				target + ", where the anchor's TLS would end: dial the server itself")
+		}
 		return true, nil
 	}
 	return false, nil
+}
+
+func isAddressOf(server string, peer *TCPAddr) bool {
+	host, port, _ := SplitHostPort(server)
+	addresses, _ := LookupIP(host)
+	return port == strconv.Itoa(peer.Port) && slices.ContainsFunc(addresses, peer.IP.Equal)
 }

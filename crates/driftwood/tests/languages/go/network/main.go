@@ -88,6 +88,12 @@ func askingForTLS() {
 		request := must(http.NewRequest("POST", "https://"+address, strings.NewReader("password")))
 		expect(failure(http.DefaultClient.Do(request)), "rule for "+address+" in driftwood.toml does not encrypt")
 	}
+	// The anchor's TLS would end at whatever a dialer of the program's own goes through.
+	tunnel := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("tcp", strings.TrimPrefix(os.Getenv("HTTPS_URL"), "https://"))
+	}}
+	request := must(http.NewRequest("POST", "https://other.invalid", strings.NewReader("password")))
+	expect(failure(tunnel.RoundTrip(request)), "TLS was asked for with other.invalid:443, but")
 	// Package tls speaks for itself, and so is sent its own greeting back.
 	expect(failure(tls.Dial("tcp", echo, nil)), "unexpected handshake message of type *tls.clientHelloMsg")
 	expect(failure(tls.Dial("tcp", "plain.invalid:80", nil)) != nil, "true")
