@@ -16,20 +16,23 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
-- [Stock networking for Go](go-networking.md)
+- [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)
 - [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md)
-- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md) and [threads](python-threads.md)
-- TypeScript: [AsyncLocalStorage](async-context.md), and [Node's modules, rejections and stacks](node-modules.md)
+- Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)
+- TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), [servers](node-http.md), and [time zones and files](typescript-time-zones-and-files.md)
 
 **Connections**
 - [Holding output, not input](output-gate.md)
 - [The stream between a program and an anchor](stream-protocol.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
+- [Naming an SDK's calls](naming-calls.md), and [holding a program's effects](held-programs.md)
+- [TLS under a plain rule](tls-under-a-plain-rule.md), and [ALPN under a `tls://` rule](alpn-for-raw-tls.md)
 - [Slow readers](slow-readers.md)
 - [Mutual TLS](mutual-tls.md), and why [loopback is not a credential](loopback.md)
 
 **Keeping programs apart**
 - [Binding secrets to apps and hosts](binding-secrets.md)
+- [A program's own secrets fail closed](own-secrets-fail-closed.md), [who owns a child](who-owns-a-child.md), and [manifests that were misread](misread-manifests.md)
 - [A web origin for each program](web-origins.md)
 - [Signing compiled code](signing-compiled-code.md)
 - [Confining the compiler](confining-the-compiler.md)
@@ -40,11 +43,14 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Metrics for servers that are not ours](watching-the-stores.md)
 - [What a green status means, and what a power cut needs](a-green-status.md)
 - [One format level for the cluster, and messages that do not grow with it](format-level.md)
+- [From format level 1 to level 2](from-level-1-to-level-2.md)
+- [Custody of the store](custody-of-the-store.md), and [no verdict of loss](no-verdict-of-loss.md)
 - [A log is a chain of short ledgers](log-chains.md)
 - Old and empty disks: [under a bookie](old-and-empty-journal-disks.md), and [under a metadata node](old-and-empty-metadata-disks.md)
 
 **Checkpoints**
 - [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
+- [The layer format of level 2](layer-format-2.md)
 - [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
@@ -66,7 +72,8 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
 - [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)
-- [Upgrading a program](upgrading-programs.md), and [forking one](forking-programs.md)
+- [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), and [forking one](forking-programs.md)
+- [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
@@ -84,4 +91,7 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Reviewing the promises](reviewing-the-promises.md)
 - [Damaging each kind of file](damaging-each-file.md)
 - [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md)
+- [A quick and steady CI](a-quick-and-steady-ci.md), and [whether any test got weaker](review-of-the-tests.md)
+- Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
+  [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
 - [Every bug found](bugs.md)
