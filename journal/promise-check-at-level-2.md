@@ -79,8 +79,8 @@ No script was changed.
 | Commit | Scripts | Run | Held |
 |---|---|---|---|
 | `f7397c5` | Those of bugs that 0.3.0 had fixed: mistakes, disks, stores, partitions, executors, anchors and load | 74 | 69 |
-| `52b4cd7` | The four of those that were starved | 4 | 4 |
-| `52b4cd7` | Those of bugs in guests that 0.3.0 had fixed, and of one that is now a limit | 22 | 21 |
+| `52b4cd7` | The four of those that failed under load | 4 | 4 |
+| `52b4cd7` | Those of bugs in guests that 0.3.0 had fixed, and of one that is now a limit | 20 | 19 |
 | `52b4cd7` | Those of bugs that 0.3.0 had | 29 | 29 |
 | `b00015d` | The same | 29 | 29 |
 | `b00015d` | Mistakes and full or returning store nodes again, since custody had changed | 9 | 9 |
@@ -92,7 +92,7 @@ The failover of a long computation, a known issue of 0.3.0, is among those that 
 | A power cut needs every node | Nothing ran with two of three metadata or journal nodes | [A known issue](bug-a-power-cut-needs-every-node.md) |
 | NumPy's integers wrap | No verdict | The sum raises `OverflowError`, as in 0.3.0 |
 | Failover to an executor without metadata | Not green within 120 s of the start, before any fault | Starved: the journal nodes took over a minute to take writes |
-| A metadata node without large packets | The same | Starved: a metadata node was not yet serving |
+| A metadata node without large packets | The same | Probably starved: `status` called a metadata node down. Its log was not read |
 | Failover waits for a journal node that has no entries | A user waited 82 s | Starved: the restarted journal node refused or reset connections for most of that time, so only one of three served. The program was live 3 s after the last reset |
 | Controllers on the small side | Not green within 60 s | Starved: the only problem was "every executor is overloaded", which was true. Nobody was reset |
 
