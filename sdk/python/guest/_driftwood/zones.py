@@ -36,7 +36,8 @@ class Zone(NamedTuple):
 def read(value: str) -> Zone:
     """A value that is neither a file nor a rule means UTC."""
     value = value.removeprefix(":") or "UTC"
-    name = value.removeprefix("/usr/share/zoneinfo/")
+    # Linux has each zone twice more. Those under `right` are for a clock that counts leap seconds, which ours does not.
+    name = re.sub(r"^(posix|right)/", "", value.removeprefix("/usr/share/zoneinfo/"))
     for path in (os.path.join(directory, name) for directory in DIRECTORIES):
         if os.path.isfile(path):
             try:

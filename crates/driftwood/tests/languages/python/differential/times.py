@@ -44,6 +44,11 @@ def case_the_variables_of_time():
     return under(NAMES + RULES, lambda: (time.timezone, time.altzone, time.daylight, time.tzname))
 
 
+def case_the_other_names_of_a_zone():
+    names = ["posix/Europe/Berlin", ":/usr/share/zoneinfo/posix/Asia/Tokyo", "right/Europe/Berlin", "posix/No/Such_Zone"]
+    return under(names, lambda: describe(1593568800)[1:])
+
+
 def case_every_hour_of_a_leap_year():
     return under(NAMES + RULES, lambda: digest(map(describe, range(1577836800, 1609459200, 3600))))
 
