@@ -39,6 +39,7 @@ export async function fetch(input, init) {
 }
 
 function redirected({ method, url: from, headers: original, body }, status, url) {
+  if (url.username || url.password) throw new TypeError(`cannot fetch from ${from.origin}: it redirects to a URL with credentials`);
   const headers = new Headers(original);
   if (url.origin !== from.origin) for (const name of ["authorization", "cookie", "host", "proxy-authorization"]) headers.delete(name);
   const becomesGet = status === 303 ? method !== "HEAD" : status < 303 && method === "POST";
@@ -48,8 +49,13 @@ function redirected({ method, url: from, headers: original, body }, status, url)
 }
 
 class Answer {
-  static #open = new Set();
+  /**
+   * The answers that have been full, by handle. They are held weakly, since whatever outlives a collection keeps its
+   * whole page and puts off the next: see journal/bug-dropped-answers-delay-the-collector.md.
+   */
+  static #waiting = new Map();
 
+  #isClosed = false;
   #method;
   #origin;
   #handle;
@@ -62,15 +68,27 @@ class Answer {
   constructor({ method, url, headers, body }, signal) {
     signal.throwIfAborted();
     if (!["http:", "https:"].includes(url.protocol)) throw new TypeError(`cannot fetch a URL with ${url.protocol}`);
-    for (const other of Answer.#open) if (other.#output && !other.#output.deref()) other.#close();
+    Answer.#closeDropped();
     this.#method = method;
     this.#origin = url.origin;
     const target = [url.protocol === "https:", url.host, url.pathname + url.search];
     const usual = Object.entries(USUAL_HEADERS).filter(([name]) => !headers.has(name));
     this.#handle = this.#attempt(() => host.send(method, target, [...headers, ...usual], body));
-    Answer.#open.add(this);
     this.#signal = signal;
     signal.addEventListener("abort", this.#handleAbort);
+  }
+
+  static #closeDropped() {
+    Answer.#waiting.forEach((reference, handle) => {
+      const answer = reference.deref();
+      if (!answer) {
+        Answer.#waiting.delete(handle);
+        host.close(handle);
+      } else if (!answer.#output.deref()) {
+        // Only its signal holds it.
+        answer.#close();
+      }
+    });
   }
 
   response() {
@@ -103,7 +121,9 @@ class Answer {
       return output.close();
     }
     output.enqueue(piece);
-    if (output.desiredSize <= 0 && !(this.#output instanceof WeakRef)) this.#output = new WeakRef(output);
+    if (output.desiredSize > 0 || this.#output instanceof WeakRef) return;
+    this.#output = new WeakRef(output);
+    Answer.#waiting.set(this.#handle, new WeakRef(this));
   }
 
   #whenReadable(read) {
@@ -138,7 +158,9 @@ class Answer {
   }
 
   #close() {
-    if (!Answer.#open.delete(this)) return;
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    Answer.#waiting.delete(this.#handle);
     if (this.#timer !== undefined) cancelTask(this.#timer);
     if (isServer) release(this);
     this.#signal.removeEventListener("abort", this.#handleAbort);

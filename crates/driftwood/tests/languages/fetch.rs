@@ -28,6 +28,14 @@ fn answer(agent: &mut InProcess) -> Result<()> {
                 Ending::Clean,
             );
         }
+        "/password" => {
+            let headers = "location: https://me:secret@bank/echo\r\ncontent-length: 0";
+            agent.end(
+                stream,
+                format!("HTTP/1.1 302 \r\n{headers}\r\n\r\n").as_bytes(),
+                Ending::Clean,
+            );
+        }
         // The query has the encoding and the body. Only brotli's is ended, so the others must stream.
         "/encoded" => {
             let query = Vec::from_iter(request.split([' ', '?', '=']).skip(2).take(2));
@@ -55,7 +63,7 @@ fn fetch_follows_the_standard_and_lets_go_of_answers_that_nobody_reads() -> Resu
     let project = Project::bare("typescript", "main.ts", include_str!("fetch.ts"))?;
     let mut agent = InProcess::start(&project, &[])?;
     agent.rig.disruption = Disruption::Move;
-    (0..33).try_for_each(|_| answer(&mut agent))?;
+    (0..34).try_for_each(|_| answer(&mut agent))?;
     agent.rig.disruption = Disruption::Nothing;
     // The slack is for answers that have been dropped since the last collection.
     assert_flat(&mut agent, 3000, 32 << 10, answer)

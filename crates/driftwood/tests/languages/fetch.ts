@@ -36,6 +36,7 @@ async function standard() {
   const post = { method: "POST", body: "once", headers: { authorization: "mine" } };
   check("303", /^GET \/echo(?!.*(once|mine))/s.test(await echo("http://model/303", post)));
   check("307", /^POST \/echo.*once$/s.test(await echo("http://model/307", post)));
+  check("password", /TypeError.*credentials/.test(await failure(fetch("http://model/password"))));
   check("manual", (await fetch("http://model/303", { redirect: "manual" })).status === 303);
   check("no body", (await fetch("http://model/204")).body === null);
   check("no rule", /TypeError.*elsewhere.*driftwood.toml/.test(await failure(fetch("https://elsewhere"))));
