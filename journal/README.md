@@ -94,4 +94,5 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [A quick and steady CI](a-quick-and-steady-ci.md), and [whether any test got weaker](review-of-the-tests.md)
 - Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
   [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
+- [The promise check at format level 2](promise-check-at-level-2.md)
 - [Every bug found](bugs.md)
