@@ -6,7 +6,30 @@
 One failure in 760 such tests is enough for that. No log of a run had been kept, so the only other "before" is from reading the code:
 Clippy ran first and alone, `cargo test` ran 31 binaries in turn, and the scripts of known issues then took 370 s, of which 280 s could not fail the build.
 
-**How it was measured.** The suite ran in parts, on 8 cores of a machine whose other 24 were busy compiling. So these are CPU seconds, of single runs,
+## Before and after
+
+`.ci/run` in a clean clone on 32 cores. Cargo's registry, and the caches of Go, Maven, pip and npm, were warm.
+
+| Commit | Machine | Build | Tests | In all | Outcome |
+|---|---|---|---|---|---|
+| a806958 | Quiet | | | 1,515 s | 1,549 tests passed |
+| 7d9a31e, or just after | Others at work, load average up to 290 | 476 s | 583 s | 1,059 s | 3 of 1,678 failed |
+| b00015d | The same, up to 410 | 293 s | 461 s | 754 s | 1,669 passed, and 16 were not run |
+| **d231fed** | Quiet | 143 s | 403 s | **547 s** | 1,685 passed |
+
+None of those failures was a race with the machine, and each was mended at its cause:
+
+- The store's generation was written at the newest level that the build knew, so the test of a roll back failed. That was a bug in the product.
+- TypeScript's memory took a step, which was [another](bug-dropped-answers-delay-the-collector.md).
+- One fixed issue's name is the end of another's. The runner matched by part of a name, so two tests ran one script into one folder.
+- A test that needs two slots had joined a group. If it is a group's next test and only one slot is free, nextest runs no more of that group, and ends with an error.
+
+At d231fed, `make check` took 57 s when built, for 1,273 tests.
+
+**On two cores.** The tests of d231fed ran as 16 slices side by side, each confined to two cores of its own and so with two slots. All 1,685 passed. The slices took 298 to 627 s, and
+117 minutes together, which overstates one run since each slice makes the shared builds again. The build itself was not run on two cores.
+
+**How the rest was measured.** The suite ran in parts, on 8 cores of a machine whose other 24 were busy compiling. So these are CPU seconds, of single runs,
 and elapsed times say little. `.ci/isolate` counts the CPU time of a test and all its nodes.
 
 ## Where the time goes

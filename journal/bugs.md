@@ -297,6 +297,8 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 
 ## Still open
 
+- The independent reviews of the fixes after 0.3.0 each end with what they left: [calls](review-of-calls.md), [children and secrets](review-of-lifecycle.md), [custody](review-of-custody-and-the-controllers-parts.md),
+  [disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md). So does [the fix for dropped answers](bug-dropped-answers-delay-the-collector.md).
 - In one of four chaos runs on three starved cores, a program ended as diverged for want of a good copy of a layer, while the lab was corrupting the store's objects.
   The logs fit a race that has [since been closed](bug-layer-went-bad-after-it-was-verified.md) wherever caches have room. That is not proved.
 - Two runs of `dirty-heaps` on one machine failed. In the one whose report survived, some users waited for over 30 s. The disk that all nodes shared had about 9 GB free when
