@@ -128,6 +128,7 @@ impl Supervisor {
                 let drafts = self.ports.restorer.drafts.handle_checkpoint(program, &layers);
                 self.pins.fetch(program, layers, drafts);
             }
+            Order::Hold(..) | Order::StandDown(_) | Order::Feed(..) => {}
             Order::Discard(program) => self.pins.discard(program),
             Order::Audit(subject, objects) => self.audit(subject, objects),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),

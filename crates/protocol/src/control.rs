@@ -18,6 +18,7 @@ use crate::audit::{Condition, Object, Subject};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
+use crate::holding::{Holding, Standbys};
 use crate::link::Retirement;
 use crate::permit::{AccessVersion, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
@@ -199,6 +200,14 @@ pub enum Order {
     /// The last is the newest, and is made of drafts if those build on the one before it. So a new base
     /// that comes after older layers is named twice.
     Warm(ProgramId, Vec<Layer>),
+    /// Be a standby: take the chain that the program's owner sends. These are the layers of its stored
+    /// checkpoints, latest first, which are read from the store only while no owner is in touch.
+    /// It stays in force when the leader changes. Answered by `Holding`.
+    Hold(ProgramId, Vec<Vec<Layer>>),
+    /// Be a standby no longer. What is on its disk stays until `Discard`.
+    StandDown(ProgramId),
+    /// Whom to feed the chain of one of its programs. It stays in force when the leader changes.
+    Feed(ProgramId, Standbys),
     /// Delete the layers of a program that it is neither the owner nor the standby of. The store's
     /// copies have been verified, or are not needed.
     Discard(ProgramId),
@@ -353,6 +362,9 @@ pub enum Report {
     /// Whether it has the layers of a program that it is the standby of. Sent after the first `Warm`,
     /// and then when it changes. A standby that is downloading the next checkpoint still has them.
     Warmed(ProgramId, bool),
+    /// How far it can restore programs that it owns or is a standby of. After `Sync` it reports on all
+    /// of them, and then sends `Leftovers`.
+    Holding(Vec<(ProgramId, Holding)>),
     /// The store's copy of this was found to be missing or corrupt.
     Damaged(Object),
     /// The answer to `Audit`.

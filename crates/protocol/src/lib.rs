@@ -16,6 +16,7 @@ pub mod fixtures;
 pub mod fork;
 mod format_level;
 pub mod heartbeat;
+pub mod holding;
 mod id;
 mod keys;
 mod lineage;

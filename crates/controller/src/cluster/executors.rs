@@ -131,6 +131,7 @@ impl Cluster {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
                 self.record_event(self.name_of(boot), text);
             }
+            Report::Holding(_) => {}
             Report::Warmed(id, is_warm) => self.handle_warmed(boot, id, is_warm),
             Report::Damaged(object) => self.handle_damaged(&[object]),
             Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
