@@ -1,39 +1,34 @@
-//! Copies of a store's objects on local disk. Each is a file:
+//! Objects on local disk, each in an encrypted [file](crate::cache_file).
 //!
-//! ```text
-//! ┌────────────┬─────────────────────────────────────────────┐
-//! │ the object │ its xxh3, seeded with the key's (u64, LE)   │
-//! └────────────┴─────────────────────────────────────────────┘
-//! ```
-//!
-//! Nothing is synced, so after a power cut a file may hold anything. The checksum tells.
+//! New files are not synced, so after a power cut one may hold anything. Reading it tells.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use driftwood_encryption::Keys;
 use driftwood_image::{Corrupt, Source};
+use driftwood_protocol::KeyId;
 use driftwood_protocol::disk_room::{Space, Use};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::cache_file::{self, CHECKSUM_BYTES};
 use crate::calls::Calls;
 use crate::files::Files;
 use crate::inventory::Inventory;
-use crate::{Disk, Error, Store};
+use crate::{Ciphertext, Disk, Error, Store};
 
-const CHECKSUM_BYTES: usize = 8;
 /// Bounds how much has been downloaded but is not yet on the disk.
 const DOWNLOADS_MAX: usize = 2;
 /// The same for objects that are offered. One that is larger still may wait alone.
 const OFFERED_BYTES_MAX: u32 = 64 << 20;
-const WARM_AGAIN_AFTER: Duration = Duration::from_secs(20);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// No small read from a working disk takes these ten seconds.
 const UNANSWERED_PROBES_MAX: u32 = 10;
@@ -67,18 +62,20 @@ pub enum Trust {
 struct Copy {
     object: Source,
     trust: Trust,
-    checksum: u64,
+    data_key: Option<KeyId>,
 }
 
 impl Copy {
-    fn intact(key: &str, copy: Self) -> Result<Bytes, Corrupt> {
-        let object = copy.object.read_all()?;
-        if checksum(key, &object) == copy.checksum { Ok(object) } else { Err(Corrupt::Checksum) }
+    fn intact(self) -> Result<Bytes, Corrupt> {
+        Ok(self.object.read_all()?)
     }
 }
 
 struct Local {
     disk: Box<dyn Disk>,
+    keys: Keys,
+    /// No file is plain, or under a data key before this one.
+    oldest_key: AtomicU64,
     inventory: Mutex<Inventory>,
     /// Keys whose files could not be read, or were found at the start, perhaps after a power cut.
     doubtful: Mutex<BTreeSet<String>>,
@@ -105,6 +102,8 @@ impl Cache {
     pub fn new(disk: impl Disk, store: Store, budget_bytes: u64) -> Self {
         let local = Local {
             disk: Box::new(disk),
+            keys: store.keys().clone(),
+            oldest_key: AtomicU64::new(0),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             doubtful: Mutex::default(),
             discarded: Mutex::default(),
@@ -141,10 +140,10 @@ impl Cache {
         self.local.is_some()
     }
 
-    /// How much more it would take, within its budget and on its disk as that was last measured.
+    /// How large an object it would take, within its budget and on its disk as that was last measured.
     pub fn free_bytes(&self) -> u64 {
         let unspent = self.local.as_ref().map_or(0, |local| local.inventory.lock().free_bytes());
-        unspent.min(self.space().room_bytes(Use::NewCopies))
+        cache_file::room_within(unspent.min(self.space().room_bytes(Use::NewCopies)))
     }
 
     /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.
@@ -193,6 +192,33 @@ impl Cache {
         }
     }
 
+    /// The oldest data key that a file may need.
+    pub fn oldest_key(&self) -> KeyId {
+        let oldest = self.local.as_ref().map(|it| KeyId(it.oldest_key.load(Ordering::Relaxed)));
+        oldest.unwrap_or_else(|| self.store.keys().progress().writes)
+    }
+
+    /// Slowly writes again each file that is plain or under an old key: at the start, and after each rotation.
+    pub async fn renew_keys(&self) -> Infallible {
+        let Some(local) = &self.local else { return std::future::pending().await };
+        loop {
+            let wanted = local.keys.progress().writes;
+            if wanted > self.oldest_key() {
+                let mut are_all_new = true;
+                for key in self.keys() {
+                    let key_lock = local.lock_key(&key).await;
+                    let renew = move |local: &Local, key: &str| local.renew(key, wanted, key_lock);
+                    are_all_new &= local.on_disk(&key, renew).await;
+                }
+                match are_all_new {
+                    true => local.oldest_key.store(wanted.0, Ordering::Relaxed),
+                    false => tokio::time::sleep(TRY_AGAIN_AFTER).await,
+                }
+            }
+            tokio::time::sleep(PROBE_EVERY).await;
+        }
+    }
+
     /// Every key that there is thought to be a copy of, in order.
     pub fn keys(&self) -> Vec<String> {
         self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().keys())
@@ -229,7 +255,7 @@ impl Cache {
         keys: &[String],
         open: fn(Source, Trust) -> Result<T, Corrupt>,
     ) -> Vec<Option<T>> {
-        self.read(keys, Trust::Verified, move |_, copy| open(copy.object, copy.trust)).await
+        self.read(keys, Trust::Verified, move |copy| open(copy.object, copy.trust)).await
     }
 
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same
@@ -254,7 +280,7 @@ impl Cache {
             if !is_sound(object.clone()) {
                 return Err(Error::Corrupt(key.to_owned()));
             }
-            local.write(key, object, Trust::Verified, key_lock);
+            local.write(key, object.into(), Trust::Verified, &key_lock);
             local.disk.wait_for_room();
             Ok(())
         };
@@ -262,10 +288,10 @@ impl Cache {
     }
 
     /// Puts a copy on disk, where it can be read at once. It does not write to the store.
-    pub async fn insert(&self, key: &str, object: Bytes, trust: Trust) {
-        let Some(local) = &self.local else { return };
+    pub async fn insert(&self, key: &str, object: impl Into<Source>, trust: Trust) {
+        let (Some(local), object) = (&self.local, object.into()) else { return };
         let key_lock = local.lock_key(key).await;
-        local.on_disk(key, move |local, key| local.write(key, object, trust, key_lock)).await;
+        local.on_disk(key, move |local, key| local.write(key, object, trust, &key_lock)).await;
     }
 
     /// Puts on disk, in the background, a verified object that the store has. If much is waiting for the
@@ -281,7 +307,7 @@ impl Cache {
             }),
             Err(_) => tokio::spawn(async move {
                 while let Err(Error::Unavailable(_)) = cache.warm(&key, is_sound).await {
-                    tokio::time::sleep(WARM_AGAIN_AFTER).await;
+                    tokio::time::sleep(TRY_AGAIN_AFTER).await;
                 }
             }),
         };
@@ -326,7 +352,7 @@ impl Cache {
         &self,
         keys: &[String],
         at_best: Trust,
-        accept: impl Fn(&str, Copy) -> Result<T, Corrupt> + Send + 'static,
+        accept: impl Fn(Copy) -> Result<T, Corrupt> + Send + 'static,
     ) -> Vec<Option<T>> {
         let Some(local) = &self.local else { return keys.iter().map(|_| None).collect() };
         let mut held = Vec::new();
@@ -382,16 +408,20 @@ impl Local {
         &self,
         key: &str,
         at_best: Trust,
-        accept: impl FnOnce(&str, Copy) -> Result<T, Corrupt>,
+        accept: impl FnOnce(Copy) -> Result<T, Corrupt>,
     ) -> Option<T> {
         let verified = self.inventory.lock().verified(key).filter(|_| at_best == Trust::Verified);
         let read = || {
             let call = self.calls.begin();
             let (file, trust) = self.disk.read(key, verified)?;
-            let bytes = file.size().checked_sub(CHECKSUM_BYTES).ok_or(Corrupt::Checksum)?;
-            let checksum = file.read(bytes..file.size())?.get_u64_le();
+            // Opening a plain file takes long, so only this read is watched.
+            file.read(file.size().saturating_sub(1)..file.size())?;
             drop(call);
-            accept(key, Copy { object: file.truncated(bytes), trust, checksum })
+            let (object, data_key) = cache_file::open(&self.keys, key, &file)?;
+            if at_best == Trust::Unknown && data_key.is_some() {
+                cache_file::verify(key, &file)?;
+            }
+            accept(Copy { object, trust, data_key })
         };
         read().map_err(|error| self.handle_failed_read(key, &error)).ok()
     }
@@ -422,16 +452,36 @@ impl Local {
         true
     }
 
-    /// Owns the key's lock, so that it is held until the write ends even if the caller gives up.
-    fn write(&self, key: &str, object: Bytes, trust: Trust, _key_lock: OwnedMutexGuard<()>) {
+    /// Returns whether the file now needs no data key before `wanted`.
+    fn renew(&self, key: &str, wanted: KeyId, key_lock: OwnedMutexGuard<()>) -> bool {
+        let is_kept = || self.inventory.lock().contains(key);
+        let renew = |copy: Copy| {
+            if copy.data_key >= Some(wanted)
+                || !is_kept()
+                || self.write(key, copy.object.clone(), copy.trust, &key_lock)
+            {
+                return Ok(true);
+            }
+            copy.intact().map(|_| false)
+        };
+        let is_new = is_kept() && self.read(key, Trust::Verified, renew) == Some(true);
+        drop(key_lock);
+        self.disk.wait_for_room();
+        is_new || !is_kept()
+    }
+
+    /// Returns whether it wrote. The job must own the key's lock, which is then held even if its caller gives up.
+    fn write(&self, key: &str, object: Source, trust: Trust, _: &OwnedMutexGuard<()>) -> bool {
         let had_copy = self.inventory.lock().contains(key);
-        let bytes = (object.len() + CHECKSUM_BYTES) as u64;
+        let Ok(object) = Ciphertext::new(&self.keys, key, object) else { return false };
+        let bytes = (object.size() + CHECKSUM_BYTES) as u64;
         if bytes > self.measure().room_bytes(Use::NewCopies)
             || !self.inventory.lock().admit(key, bytes)
         {
-            return;
+            return false;
         }
-        match self.disk.write(key, &[&object, &checksum(key, &object).to_le_bytes()]) {
+        let written = self.disk.write(key, &|file| cache_file::write(key, &object, file));
+        match &written {
             // It was discarded meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),
             Ok(stamp) => {
@@ -445,14 +495,11 @@ impl Local {
                 }
             }
         }
+        written.is_ok()
     }
 
     fn discard(&self, key: &str) {
         self.inventory.lock().remove(key);
         self.disk.remove(key);
     }
-}
-
-fn checksum(key: &str, object: &[u8]) -> u64 {
-    xxh3_64_with_seed(object, xxh3_64(key.as_bytes()))
 }

@@ -1,12 +1,57 @@
 //! Between the bytes that a [`Store`](crate::Store)'s callers see and those that its backend does.
 
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use driftwood_encryption::{self as encryption, Keys, Place, WriteKey, ciphertext_bytes};
-use driftwood_image::Buffer;
+use driftwood_encryption::{
+    self as encryption, Encryptor, Keys, Place, WriteKey, ciphertext_bytes,
+};
+use driftwood_image::{Buffer, Source};
 use driftwood_protocol::KeyId;
 
 use crate::Error;
 use crate::store::unavailable;
+
+/// Small enough to stay in a core's cache from its encryption to its next use.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// An object's ciphertext, which is made as it is read. Its data key is not retired while this exists.
+pub struct Ciphertext {
+    plaintext: Source,
+    encryptor: Encryptor,
+    _in_use: Arc<WriteKey>,
+}
+
+impl Ciphertext {
+    /// That of `plaintext`, for an object named `key`.
+    pub fn new(keys: &Keys, key: &str, plaintext: Source) -> Result<Self, Error> {
+        let write_key = keys.for_writing().map_err(|why| error(key, why))?;
+        let encryptor = write_key.begin(Place::Object(key), plaintext.size());
+        Ok(Self { plaintext, encryptor, _in_use: write_key })
+    }
+
+    /// How many bytes it has.
+    pub fn size(&self) -> usize {
+        ciphertext_bytes(self.plaintext.size())
+    }
+
+    /// Part of it. This may block on the disk.
+    pub fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        if range.is_empty() || range.end > self.size() {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        let plaintext = self.plaintext.read(self.encryptor.plaintext_range(&range))?;
+        Ok(self.encryptor.encrypt(range, &plaintext).into())
+    }
+
+    /// The same, a little at a time.
+    pub(crate) fn pieces(&self, range: Range<usize>) -> impl Iterator<Item = io::Result<Bytes>> {
+        let end = range.end;
+        range.step_by(PIECE_BYTES).map(move |start| self.read(start..end.min(start + PIECE_BYTES)))
+    }
+}
 
 /// Room for an object, all of which must be overwritten.
 pub(crate) fn buffer(key: &str, bytes: usize) -> Result<Buffer, Error> {

@@ -11,6 +11,9 @@ use crate::Trust;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp(pub u128);
 
+/// Writes a new file's contents.
+pub type Fill<'a> = &'a dyn Fn(&mut dyn io::Write) -> io::Result<()>;
+
 /// Files by key. Nothing is synced, so a file may be lost or hold anything.
 ///
 /// Every call may block, so all but [`Disk::list`] are made from a job given to [`Disk::run`].
@@ -24,9 +27,9 @@ pub trait Disk: Send + Sync + 'static {
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)>;
 
-    /// Replaces a file with `parts` in a row. Contents that have been read do not change, and nor
-    /// does the file if this fails.
-    fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>>;
+    /// Replaces a file with what `fill` writes. Contents that have been read do not change, and nor
+    /// does the file if this fails. A power cut leaves a file that was durable either as it was or replaced.
+    fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>>;
 
     /// Blocks while much that has been written has yet to reach the device.
     fn wait_for_room(&self) {}

@@ -1,7 +1,7 @@
 //! A cache's real disk: one file per object, named by its escaped key.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::write_back::{WriteBack, throttled};
-use crate::{Disk, Stamp, Trust, measure_disk};
+use crate::{Disk, Fill, Stamp, Trust, measure_disk};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -63,12 +63,16 @@ impl Disk for Files {
         Ok((Source::File { file: file.into(), bytes }, trust))
     }
 
-    fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
+    fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>> {
         fs::create_dir_all(&self.dir)?;
         let mut file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(&self.dir)?;
-        parts.iter().try_for_each(|part| file.write_all(part))?;
+        fill(&mut file)?;
+        if self.exists(key) {
+            file.as_file().sync_data()?;
+        }
+        let bytes = file.as_file().metadata()?.len();
         let stamp = stamp(&file.persist(self.path(key))?);
-        self.write_back.push(self.path(key), parts.iter().map(|part| part.len() as u64).sum());
+        self.write_back.push(self.path(key), bytes);
         Ok(stamp)
     }
 

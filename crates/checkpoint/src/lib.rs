@@ -5,6 +5,7 @@
 
 mod backend;
 mod cache;
+mod cache_file;
 mod calls;
 mod ciphertext;
 #[cfg(feature = "contract")]
@@ -23,7 +24,8 @@ mod write_back;
 
 pub use backend::store_nodes;
 pub use cache::{Cache, Trust};
-pub use disk::{Disk, Stamp};
+pub use ciphertext::Ciphertext;
+pub use disk::{Disk, Fill, Stamp};
 pub use driftwood_bookkeeper::Loss;
 pub use generation::{Generation, Sighting};
 pub use mount::mount_point_of;

@@ -64,7 +64,7 @@ async fn a_copy_with_any_byte_changed_or_missing_is_not_served() {
 #[tokio::test]
 async fn a_copy_that_its_reader_refuses_is_discarded() {
     let (_dir, _, cache) = warmed().await;
-    cache.insert("spoiled", "nonsense".into(), Trust::Unknown).await;
+    cache.insert("spoiled", Bytes::from("nonsense"), Trust::Unknown).await;
     let keys = [KEY, "absent", "spoiled"].map(String::from);
     let open = |object: Source, _| {
         Some(object.read_all()?).filter(|it| *it == OBJECT).ok_or(Corrupt::Index)
@@ -174,13 +174,13 @@ async fn a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget
     let dir = tempdir().unwrap();
     let cache = Cache::open(dir.path(), Store::memory(), 1000);
     for key in ["a", "b", "b", "c"] {
-        cache.insert(key, vec![0; 400].into(), Trust::Unknown).await;
+        cache.insert(key, Bytes::from(vec![0; 400]), Trust::Unknown).await;
     }
     assert_eq!((cache.keys(), files(dir.path()).len()), (vec!["a".into(), "b".into()], 2));
 
     cache.retain("a", |_| false);
     cache.delete_discarded().await;
-    cache.insert("c", vec![0; 400].into(), Trust::Unknown).await;
+    cache.insert("c", Bytes::from(vec![0; 400]), Trust::Unknown).await;
     let smaller = Cache::open(dir.path(), Store::memory(), 500);
     smaller.insert("d", OBJECT, Trust::Unknown).await;
     assert_eq!((smaller.keys(), files(dir.path()).len()), (vec!["b".into(), "c".into()], 2));

@@ -13,7 +13,7 @@ use ring::hmac;
 use tokio::sync::watch;
 
 use crate::trailer::{Label, Trailer};
-use crate::{Error, MessageKey, Place, cipher, ciphertext_bytes};
+use crate::{Encryptor, Error, MessageKey, Place, cipher, ciphertext_bytes};
 
 /// A node's copy of the cluster's key ring, which it starts without. Clones share it.
 #[derive(Clone)]
@@ -108,6 +108,13 @@ impl Keys {
         self.with_ring(|ring| ring.check(Label::of(trailer(end)?)))
     }
 
+    /// Whether `end` is that of one of the cluster's ciphertexts, even one whose key has been retired.
+    pub fn is_ciphertext(&self, end: &[u8]) -> Result<bool, Error> {
+        self.with_ring(|ring| {
+            Ok(trailer(end).is_ok_and(|it| Label::of(it).is_genuine(&ring.label_key)))
+        })
+    }
+
     /// Decrypts `message` in place, and returns the length of the plaintext that it then starts
     /// with and the key that it was under. After an error its bytes mean nothing.
     pub async fn decrypt(
@@ -176,11 +183,18 @@ impl Ring {
 }
 
 impl WriteKey {
+    /// Starts a message that is encrypted a range at a time.
+    pub fn begin(&self, place: Place<'_>, plaintext_bytes: usize) -> Encryptor {
+        let trailer = self.label.trailer(self.salts.lock().random());
+        let key = MessageKey::new(&self.key, &trailer, place, ciphertext_bytes(plaintext_bytes));
+        Encryptor { key: key.expect("that is the size of a ciphertext"), trailer }
+    }
+
     /// Fills `out`, which must have the size that [`ciphertext_bytes`] gives.
     pub async fn encrypt(&self, place: Place<'_>, plaintext: &[u8], out: &mut [u8]) {
-        let trailer = self.label.trailer(self.salts.lock().random());
-        let key = MessageKey::new(&self.key, &trailer, place, out.len());
-        key.expect("`out` has the size of a ciphertext").encrypt(plaintext, &trailer, out).await;
+        assert_eq!(out.len(), ciphertext_bytes(plaintext.len()));
+        let Encryptor { key, trailer } = self.begin(place, plaintext.len());
+        key.encrypt(plaintext, &trailer, out).await;
     }
 
     /// The same, into a new vector.

@@ -12,7 +12,7 @@ mod trailer;
 
 use driftwood_protocol::{KeyId, UnsupportedFormat};
 
-pub use cipher::{MessageKey, Place, ciphertext_bytes};
+pub use cipher::{Encryptor, MessageKey, Place, ciphertext_bytes};
 pub use keys::{Keys, WriteKey};
 pub use trailer::TRAILER_BYTES;
 

@@ -98,6 +98,7 @@ impl Node {
             end = self.supervise(supervisor, &outbox, &vitals, orders, &followed, incoming) => end,
             never = pins.run() => match never {},
             never = self.executor.cache.watch_disk() => match never {},
+            never = self.executor.cache.renew_keys() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},
         }
     }
@@ -174,7 +175,7 @@ impl Node {
             }
         };
         let probe: Arc<Probe> = Arc::new(move || {
-            let slow_figures = vitals.lock().clone();
+            let (slow_figures, keys) = (vitals.lock().clone(), keys.progress());
             let LogProgress { durable, stalled_ms, unreached_ms } = progress();
             Vitals {
                 durable,
@@ -187,7 +188,8 @@ impl Node {
                 disk_hangs: cache.hangs(),
                 is_short_of_disk: cache.space().is_short_for(Use::NewPrograms),
                 orders_stalled_ms: micros(orders.lock().idle_for()) / 1000,
-                keys: keys.progress(),
+                keys,
+                old_key_on_disk: Some(cache.oldest_key()).filter(|key| *key < keys.writes),
                 controllers,
                 commit_us: meters.commit_us.get(),
                 journal_bytes: meters.journal_bytes.get(),

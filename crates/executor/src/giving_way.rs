@@ -88,8 +88,14 @@ mod tests {
             Ok((file.into(), Trust::Unknown))
         }
 
-        fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
-            self.files.lock().insert(key.into(), parts.concat().into());
+        fn write(
+            &self,
+            key: &str,
+            fill: driftwood_checkpoint::Fill<'_>,
+        ) -> io::Result<Option<Stamp>> {
+            let mut file = Vec::new();
+            fill(&mut file)?;
+            self.files.lock().insert(key.into(), file.into());
             Ok(None)
         }
 

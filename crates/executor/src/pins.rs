@@ -332,13 +332,20 @@ mod tests {
     async fn pins(dir: &tempfile::TempDir) -> Pins {
         let layers = executor(dir, Store::memory());
         for serial in 1..=4 {
-            layers.cache.insert(&layer(serial).key(PROGRAM), "x".into(), Trust::Verified).await;
+            layers
+                .cache
+                .insert(&layer(serial).key(PROGRAM), bytes::Bytes::from("x"), Trust::Verified)
+                .await;
         }
         Pins::new(layers)
     }
 
     fn on_disk(pins: &Pins) -> Vec<u64> {
         (1..=4).filter(|&serial| pins.layers.cache.contains(&layer(serial).key(PROGRAM))).collect()
+    }
+
+    fn filler(bytes: u64) -> bytes::Bytes {
+        (0..bytes).map(|_| 0).collect()
     }
 
     #[tokio::test]
@@ -372,7 +379,7 @@ mod tests {
         let pins = pins(&dir).await;
         let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
         cache.store().put(&key, object.read_all().unwrap()).await.unwrap();
-        let filler = |left: u64| (left..cache.free_bytes()).map(|_| 0).collect();
+        let filler = |left: u64| filler(cache.free_bytes() - left);
         cache.insert("stays", filler(base.bytes * 3 / 2), Trust::Verified).await;
         cache.insert("goes", filler(base.bytes / 2), Trust::Verified).await;
 
@@ -397,7 +404,7 @@ mod tests {
         let pins = pins(&dir).await;
         let (cache, key) = (&pins.layers.cache, base.key(PROGRAM));
         cache.store().put(&key, object).await.unwrap();
-        let filler = (base.bytes / 2..cache.free_bytes()).map(|_| 0).collect();
+        let filler = filler(cache.free_bytes() - base.bytes / 2);
         cache.insert("filler", filler, Trust::Verified).await;
 
         for _ in 0..2 {
@@ -442,7 +449,7 @@ mod tests {
         let pins = pins(&dir).await;
         let (cache, modules) = (&pins.layers.cache, ["a", "b"].map(|it| ModuleHash(it.into())));
         for module in &modules {
-            cache.insert(&module.key(), "x".into(), Trust::Verified).await;
+            cache.insert(&module.key(), bytes::Bytes::from("x"), Trust::Verified).await;
         }
         pins.keep_modules(&modules[..1]);
         assert_eq!(modules.map(|it| cache.contains(&it.key())), [true, false]);

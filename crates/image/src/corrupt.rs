@@ -50,6 +50,9 @@ impl Corrupt {
 
 impl From<io::Error> for Corrupt {
     fn from(error: io::Error) -> Self {
-        Self::Unreadable(error.kind())
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Checksum,
+            kind => Self::Unreadable(kind),
+        }
     }
 }

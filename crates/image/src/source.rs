@@ -15,7 +15,7 @@ use bytes::Bytes;
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, SealFlags, fadvise, fcntl_add_seals};
 
-use crate::Buffer;
+use crate::{Buffer, Encrypted};
 
 /// A larger read goes to a [`Buffer`].
 const SMALL_BYTES: usize = 1 << 20;
@@ -39,6 +39,9 @@ pub enum Source {
         /// How much of it is the layer.
         bytes: usize,
     },
+    /// They are the plaintext of another source. A read of bytes that were changed fails with
+    /// [`io::ErrorKind::InvalidData`].
+    Encrypted(Arc<Encrypted>),
 }
 
 impl From<Bytes> for Source {
@@ -53,10 +56,11 @@ impl Source {
         match self {
             Self::Memory(contents) | Self::Shared { contents, .. } => contents.len(),
             Self::File { bytes, .. } => *bytes,
+            Self::Encrypted(encrypted) => encrypted.key.plaintext_bytes(),
         }
     }
 
-    /// The first `bytes` of it.
+    /// The first `bytes` of one that is not encrypted.
     #[must_use]
     pub fn truncated(self, bytes: usize) -> Self {
         match self {
@@ -65,6 +69,7 @@ impl Source {
                 Self::Shared { file, contents: contents.slice(..bytes.min(contents.len())) }
             }
             Self::File { file, bytes: all } => Self::File { file, bytes: bytes.min(all) },
+            Self::Encrypted(_) => unreachable!("a ciphertext has only one length"),
         }
     }
 
@@ -86,7 +91,7 @@ impl Source {
     pub fn in_memory(&self) -> Option<&Bytes> {
         match self {
             Self::Memory(contents) | Self::Shared { contents, .. } => Some(contents),
-            Self::File { .. } => None,
+            Self::File { .. } | Self::Encrypted(_) => None,
         }
     }
 
@@ -100,15 +105,15 @@ impl Source {
         self.check(&range)?;
         match self {
             Self::Memory(contents) | Self::Shared { contents, .. } => Ok(contents.slice(range)),
-            Self::File { file, .. } if range.len() > SMALL_BYTES => {
-                let mut buffer = Buffer::for_overwriting(range.len())?;
-                file.read_exact_at(&mut buffer, range.start as u64)?;
-                Ok(buffer.freeze())
+            _ if range.len() > SMALL_BYTES => {
+                let mut buffer = Buffer::for_overwriting(self.room_for(&range))?;
+                let filled = self.fill(range, &mut buffer)?;
+                Ok(buffer.freeze().slice(filled))
             }
-            Self::File { .. } => {
-                let mut buffer = Vec::new();
-                self.read_into(range, &mut buffer)?;
-                Ok(buffer.into())
+            _ => {
+                let mut buffer = vec![0; self.room_for(&range)];
+                let filled = self.fill(range, &mut buffer)?;
+                Ok(Bytes::from(buffer).slice(filled))
             }
         }
     }
@@ -122,11 +127,31 @@ impl Source {
         self.check(&range)?;
         match self {
             Self::Memory(contents) | Self::Shared { contents, .. } => Ok(&contents[range]),
-            Self::File { file, .. } => {
-                buffer.resize(range.len(), 0);
-                file.read_exact_at(buffer, range.start as u64)?;
-                Ok(buffer)
+            _ if range.is_empty() => Ok(&[]),
+            _ => {
+                buffer.resize(self.room_for(&range), 0);
+                let filled = self.fill(range, buffer)?;
+                Ok(&buffer[filled])
             }
+        }
+    }
+
+    fn room_for(&self, range: &Range<usize>) -> usize {
+        if let Self::Encrypted(encrypted) = self { encrypted.room_for(range) } else { range.len() }
+    }
+
+    /// Reads `range` into a buffer that has just the [room](Self::room_for), and says where in that it is.
+    fn fill(&self, range: Range<usize>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        match self {
+            Self::Encrypted(encrypted) => encrypted.read(range, buffer),
+            _ => self.copy_to(range.start, buffer).map(|()| 0..range.len()),
+        }
+    }
+
+    pub(crate) fn copy_to(&self, start: usize, buffer: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::File { file, .. } => file.read_exact_at(buffer, start as u64),
+            _ => self.read(start..start + buffer.len()).map(|it| buffer.copy_from_slice(&it)),
         }
     }
 
@@ -137,13 +162,16 @@ impl Source {
 
     /// Has the kernel start reading `range` from the disk.
     pub(crate) fn read_ahead(&self, range: Range<usize>) {
-        if let Self::File { file, .. } = self {
-            _ = fadvise(
-                file,
-                range.start as u64,
-                NonZero::new(range.len() as u64),
-                Advice::WillNeed,
-            );
+        match self {
+            Self::File { file, .. } => {
+                let bytes = NonZero::new(range.len() as u64);
+                _ = fadvise(file, range.start as u64, bytes, Advice::WillNeed);
+            }
+            Self::Encrypted(it) => {
+                it.stored
+                    .read_ahead(it.key.stored_range(&(range.start..range.end.min(self.size()))));
+            }
+            Self::Memory(_) | Self::Shared { .. } => {}
         }
     }
 }

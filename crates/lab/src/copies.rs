@@ -27,8 +27,6 @@ struct Copies {
     key: String,
     cached: Vec<PathBuf>,
     sound: Vec<u8>,
-    /// Of the plaintext.
-    checksum: u64,
 }
 
 /// An object that the cluster has written again since it was damaged. The store has only a new
@@ -37,13 +35,14 @@ struct Copies {
 pub struct Rewritten {
     /// The store's key for it.
     pub key: String,
-    checksum: u64,
+    /// The ciphertext that the store had before the damage.
+    before: Vec<u8>,
 }
 
 impl Rewritten {
-    /// Whether this is what the executors had before the damage.
-    pub fn was(&self, plaintext: &[u8]) -> bool {
-        checksum(&self.key, plaintext) == self.checksum
+    /// Puts that ciphertext back, so that the cluster can be asked what it holds.
+    pub fn undo(&self, cluster: &Cluster) -> Result<()> {
+        Objects::of(cluster)?.write(&self.key, &self.before)
     }
 }
 
@@ -51,9 +50,9 @@ impl Copies {
     /// Of the executors' `files` of `key`, the intact ones, if there are any and the store has it.
     fn find(store: &Objects, key: &str, files: &[PathBuf]) -> Option<Self> {
         let sound = store.read(key)?;
-        let intact = |file: &PathBuf| Some((file.clone(), verify(key, &fs::read(file).ok()?)?));
-        let (cached, checksums): (_, Vec<_>) = files.iter().filter_map(intact).unzip();
-        Some(Self { key: key.to_owned(), cached, sound, checksum: *checksums.first()? })
+        let is_intact = |file: &&PathBuf| fs::read(file).is_ok_and(|it| is_intact(key, &it));
+        let cached = Vec::from_iter(files.iter().filter(is_intact).cloned());
+        (!cached.is_empty()).then(|| Self { key: key.to_owned(), cached, sound })
     }
 
     /// Waits until the cluster has rewritten the object, which is `damaged` or else deleted. Puts it
@@ -74,7 +73,7 @@ impl Copies {
             }
         }
         if store.read(&self.key).is_some_and(|stored| Some(&*stored) != damaged) {
-            return Ok(Some(Rewritten { key: self.key, checksum: self.checksum }));
+            return Ok(Some(Rewritten { key: self.key, before: self.sound }));
         }
         store.write(&self.key, &self.sound).map(|()| None)
     }
@@ -131,14 +130,11 @@ impl Cluster {
     }
 }
 
-/// A cached file is its object and then a checksum, which this returns if it is right.
-fn verify(key: &str, cached: &[u8]) -> Option<u64> {
-    let (object, stored) = cached.split_last_chunk()?;
-    Some(checksum(key, object)).filter(|it| it.to_le_bytes() == *stored)
-}
-
-fn checksum(key: &str, object: &[u8]) -> u64 {
-    xxh3_64_with_seed(object, xxh3_64(key.as_bytes()))
+/// A cached file ends with a checksum of the rest.
+fn is_intact(key: &str, cached: &[u8]) -> bool {
+    cached.split_last_chunk().is_some_and(|(rest, checksum)| {
+        xxh3_64_with_seed(rest, xxh3_64(key.as_bytes())).to_le_bytes() == *checksum
+    })
 }
 
 fn corrupted(sound: &[u8]) -> Vec<u8> {

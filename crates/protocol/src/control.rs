@@ -439,6 +439,8 @@ pub struct Vitals {
     pub orders_stalled_ms: u64,
     /// Which of the cluster's keys it has, and which it writes with.
     pub keys: KeyProgress,
+    /// The oldest data key that a file on its disk may need, if that is older than the one it writes with.
+    pub old_key_on_disk: Option<crate::KeyId>,
     /// How many controllers it was given. The leader may not have met them all.
     pub controllers: usize,
     /// Whether it is too busy or too full for new programs. Failovers may still come.

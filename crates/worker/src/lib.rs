@@ -22,6 +22,7 @@ mod launcher;
 mod messages;
 mod process;
 mod runner;
+mod sent;
 mod watchdog;
 
 pub use driftwood_sandbox::Sample;

@@ -30,11 +30,13 @@ use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spe
 use driftwood_runtime::Fault;
 use serde::{Deserialize, Serialize};
 
+use crate::sent;
+
 /// From an executor to a worker. Times are the machine's uptime, which the two share.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
     /// The next layer of an image, base first. Its bytes have been verified before.
-    Layer(#[serde(with = "source")] Source),
+    Layer(#[serde(with = "sent::with_key")] Source),
     /// Restore the program from those layers, or start it afresh if there were none.
     Start(Arc<Spec>),
     /// Replay these chunks, each with its place in its log.
@@ -167,7 +169,7 @@ pub enum Event {
         pause: Duration,
     },
     /// That capture, compressed.
-    Layer(#[serde(with = "source")] Source),
+    Layer(#[serde(with = "sent")] Source),
     /// The answer to `ReadConsole`, with the offset that it starts at.
     Console(Offset, Bytes),
     /// The answer to `ListStreams`.
@@ -326,36 +328,3 @@ impl Anchor {
 
 /// Every living anchor. One that is missing is dead for good.
 pub type Anchors = Arc<BTreeMap<Boot, Anchor>>;
-
-/// Sends a layer as a file if it has one.
-mod source {
-    use std::fs::File;
-
-    use driftwood_sandbox::descriptor;
-    use serde::{Deserializer, Serializer};
-
-    use super::{Arc, Bytes, Deserialize, Serialize, Source};
-
-    #[derive(Serialize, Deserialize)]
-    enum Sent {
-        Bytes(Bytes),
-        File(#[serde(with = "descriptor")] Arc<File>, usize),
-    }
-
-    pub fn serialize<S: Serializer>(source: &Source, serializer: S) -> Result<S::Ok, S::Error> {
-        let sent = match source {
-            Source::Memory(bytes) => Sent::Bytes(bytes.clone()),
-            Source::Shared { file, .. } | Source::File { file, .. } => {
-                Sent::File(file.clone(), source.size())
-            }
-        };
-        sent.serialize(serializer)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Source, D::Error> {
-        Ok(match Sent::deserialize(deserializer)? {
-            Sent::Bytes(bytes) => Source::Memory(bytes),
-            Sent::File(file, bytes) => Source::File { file, bytes },
-        })
-    }
-}

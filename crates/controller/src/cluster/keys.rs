@@ -27,8 +27,10 @@ const KEYS_MAX: usize = 256;
 pub struct Keys {
     ring: KeyRing,
     saved: Option<KeyRing>,
-    /// While a census runs: the oldest key that anybody was writing with when it began.
+    /// While a census runs: the oldest key that anybody was writing with, or had a file under, when it began.
     counting: Option<KeyId>,
+    /// The executors that had such files.
+    renewing: Vec<String>,
     /// When the last census ended, and what came of it.
     counted: Option<(Duration, Result<Count, String>)>,
 }
@@ -59,7 +61,13 @@ struct Count {
 impl Keys {
     pub fn new(saved: Option<KeyRing>, leader: &mut Leader) -> Self {
         let first = || KeyRing::new(leader.random_key(), leader.random_key());
-        Self { ring: saved.clone().unwrap_or_else(first), saved, counting: None, counted: None }
+        Self {
+            ring: saved.clone().unwrap_or_else(first),
+            saved,
+            counting: None,
+            renewing: Vec::new(),
+            counted: None,
+        }
     }
 
     fn count(&self) -> Option<&Count> {
@@ -142,8 +150,12 @@ impl Keys {
         let saved =
             self.saved.as_ref().filter(|ring| ring.keys.len() > 1 && self.counting.is_none());
         let Some(saved) = saved else { return false };
-        self.counting =
-            Some(progress(fleet).map(|(_, it)| it.writes).fold(saved.current, KeyId::min));
+        let on_disks = fleet.executors().values().filter(|it| it.eviction.is_none());
+        let on_disks =
+            on_disks.filter_map(|it| Some((it.name.clone(), it.vitals.old_key_on_disk?)));
+        let on_disks: (_, Vec<_>) = on_disks.unzip();
+        let used = progress(fleet).map(|(_, it)| it.writes).chain(on_disks.1);
+        (self.counting, self.renewing) = (Some(used.fold(saved.current, KeyId::min)), on_disks.0);
         true
     }
 
@@ -192,6 +204,7 @@ impl Keys {
             logs: count.map(|it| it.census.logs.get(&id).copied().unwrap_or(0)),
         };
         let damaged_objects = count.map_or(0, |it| it.census.unseen.len());
-        KeysView { keys: ring.keys.keys().map(view).collect(), damaged_objects }
+        let renewing = count.map(|_| self.renewing.clone()).unwrap_or_default();
+        KeysView { keys: ring.keys.keys().map(view).collect(), damaged_objects, renewing }
     }
 }

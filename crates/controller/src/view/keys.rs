@@ -10,6 +10,8 @@ pub struct KeysView {
     pub keys: Vec<KeyView>,
     /// How many objects the store has lost or corrupted. While there are any, every key is needed.
     pub damaged_objects: usize,
+    /// The executors that have yet to write their files again under the current key.
+    pub renewing: Vec<String>,
 }
 
 /// One key. What it is used for is counted only while the cluster has several.

@@ -176,7 +176,9 @@ fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost()
         for object in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
             // A layer may have been merged away and deleted since.
             if let Some(contents) = stored(&cluster, &object.key)? {
-                assert!(object.was(&contents), "{} came back as something else", object.key);
+                object.undo(&cluster)?;
+                let Some(before) = stored(&cluster, &object.key)? else { continue };
+                assert!(contents == before, "{} came back as something else", object.key);
                 restored += 1;
             }
         }

@@ -53,7 +53,7 @@ fn wipe_every_executor(cluster: &Cluster) -> Result<()> {
 }
 
 /// Each marker is first shown to have been stored, so that not finding it means something.
-fn nothing_private_is_on_any_disk_but_an_executors(cluster: &Cluster) -> Result<()> {
+fn nothing_private_is_on_any_disk(cluster: &Cluster) -> Result<()> {
     let [said, in_manifest, in_env, in_module, secret] = [(); 5].map(|()| marker());
     let (address, _heads) = server(format!("HTTP/1.1 204 No Content\r\nMarker: {said}\r\n\r\n"))?;
     cluster.cli(&["secret", "set", "KEY", &secret])?;
@@ -80,26 +80,31 @@ fn nothing_private_is_on_any_disk_but_an_executors(cluster: &Cluster) -> Result<
 
     let executors = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor);
     let executors: Vec<_> = executors.map(|node| node.dir).collect();
-    let is_cached = |file: &PathBuf| executors.iter().any(|dir| file.starts_with(dir));
-    wait::until("a cache to have it", || {
-        Ok(files_with(cluster.dir(), &said).iter().any(is_cached))
+    // Machine code holds its module's constants.
+    let is_code =
+        |file: &PathBuf| executors.iter().any(|dir| file.starts_with(dir.join("modules")));
+    wait::until("a cache to have a layer", || {
+        let mut files = executors.iter().flat_map(|it| fs::read_dir(it.join("cache"))).flatten();
+        Ok(files
+            .any(|it| it.is_ok_and(|it| it.file_name().to_string_lossy().starts_with("programs"))))
     })?;
     assert!(!files_with(cluster.dir(), "apps/printer").is_empty(), "metadata was not searched");
-    let markers = [said, in_manifest, in_env, in_module, secret];
+    let in_modules = files_with(cluster.dir(), &in_module).into_iter().filter(|it| !is_code(it));
+    let markers = [said, in_manifest, in_env, secret];
     let found = markers.iter().flat_map(|marker| files_with(cluster.dir(), marker));
-    let exposed: Vec<_> = found.chain(in_journal).filter(|file| !is_cached(file)).collect();
+    let exposed: Vec<_> = found.chain(in_journal).chain(in_modules).collect();
     assert_eq!(exposed, Vec::<PathBuf>::new());
     Ok(())
 }
 
 #[test]
 fn embedded_stores_hold_no_conversation_environment_console_module_or_secret() -> Result<()> {
-    nothing_private_is_on_any_disk_but_an_executors(&cluster().executors(2).up()?)
+    nothing_private_is_on_any_disk(&cluster().executors(2).up()?)
 }
 
 #[test]
 fn replicated_stores_hold_no_conversation_environment_console_module_or_secret() -> Result<()> {
-    nothing_private_is_on_any_disk_but_an_executors(&cluster().executors(2).replicated(true).up()?)
+    nothing_private_is_on_any_disk(&cluster().executors(2).replicated(true).up()?)
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub(crate) mod v1;
 use std::ops::Range;
 
 use driftwood_protocol::{Boot, Position};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, Tag, UnboundKey};
 use ring::hmac;
 use tokio::task::yield_now;
 
@@ -58,8 +58,44 @@ fn plaintext_bytes(ciphertext: usize) -> Option<usize> {
 
 /// Opens one message, and nothing else.
 pub struct MessageKey {
+    secret: [u8; 32],
     key: LessSafeKey,
     plaintext_bytes: usize,
+}
+
+/// Makes any range of one new message's ciphertext. It must always be given the same plaintext.
+pub struct Encryptor {
+    pub(crate) key: MessageKey,
+    pub(crate) trailer: Trailer,
+}
+
+impl Encryptor {
+    /// Which bytes of the plaintext it takes to make `stored`.
+    pub fn plaintext_range(&self, stored: &Range<usize>) -> Range<usize> {
+        let bytes = self.key.plaintext_bytes;
+        let first = (stored.start / STORED_SEGMENT_BYTES).min(bytes / SEGMENT_BYTES);
+        first * SEGMENT_BYTES..bytes.min(stored.end.div_ceil(STORED_SEGMENT_BYTES) * SEGMENT_BYTES)
+    }
+
+    /// The bytes `stored` of the ciphertext, from their [`Self::plaintext_range`].
+    pub fn encrypt(&self, stored: Range<usize>, plaintext: &[u8]) -> Vec<u8> {
+        let range = self.plaintext_range(&stored);
+        assert_eq!(plaintext.len(), range.len());
+        let (first, is_end) = (range.start / SEGMENT_BYTES, range.end == self.key.plaintext_bytes);
+        let (whole, short) = plaintext.as_chunks::<SEGMENT_BYTES>();
+        let segments = whole.iter().map(|it| &it[..]).chain(is_end.then_some(short));
+        let mut out = Vec::with_capacity(ciphertext_bytes(plaintext.len()));
+        for (index, segment) in (first..).zip(segments) {
+            let start = out.len();
+            out.extend_from_slice(segment);
+            let tag = self.key.seal(index, &mut out[start..]);
+            out.extend_from_slice(tag.as_ref());
+        }
+        out.extend_from_slice(&self.trailer);
+        out.drain(..stored.start - first * STORED_SEGMENT_BYTES);
+        out.truncate(stored.len());
+        out
+    }
 }
 
 impl MessageKey {
@@ -71,7 +107,17 @@ impl MessageKey {
         ciphertext_bytes: usize,
     ) -> Result<Self, Error> {
         let plaintext_bytes = plaintext_bytes(ciphertext_bytes).ok_or(Error::Corrupt)?;
-        Ok(Self { key: derive(data_key, &[trailer], place), plaintext_bytes })
+        Ok(Self::import((derive(data_key, &[trailer], place), plaintext_bytes)))
+    }
+
+    /// All that another process needs to open this message. It tells nothing of the data key.
+    pub fn export(&self) -> ([u8; 32], usize) {
+        (self.secret, self.plaintext_bytes)
+    }
+
+    /// The key that was [exported](Self::export).
+    pub fn import((secret, plaintext_bytes): ([u8; 32], usize)) -> Self {
+        Self { secret, key: aes(&secret), plaintext_bytes }
     }
 
     /// The length of the message's plaintext. Only reading its end shows that this is true.
@@ -123,9 +169,13 @@ impl MessageKey {
             pause_before(index).await;
             let (text, tag) = stored.split_at_mut(stored.len() - TAG_BYTES);
             text.copy_from_slice(&plaintext[index * SEGMENT_BYTES..][..text.len()]);
-            let made = self.key.seal_in_place_separate_tag(nonce(index), Aad::empty(), text);
-            tag.copy_from_slice(made.expect("a segment is short").as_ref());
+            tag.copy_from_slice(self.seal(index, text).as_ref());
         }
+    }
+
+    fn seal(&self, index: usize, segment: &mut [u8]) -> Tag {
+        let tag = self.key.seal_in_place_separate_tag(nonce(index), Aad::empty(), segment);
+        tag.expect("a segment is short")
     }
 
     /// Opens some `segments` of `stored`, which begins with the message's segment `first`. Each moves down
@@ -154,7 +204,7 @@ async fn pause_before(segment: usize) {
 }
 
 /// The key of the message at `place` that `facts` describe.
-fn derive(data_key: &hmac::Key, facts: &[&[u8]], place: Place) -> LessSafeKey {
+fn derive(data_key: &hmac::Key, facts: &[&[u8]], place: Place) -> [u8; 32] {
     let mut mac = hmac::Context::with_key(data_key);
     facts.iter().for_each(|fact| mac.update(fact));
     match place {
@@ -167,8 +217,11 @@ fn derive(data_key: &hmac::Key, facts: &[&[u8]], place: Place) -> LessSafeKey {
             mac.update([log.0, position.0].map(u64::to_be_bytes).as_flattened());
         }
     }
-    let key = UnboundKey::new(&AES_256_GCM, mac.sign().as_ref());
-    LessSafeKey::new(key.expect("a SHA-256 is as long as a key"))
+    mac.sign().as_ref().try_into().expect("it is a SHA-256")
+}
+
+fn aes(secret: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, secret).expect("it is as long as a key"))
 }
 
 fn nonce(segment: usize) -> Nonce {
@@ -189,6 +242,26 @@ mod tests {
         let sizes = 0..3 * SEGMENT_BYTES + 100;
         let found = (0..ciphertext_bytes(sizes.end)).filter_map(plaintext_bytes);
         assert!(found.eq(sizes));
+    }
+
+    #[tokio::test]
+    async fn a_ciphertext_that_is_made_in_pieces_of_any_size_opens_whole() {
+        let keys = Keys::for_tests();
+        for bytes in [0, 1, SEGMENT_BYTES - 1, SEGMENT_BYTES, 2 * SEGMENT_BYTES + 7] {
+            let plaintext = Vec::from_iter((0..=250).cycle().take(bytes));
+            let (encryptor, size) =
+                (keys.for_writing().unwrap().begin(PLACE, bytes), ciphertext_bytes(bytes));
+            for step in [7, SEGMENT_BYTES, STORED_SEGMENT_BYTES, size] {
+                let piece = |start: usize| {
+                    let stored = start..size.min(start + step);
+                    encryptor
+                        .encrypt(stored.clone(), &plaintext[encryptor.plaintext_range(&stored)])
+                };
+                let mut message = Vec::from_iter((0..size).step_by(step).flat_map(piece));
+                assert_eq!(keys.decrypt(PLACE, &mut message).await.unwrap().0, bytes);
+                assert_eq!(message[..bytes], plaintext);
+            }
+        }
     }
 
     #[tokio::test]

@@ -14,7 +14,7 @@ use ring::aead::{Aad, Tag};
 use ring::hmac;
 use tokio::task::yield_now;
 
-use super::{Place, TAG_BYTES, derive, nonce};
+use super::{Place, TAG_BYTES, aes, derive, nonce};
 use crate::Error;
 use crate::trailer::{TRAILER_BYTES, Trailer};
 
@@ -38,7 +38,7 @@ pub async fn decrypt(
     message: &mut [u8],
 ) -> Result<usize, Error> {
     let length = plaintext_bytes(message.len()).ok_or(Error::Corrupt)?;
-    let key = derive(data_key, &[trailer, &(length as u64).to_be_bytes()], place);
+    let key = aes(&derive(data_key, &[trailer, &(length as u64).to_be_bytes()], place));
     let (text, rest) = message.split_at_mut(length);
     let tags = &rest.as_chunks::<TAG_BYTES>().0[..segments(length)];
     for (index, &tag) in tags.iter().enumerate() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_checkpoint::{Disk, Stamp, Trust};
+use driftwood_checkpoint::{Disk, Fill, Stamp, Trust};
 use driftwood_image::Source;
 use parking_lot::Mutex;
 
@@ -66,9 +66,11 @@ impl Disk for CacheDisk {
         Ok((file.contents.clone().into(), trust))
     }
 
-    fn write(&self, key: &str, parts: &[&[u8]]) -> io::Result<Option<Stamp>> {
+    fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>> {
         tracing::debug!(key, "cached");
-        let (contents, stamp) = (parts.concat().into(), Stamp(chance::bits().into()));
+        let mut contents = Vec::new();
+        fill(&mut contents)?;
+        let (contents, stamp) = (contents.into(), Stamp(chance::bits().into()));
         let file = File { contents, stamp, written_at: now(), is_corrupt: false };
         self.files.lock().insert(key.to_owned(), file);
         Ok(Some(stamp))

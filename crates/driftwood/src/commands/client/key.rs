@@ -27,11 +27,14 @@ impl Command {
     }
 }
 
-fn text(KeysView { keys, damaged_objects }: &KeysView) -> String {
+fn text(KeysView { keys, damaged_objects, renewing }: &KeysView) -> String {
     let row = |key: &KeyView| {
         [key.id.to_string(), key.state.to_string(), or_dash(key.objects), or_dash(key.logs)]
     };
-    let table = table(["KEY", "STATE", "OBJECTS", "LOGS"], keys.iter().map(row));
+    let mut table = table(["KEY", "STATE", "OBJECTS", "LOGS"], keys.iter().map(row));
+    if !renewing.is_empty() {
+        table = format!("{table}old keys are kept for the files on {}\n", renewing.join(", "));
+    }
     match damaged_objects {
         0 => table,
         count => format!(
