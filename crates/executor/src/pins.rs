@@ -398,7 +398,9 @@ mod tests {
     async fn a_base_that_has_no_room_is_not_downloaded_again_for_each_checkpoint() {
         // SAFETY: there is no memory, and none is reserved.
         let mut tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
-        let object = tracker.capture(&[], vec![7; 1000]).encode();
+        // It must outweigh the files that it displaces.
+        let object =
+            tracker.capture(&[], (0..1000u16).flat_map(u16::to_le_bytes).collect()).encode();
         let base = Layer { bytes: object.len() as u64, ..layer(5) };
         let dir = tempfile::tempdir().unwrap();
         let pins = pins(&dir).await;
