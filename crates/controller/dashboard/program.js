@@ -28,7 +28,7 @@ export async function refresh(nodes, name) {
     ["App", program.app],
     ["Started", new Date(program.started_at_ms).toLocaleString()],
     ["Executor", program.executor],
-    ["Standby", program.standby],
+    ["Standbys", program.standby && program.standbys.join(", ")],
     ["Checkpoint", layers.length ? `${count(layers.length, "layer")}, ${size(bytes)}` : "none"],
     ["Outcome", program.outcome && describe(program.outcome)],
   ];

@@ -311,7 +311,7 @@ impl Cluster {
             return Err(Pending.because(format!("`{name}` is still ending")));
         }
         self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
-        self.set_standby(id, None);
+        self.review_standbys(id);
         self.unsaved.urgently(Key::Program(id));
         Ok(id)
     }

@@ -9,7 +9,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, Page};
 
-use super::fleet::{Deferred, Departure, Executor, is_log_moving};
+use super::fleet::{Deferred, Departure, Executor, Holding, is_log_moving};
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 
 impl Cluster {
@@ -132,7 +132,8 @@ impl Cluster {
                 self.record_event(self.name_of(boot), text);
             }
             Report::Holding(_) => {}
-            Report::Warmed(id, is_warm) => self.handle_warmed(boot, id, is_warm),
+            Report::Warmed(id, true) => self.handle_holding(boot, id, Holding::Ready),
+            Report::Warmed(id, false) => self.handle_holding(boot, id, Holding::Unable),
             Report::Damaged(object) => self.handle_damaged(&[object]),
             Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
             Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
@@ -186,9 +187,8 @@ impl Cluster {
             self.order(boot, Order::Sync(page));
         }
         orders.into_iter().for_each(|order| self.order(boot, order));
-        self.fleet.forget_candidacies(boot);
-        standing_by.iter().for_each(|&id| self.warm(id));
-        standing_by.union(&assigned).for_each(|&id| self.send_standby_address(id));
+        standing_by.iter().for_each(|&id| self.tell_standby(id, boot));
+        assigned.iter().for_each(|&id| self.tell_owner(id));
         if departure == Departure::Dismissed {
             self.order(boot, Order::Dismissed);
         }

@@ -138,9 +138,7 @@ impl Cluster {
         self.end_boot(boot);
         self.audit.handle_eviction(boot, self.now);
         self.fleet.handle_eviction(boot, cause, event);
-        if self.fleet.executor(boot).is_some_and(|it| !it.owned().is_empty()) {
-            self.policies.standbys.handle_failover(self.now);
-        }
+        self.lose_standby(boot);
         self.relieve(boot);
         self.policies.rebalancer.restart_wait(self.now);
     }

@@ -204,7 +204,7 @@ impl Cluster {
         for parent in self.forks.remove(id) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);
-            self.warm(parent);
+            self.tell_standbys(parent);
         }
     }
 }

@@ -9,7 +9,6 @@ use super::Cluster;
 use super::fleet::{Departure, Program};
 use super::placer::{self, Duty, WhyNot, Wish};
 use super::policies::shedding::{self, Round};
-use super::policies::standbys::{self, Change};
 use super::policies::{Proposal, evacuation, recovery, requests};
 use crate::view::RefusalKind::{Overloaded, Unavailable};
 use crate::view::{Ending, Refusal};
@@ -45,9 +44,7 @@ impl Cluster {
             }
         }
         if self.knows_node_states() {
-            for id in self.policies.standbys.poll_due(&self.fleet, now) {
-                self.review_standby(id);
-            }
+            self.review_due_standbys();
         }
     }
 
@@ -170,18 +167,6 @@ impl Cluster {
         };
         if let Some(source) = self.fleet.executor_mut(boot).filter(|_| has_shed) {
             source.strain.shed_at = Some(self.now);
-        }
-    }
-
-    fn review_standby(&mut self, id: ProgramId) {
-        let Some(program) = self.fleet.program(id) else { return };
-        let wish = self.policies.standbys.wish(program, &self.fleet, self.now);
-        let best = wish.and_then(|wish| self.fleet.executor(self.place(&wish).ok()?));
-        let Some(best) = best else { return };
-        match standbys::change(program, best, &self.fleet, self.now) {
-            Some(Change::Appoint) => self.set_standby(id, Some(best.boot)),
-            Some(Change::Nominate) => self.nominate(id, best.boot),
-            None => {}
         }
     }
 }

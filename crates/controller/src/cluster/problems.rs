@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Cluster;
 use super::fleet::Executor;
-use super::fleet::Program;
 use super::names::{Names, programs_wait};
 use crate::view::{NodeState, NodeView, ProgramState};
 
@@ -126,16 +125,9 @@ impl Cluster {
     }
 
     fn program_problems(&self) -> Vec<String> {
-        let (mut by_state, mut unprotected) = (BTreeMap::<_, Names>::new(), Names::default());
-        let standbys = self.fleet.executors().iter().filter(|(_, it)| it.may_stand_by());
-        let standbys: Vec<_> = standbys.map(|(boot, _)| *boot).take(2).collect();
+        let mut by_state = BTreeMap::<_, Names>::new();
         for program in self.fleet.programs().values() {
-            let Program { spec, record, .. } = program;
-            by_state.entry(self.state(program)).or_default().push(&spec.name);
-            let could_have_standby = standbys.iter().any(|boot| Some(*boot) != record.owner());
-            if program.wants_standby() && record.standby.is_none() && could_have_standby {
-                unprotected.push(&spec.name);
-            }
+            by_state.entry(self.state(program)).or_default().push(&program.spec.name);
         }
         let unwell = by_state.into_iter().filter_map(|(state, names)| {
             names.programs_are(&format!("{state}: {}", advice(state)?))
@@ -149,7 +141,8 @@ impl Cluster {
             self.slow_replays(),
             self.full_programs(),
         ];
-        let unprotected = unprotected.programs_are("without a standby, until one has been chosen");
+        let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
+        let unprotected = unprotected.programs_are("short of a standby, until one has been chosen");
         causes
             .into_iter()
             .flatten()
@@ -171,12 +164,12 @@ impl Cluster {
     }
 
     fn cold_standbys(&self) -> Option<String> {
-        let behind = self.fleet.executors().values().filter(|it| !it.backlog().is_empty());
+        let behind = self.fleet.executors().values().filter(|it| !it.unready().is_empty());
         let names: BTreeSet<_> = behind.clone().map(|it| &it.name).collect();
         Some(format!(
-            "{} for a standby to download the checkpoint: if that lasts, check the disk and \
+            "{} for a standby to get a copy: if that lasts, check the network, the disk and \
              `--cache-gib` of {}",
-            programs_wait(behind.map(|it| it.backlog().len()).sum()),
+            programs_wait(self.fleet.count_with_unready_standby()),
             Names::from_iter(names).list()?
         ))
     }

@@ -30,7 +30,11 @@ impl Cluster {
         let is_unassigned = program.record.owner().is_none() && program.record.outcome.is_none();
         program.needs_owner_at = is_unassigned.then_some(self.now);
         let is_up = |it: &Boot| self.membership.is_live(*it) && self.fleet.executor(*it).is_some();
-        program.replace_standby(program.record.standby.filter(is_up), self.now);
+        for host in std::mem::take(&mut program.record.standbys).into_iter().filter(is_up) {
+            program.appoint(host, self.now);
+        }
+        // Until its owner says otherwise, so that no sleeper gets a second standby from a new leader.
+        program.asleep_since = program.saved.is_some().then_some(self.now);
         self.fleet.add_program(program);
     }
 
@@ -42,6 +46,7 @@ impl Cluster {
         shed_bytes.into_iter().for_each(|bytes| executor.strain.expect_arrival(bytes, self.now));
         let from = executor.vitals.durable;
         self.fleet.change(id, |program| program.begin_incarnation(owner, from, self.now));
+        self.appoint_missing_standbys(id);
         self.unsaved.urgently(Key::Program(id));
     }
 
@@ -84,14 +89,12 @@ impl Cluster {
         };
         self.fleet.change(id, |program| program.end(outcome));
         let Some(program) = self.fleet.program(id) else { return };
-        let (spec, wants_standby) = (program.spec.clone(), program.wants_standby());
+        let spec = program.spec.clone();
         if !program.needs_module() {
             self.release_module(&spec.module);
         }
-        if !wants_standby {
-            self.set_standby(id, None);
-        }
-        self.policies.standbys.request(id);
+        self.review_standbys(id);
+        self.tell_standbys(id);
         self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
     }
@@ -117,7 +120,10 @@ impl Cluster {
             program.slow_replay = None;
             match &status {
                 Status::SlowReplay(place) => program.slow_replay = Some(place.clone()),
-                Status::Running(recovery) => program.recovery = Some(*recovery),
+                Status::Running(recovery) => {
+                    (program.recovery, program.asleep_since) = (Some(*recovery), None)
+                }
+                Status::Sleeping => _ = program.asleep_since.get_or_insert(self.now),
                 _ => {}
             }
         });
@@ -167,8 +173,7 @@ impl Cluster {
             if let Some(program) = self.fleet.program(id) {
                 self.events.handle_live(program, self.name_of(owner), failover, self.now);
             }
-            self.policies.standbys.request(id);
-            self.send_standby_address(id);
+            self.tell_owner(id);
         }
     }
 
@@ -266,7 +271,7 @@ impl Cluster {
         drop(program);
         self.save_history(id, owner);
         if is_new {
-            self.warm(id);
+            self.tell_standbys(id);
         }
     }
 

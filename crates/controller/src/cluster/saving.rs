@@ -209,8 +209,8 @@ impl Cluster {
             }
         }
         let [before, after] = [&old, &new].map(|it| &it.history.latest.checkpoint.layers);
-        if !after.starts_with(before) {
-            self.warm(id);
+        if !is_same_incarnation || !after.starts_with(before) {
+            self.tell_standbys(id);
         }
         self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
         self.release_parent(id, Some(&new));

@@ -163,7 +163,9 @@ pub struct ProgramRecord {
     pub epoch: Epoch,
     /// Its open span, if it has one, names the owner.
     pub history: History,
-    pub standby: Option<Boot>,
+    /// The first is sent the most. Level 1 named one, whose boot has ended with its cluster's last stop.
+    #[serde(default)]
+    pub standbys: Vec<Boot>,
     pub stopping: bool,
     pub outcome: Option<Outcome>,
     pub past: Vec<PastIncarnation>,
@@ -197,6 +199,11 @@ pub struct ProgramRecord {
 impl ProgramRecord {
     pub fn owner(&self) -> Option<Boot> {
         self.history.latest.open_span().map(|span| span.log)
+    }
+
+    /// The owner, if there is one, and then the standbys.
+    pub fn holders(&self) -> impl Iterator<Item = Boot> {
+        self.owner().into_iter().chain(self.standbys.iter().copied())
     }
 
     pub fn incarnation(&self, program: ProgramId) -> Incarnation {

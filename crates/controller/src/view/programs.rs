@@ -86,6 +86,9 @@ pub struct Inspection {
     pub started_at_ms: u64,
     /// Where it will go if its executor dies.
     pub standby: Option<String>,
+    /// That one, and any others.
+    #[serde(default)]
+    pub standbys: Vec<String>,
     /// What it took to bring the running incarnation to life.
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, if that is what it waits for.

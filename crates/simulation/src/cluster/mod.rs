@@ -44,6 +44,8 @@ pub struct Cluster {
     pub tempo_ms: u64,
     /// An executor that computes wrongly.
     flawed: Option<Host>,
+    /// Racks are dealt over so many.
+    zones: u8,
     rolling: Rolling,
     machines: Mutex<BTreeMap<Host, Computer>>,
     /// Those of every controller that has run.
@@ -72,7 +74,7 @@ impl Cluster {
     pub fn start(tempo_ms: u64, may_be_flawed: bool, executors: Option<u8>) -> Arc<Self> {
         let hosts = (0..chance::pick(&[3, 3, 4])).map(Host::Bookie);
         let hosts = hosts.chain((0..chance::pick(&[2, 2, 3])).map(Host::Controller));
-        let executors = executors.unwrap_or_else(|| chance::pick(&[2, 3, 3, 4]));
+        let executors = executors.unwrap_or_else(|| chance::pick(&[2, 3, 3, 4, 4, 5]));
         let hosts = hosts.chain((0..executors).map(Host::Executor));
         let hosts: Vec<_> =
             hosts.chain((0..chance::pick(&[1, 2, 2, 2, 3])).map(Host::Anchor)).collect();
@@ -88,6 +90,7 @@ impl Cluster {
             limits: limits(),
             tempo_ms,
             flawed,
+            zones: chance::pick(&[1, 2, RACKS]),
             rolling: Rolling {
                 full_bytes: chance::pick(&[2 << 10, 16 << 10, 64 << 20]),
                 idle_age: chance::millis(1_000..8_000),
@@ -236,6 +239,12 @@ impl Cluster {
             cluster.kill(host, now() + chance::millis(10..500));
         });
         self.on(host, |computer| computer.process = Some(pid));
+    }
+
+    /// Only executors name one.
+    pub fn zone(&self, host: Host) -> Option<String> {
+        let Host::Executor(index) = host else { return None };
+        (self.zones > 1).then(|| format!("zone{}", index % RACKS % self.zones))
     }
 
     pub fn wall(&self, host: Host) -> Duration {

@@ -65,7 +65,7 @@ impl Cluster {
             cluster: CLUSTER,
             name: host.to_string(),
             rack: rack(host),
-            zone: None,
+            zone: self.zone(host),
             controllers: self.control_addresses(),
             module_dir: None,
             limits: self.limits,

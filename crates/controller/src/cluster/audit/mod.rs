@@ -223,7 +223,7 @@ impl Cluster {
         let mut holders: Vec<_> = match *subject {
             Subject::Program(id) if !is_waited_for(id) => {
                 let records = self.dependants(id).map(|program| &program.record);
-                let keepers = records.flat_map(|it| [it.owner(), it.standby]).flatten();
+                let keepers = records.flat_map(|it| it.holders());
                 keepers
                     .chain(task.into_iter().flat_map(|it| it.states.former_holders().clone()))
                     .collect()
@@ -240,7 +240,7 @@ impl Cluster {
     /// sound, in memory or on disk, so only their word lets other executors drop theirs.
     fn keepers(&self, subject: &Subject) -> Vec<Boot> {
         let record = self.program_of(subject).map(|program| &program.record);
-        let keepers = record.into_iter().flat_map(|it| [it.owner(), it.standby]).flatten();
+        let keepers = record.into_iter().flat_map(|it| it.holders());
         let is_able = |it: &Executor| it.presence.is_responsive() && !it.is_cut_off;
         keepers.filter(|boot| self.fleet.executors().get(boot).is_some_and(is_able)).collect()
     }

@@ -71,18 +71,18 @@ impl Cluster {
         let has_candidate = || self.fleet.executors().values().any(|it| it.may_stand_by());
         self.program_of(subject).is_some_and(|program| match program.record.outcome {
             None => program.is_live() && !self.keepers(subject).is_empty(),
-            Some(_) => program.wants_standby() && has_candidate(),
+            Some(_) => program.standbys_needed() > 0 && has_candidate(),
         })
     }
 
     /// A former holder may have become the owner or the standby again.
     fn has_duty(&self, executor: Boot, subject: &Subject) -> bool {
         let record = self.program_of(subject).map(|program| &program.record);
-        record.is_some_and(|it| [it.owner(), it.standby].contains(&Some(executor)))
+        record.is_some_and(|it| it.holders().any(|it| it == executor))
     }
 
     fn needs_keeping(&self, subject: &Subject) -> bool {
-        self.program_of(subject).is_some_and(|it| it.is_live() || it.wants_standby())
+        self.program_of(subject).is_some_and(|it| it.is_live() || it.standbys_needed() > 0)
     }
 
     pub(super) fn audit_task(&mut self, subject: &Subject) -> &mut AuditTask {
@@ -247,7 +247,7 @@ impl Cluster {
                 self.do_without_files(id, is_lost, is_disputed);
                 // The standby must not go on trying to download what is lost, if only a fork or a fallback needs it.
                 if self.harmed(id).any(|it| it.spec.id != id || it.record.outcome.is_some()) {
-                    self.warm(id);
+                    self.tell_standbys(id);
                 }
                 is_lost && self.harmed(id).all(|it| it.record.outcome.is_some())
             }

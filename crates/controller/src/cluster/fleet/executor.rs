@@ -15,9 +15,6 @@ use super::strain::{FULL_PERCENT, Strain};
 use crate::cluster::presence::Presence;
 use crate::view::Cause;
 
-/// For this long, a standby that has fallen behind is not given its fair share back.
-const RELIEVED_FOR: Duration = Duration::from_secs(600);
-
 pub struct Executor {
     pub boot: Boot,
     pub name: String,
@@ -49,8 +46,6 @@ pub struct Executor {
 
     /// Programs that were moved off it, and may not be live again yet.
     pub departed: BTreeSet<ProgramId>,
-    /// When one of its backlog was last given to another standby.
-    pub relieved_at: Option<Duration>,
     pub(super) duties: Duties,
 }
 
@@ -85,7 +80,6 @@ impl Executor {
             eviction: None,
             why_unsealed: None,
             departed: BTreeSet::new(),
-            relieved_at: None,
             duties: Duties::default(),
         }
     }
@@ -132,12 +126,13 @@ impl Executor {
         all.iter().all(|programs| programs.is_empty())
     }
 
-    pub fn was_relieved(&self, now: Duration) -> bool {
-        self.relieved_at.is_some_and(|at| now < at + RELIEVED_FOR)
-    }
-
     pub fn has_room_for(&self, bytes: u64, percent: u64) -> bool {
         self.memory_percent_with(bytes.saturating_add(self.strain.arriving_bytes())) < percent
+    }
+
+    /// How many programs it owns or stands by for.
+    pub fn holdings(&self) -> usize {
+        self.owned().len() + self.standing_by().len()
     }
 
     pub fn load(&self) -> usize {

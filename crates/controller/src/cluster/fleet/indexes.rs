@@ -3,10 +3,10 @@
 //! To give executors a new kind of duty, add it to `Links`, and say in [`Indexes::apply`] what it counts towards.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
+use super::standbys::STANDBYS_MAX;
 use super::{Executor, Program, Site};
 
 /// All of a program that any index depends on.
@@ -14,9 +14,9 @@ use super::{Executor, Program, Site};
 pub struct Links {
     owner: Option<Boot>,
     saved_owner: Option<Boot>,
-    standby: Option<Boot>,
-    standby_cold_since: Option<Duration>,
-    candidate: Option<Boot>,
+    /// Each with whether it is ready.
+    standbys: [Option<(Boot, bool)>; STANDBYS_MAX],
+    lacks_standby: bool,
     replica: Option<Boot>,
     is_moving: bool,
     is_preparing: bool,
@@ -28,9 +28,10 @@ impl Links {
         Self {
             owner: program.record.owner(),
             saved_owner: program.saved.as_ref().and_then(|it| it.owner()),
-            standby: program.record.standby,
-            standby_cold_since: program.standby_cold_since,
-            candidate: program.candidate,
+            standbys: std::array::from_fn(|index| {
+                program.standbys().get(index).map(|it| (it.host, it.is_ready()))
+            }),
+            lacks_standby: program.standbys().len() < program.standbys_needed(),
             replica: program.replica.as_ref().map(|it| it.host),
             is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
             is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
@@ -46,11 +47,9 @@ pub struct Duties {
     assigned: BTreeSet<ProgramId>,
     replicas: BTreeSet<ProgramId>,
     standing_by: BTreeSet<ProgramId>,
-    backlog: BTreeSet<ProgramId>,
-    candidacies: BTreeSet<ProgramId>,
+    unready: BTreeSet<ProgramId>,
     moving: BTreeSet<ProgramId>,
-    changing_standby: BTreeSet<ProgramId>,
-    standbys: BTreeMap<Boot, usize>,
+    shares: BTreeMap<Boot, usize>,
 }
 
 impl Executor {
@@ -69,19 +68,14 @@ impl Executor {
         &self.duties.replicas
     }
 
-    /// Others' programs that it is the standby of.
+    /// Others' programs that it is a standby of.
     pub fn standing_by(&self) -> &BTreeSet<ProgramId> {
         &self.duties.standing_by
     }
 
-    /// Those of them whose checkpoints it lacks.
-    pub fn backlog(&self) -> &BTreeSet<ProgramId> {
-        &self.duties.backlog
-    }
-
-    /// Others' programs that it is to be the standby of, once it has their checkpoints.
-    pub fn candidacies(&self) -> &BTreeSet<ProgramId> {
-        &self.duties.candidacies
+    /// Those of them that it is not ready to take over.
+    pub fn unready(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.unready
     }
 
     /// Its programs whose planned moves are under way.
@@ -89,14 +83,9 @@ impl Executor {
         &self.duties.moving
     }
 
-    /// Its programs that have a candidate for their standby's place.
-    pub fn changing_standby(&self) -> &BTreeSet<ProgramId> {
-        &self.duties.changing_standby
-    }
-
-    /// How many of its programs each other executor is the standby of.
-    pub fn standbys(&self) -> &BTreeMap<Boot, usize> {
-        &self.duties.standbys
+    /// How many of its programs have `heir` as their first standby.
+    pub fn share_of(&self, heir: Boot) -> usize {
+        self.duties.shares.get(&heir).copied().unwrap_or(0)
     }
 }
 
@@ -105,6 +94,12 @@ impl Executor {
 pub struct Indexes {
     pub unassigned: BTreeSet<ProgramId>,
     pub preparing: BTreeSet<ProgramId>,
+    pub with_standbys: BTreeSet<ProgramId>,
+    /// By how many holders each has.
+    pub short_of_standbys: [BTreeSet<ProgramId>; 3],
+    pub with_unready_standby: usize,
+    /// All programs' holders, added up.
+    pub holdings: usize,
     pub zone_loads: BTreeMap<Option<String>, usize>,
     pub rack_loads: BTreeMap<Site, usize>,
 }
@@ -121,6 +116,13 @@ impl Edit {
         match self {
             Self::Add(id) => _ = applies && set.insert(id),
             Self::Remove(id) => _ = applies && set.remove(&id),
+        }
+    }
+
+    fn add(self, total: &mut usize, count: usize) {
+        match self {
+            Self::Add(_) => *total += count,
+            Self::Remove(_) => *total -= count,
         }
     }
 
@@ -151,23 +153,29 @@ impl Indexes {
     fn apply(&mut self, executors: &mut BTreeMap<Boot, Executor>, edit: Edit, links: Links) {
         edit.mark(&mut self.unassigned, links.is_unassigned);
         edit.mark(&mut self.preparing, links.is_preparing);
+        let standbys = links.standbys.into_iter().flatten();
+        let holders = standbys.clone().count() + usize::from(links.owner.is_some());
+        let is_unready = standbys.clone().any(|(_, is_ready)| !is_ready);
+        edit.add(&mut self.holdings, holders);
+        edit.add(&mut self.with_unready_standby, is_unready.into());
+        edit.mark(&mut self.with_standbys, links.standbys[0].is_some());
+        if let Some(short) = self.short_of_standbys.get_mut(holders) {
+            edit.mark(short, links.lacks_standby);
+        }
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
             edit.count(&mut self.zone_loads, &owner.site.zone);
             edit.count(&mut self.rack_loads, &owner.site);
             edit.mark(&mut owner.duties.owned, true);
             edit.mark(&mut owner.duties.moving, links.is_moving);
-            edit.mark(&mut owner.duties.changing_standby, links.candidate.is_some());
-            links.standby.inspect(|standby| edit.count(&mut owner.duties.standbys, standby));
+            links.standbys[0].inspect(|(heir, _)| edit.count(&mut owner.duties.shares, heir));
         }
         if let Some(owner) = links.saved_owner.and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut owner.duties.assigned, true);
         }
-        if let Some(standby) = links.standby.and_then(|it| executors.get_mut(&it)) {
+        for (host, is_ready) in standbys {
+            let Some(standby) = executors.get_mut(&host) else { continue };
             edit.mark(&mut standby.duties.standing_by, true);
-            edit.mark(&mut standby.duties.backlog, links.standby_cold_since.is_some());
-        }
-        if let Some(candidate) = links.candidate.and_then(|it| executors.get_mut(&it)) {
-            edit.mark(&mut candidate.duties.candidacies, true);
+            edit.mark(&mut standby.duties.unready, !is_ready);
         }
         if let Some(host) = links.replica.and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.replicas, true);

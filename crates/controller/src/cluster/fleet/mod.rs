@@ -1,6 +1,6 @@
 //! The executors, the programs, and which executor does what for which program.
 //!
-//! A program names its executors: its owner, its standby and so on. Every index that leads the other way is
+//! A program names its executors: its owner, its standbys and so on. Every index that leads the other way is
 //! derived from that, and nothing else can write to one. A program is changed only through a [`ProgramMut`],
 //! which brings the indexes up to date when it is dropped. So an index names only programs that exist, and
 //! its lookups return the programs themselves.
@@ -15,6 +15,7 @@ mod reachability;
 mod refusals;
 mod replica;
 mod site;
+mod standbys;
 mod strain;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +31,8 @@ pub use self::give_ups::{BACK_OFF, PlacementFailure};
 use self::indexes::{Indexes, Links};
 pub use self::program::{Activity, Deferred, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
-pub use self::site::{Nearness, Site};
+pub use self::site::{Exposure, Extent, Site};
+pub use self::standbys::{Holding, Standby};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
 use crate::view::Cause;
 
@@ -42,6 +44,7 @@ pub struct Fleet {
     /// The first that was never used.
     next_id: ProgramId,
     indexes: Indexes,
+    extent: Extent,
     /// When the leader or some executor last wrote to the checkpoint store.
     store_written_at: Duration,
 }
@@ -49,8 +52,8 @@ pub struct Fleet {
 /// The executors.
 impl Fleet {
     pub fn new(next_id: ProgramId) -> Self {
-        let (executors, programs, names, indexes, store_written_at) = Default::default();
-        Self { executors, programs, names, next_id, indexes, store_written_at }
+        let (executors, programs, names, indexes, extent, store_written_at) = Default::default();
+        Self { executors, programs, names, next_id, indexes, extent, store_written_at }
     }
 
     pub fn executors(&self) -> &BTreeMap<Boot, Executor> {
@@ -72,6 +75,16 @@ impl Fleet {
     /// Call it before any program names the executor.
     pub fn add_executor(&mut self, executor: Executor) {
         self.executors.insert(executor.boot, executor);
+        self.measure_extent();
+    }
+
+    fn measure_extent(&mut self) {
+        let alive = self.executors.values().filter(|it| it.eviction.is_none());
+        self.extent = Extent::of(alive.map(|it| &it.site));
+    }
+
+    pub fn extent(&self) -> Extent {
+        self.extent
     }
 
     /// Call it once the executor's duties have gone to others. Only saved records may still name it.
@@ -82,10 +95,6 @@ impl Fleet {
 
     pub fn owner_of(&self, program: &Program) -> Option<&Executor> {
         self.executor(program.record.owner()?)
-    }
-
-    pub fn standby_of(&self, program: &Program) -> Option<&Executor> {
-        self.executor(program.record.standby?)
     }
 
     /// A copy of one of an executor's indexes, for a caller that changes those programs one by one.
@@ -115,20 +124,13 @@ impl Fleet {
                 program.failover = Some(event);
             });
         }
-        self.forget_candidacies(boot);
+        self.measure_extent();
     }
 
     pub fn handle_drain(&mut self, name: &str, is_drained: bool) {
         for executor in self.executors.values_mut().filter(|it| it.name == name) {
             executor.is_drained = is_drained;
             executor.departed.clear();
-        }
-    }
-
-    /// The executor has been told afresh what to keep, or has gone.
-    pub fn forget_candidacies(&mut self, boot: Boot) {
-        for id in self.duties(boot, Executor::candidacies) {
-            self.change(id, |program| program.candidate = None);
         }
     }
 
@@ -173,6 +175,14 @@ impl Fleet {
     /// The programs that wait for an owner.
     pub fn unassigned(&self) -> &BTreeSet<ProgramId> {
         &self.indexes.unassigned
+    }
+
+    pub fn with_standbys(&self) -> &BTreeSet<ProgramId> {
+        &self.indexes.with_standbys
+    }
+
+    pub fn count_with_unready_standby(&self) -> usize {
+        self.indexes.with_unready_standby
     }
 
     /// The programs whose replicas have yet to finish a round.

@@ -12,6 +12,7 @@ use driftwood_protocol::{
 use super::give_ups::{GiveUps, PlacementFailure};
 use super::refusals::Refusals;
 use super::replica::Replica;
+use super::standbys::Standbys;
 use crate::cluster::upgrades::Upgrade;
 use crate::records::ProgramRecord;
 use crate::view::{Ending, PastIncarnation};
@@ -39,10 +40,9 @@ pub struct Program {
     pub wrote_nothing: bool,
     /// When to look for an owner, while it waits for one.
     pub needs_owner_at: Option<Duration>,
-    /// Since when its standby has lacked its checkpoint: it has yet to download it, is late, or has failed to.
-    pub standby_cold_since: Option<Duration>,
-    /// Who will be its standby once it has the checkpoint. This is not saved, so a new leader chooses again.
-    pub candidate: Option<Boot>,
+    pub(super) standbys: Standbys,
+    /// Since when it has not been known to run. A change of owner does not end a sleep.
+    pub asleep_since: Option<Duration>,
     pub replica: Option<Replica>,
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
@@ -92,8 +92,8 @@ impl Program {
             slow_replay: None,
             wrote_nothing: false,
             needs_owner_at: None,
-            standby_cold_since: None,
-            candidate: None,
+            standbys: Standbys::default(),
+            asleep_since: None,
             replica: None,
             releasing: None,
             upgrade: None,
@@ -149,11 +149,6 @@ impl Program {
     pub fn came_here_within(&self, time: Duration, ending: Ending, now: Duration) -> bool {
         let last = self.record.past.last().filter(|last| last.ending == ending);
         last.is_some_and(|last| millis(now).saturating_sub(last.ended_at_ms) < millis(time))
-    }
-
-    /// One that has failed or diverged does too, or the store would have the only copy of its state.
-    pub fn wants_standby(&self) -> bool {
-        self.is_movable() || (self.record.outcome.is_some() && self.has_layers())
     }
 
     pub fn is_checkpoint_saved(&self) -> bool {
@@ -238,11 +233,5 @@ impl Program {
             self.shed_bytes = self.replica.is_none().then_some(bytes);
         }
         is_staying
-    }
-
-    /// Returns the one that it had.
-    pub fn replace_standby(&mut self, standby: Option<Boot>, now: Duration) -> Option<Boot> {
-        self.standby_cold_since = (standby.is_some() && self.has_layers()).then_some(now);
-        std::mem::replace(&mut self.record.standby, standby)
     }
 }

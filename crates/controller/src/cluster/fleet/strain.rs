@@ -72,6 +72,11 @@ impl Strain {
         self.lag.is_enough() || self.is_losing_cpu()
     }
 
+    /// Whether it has been short of CPU lately, if only for a moment.
+    pub fn is_lagging(&self) -> bool {
+        !(self.lag.0.is_zero() && self.steal.0.is_zero())
+    }
+
     pub fn is_losing_cpu(&self) -> bool {
         self.steal.is_enough()
     }

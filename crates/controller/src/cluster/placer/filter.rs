@@ -10,8 +10,15 @@ impl Case<'_> {
         let (needs, fitness) = (self.needs, it.fitness());
         // A standby that cannot run the program still keeps a copy of it.
         let is_refused = || self.program.is_some_and(|program| program.is_refused_by(it.boot));
+        let is_standby_duty = matches!(self.duty, Duty::StandBy { .. });
+        let stands_by = || self.program.is_some_and(|of| of.record.standbys.contains(&it.boot));
+        let is_replacing = matches!(self.duty, Duty::StandBy { replaces: Some(_) });
+        let has_failed =
+            || self.program.is_some_and(|of| of.has_failed_as_standby(it.boot, self.now));
         Some(match () {
             () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
+            () if is_standby_duty && stands_by() => Obstacle::IsStandby,
+            () if is_replacing && has_failed() => Obstacle::Tried,
             () if fitness > needs.fitness => Obstacle::Unfit(fitness),
             () if needs.spare_cpu && !it.strain.has_cpu_to_spare() => Obstacle::NoCpu,
             () if self.program.is_none() && it.vitals.is_short_of_disk => Obstacle::NoDisk,
@@ -21,7 +28,7 @@ impl Case<'_> {
             () if needs.room.is_some_and(|room| !it.has_room_for(room.bytes, room.percent)) => {
                 Obstacle::NoRoom
             }
-            () if self.duty != Duty::StandBy && is_refused() => Obstacle::Refused,
+            () if !is_standby_duty && is_refused() => Obstacle::Refused,
             () if needs.not.contains(&it.boot) => Obstacle::Tried,
             () => return None,
         })

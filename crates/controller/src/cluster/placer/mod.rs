@@ -9,6 +9,7 @@
 
 mod filter;
 mod score;
+mod spread;
 mod why_not;
 mod wish;
 
@@ -17,7 +18,6 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, ModuleHash};
 
 use self::score::Score;
-pub use self::score::Spread;
 use self::why_not::Obstacle;
 pub use self::why_not::WhyNot;
 pub use self::wish::{Duty, Needs, Room, Subject, Wish};
@@ -27,6 +27,8 @@ use crate::view::Ending;
 const MOVES_PER_SOURCE_MAX: usize = 16;
 /// Each restore takes a core away from the destination's own programs.
 const MOVES_PER_DESTINATION_MAX: usize = 4;
+/// An executor that is being sent so many programs takes on none that has a standby already.
+const SEEDS_PER_DESTINATION_MAX: usize = 4;
 
 /// A wish, with what it names looked up.
 struct Case<'a> {
@@ -38,8 +40,8 @@ struct Case<'a> {
     /// None if it has yet to be started.
     program: Option<&'a Program>,
     owner: Option<&'a Executor>,
-    /// Who keeps its checkpoint and drafts, or its parent's.
-    standby: Option<&'a Executor>,
+    /// Whose state it goes on from: its own, or its parent's.
+    source: Option<&'a Program>,
 }
 
 pub fn place(wish: &Wish, fleet: &Fleet, now: Duration) -> Result<Boot, WhyNot> {
@@ -64,7 +66,6 @@ impl<'a> Case<'a> {
             }
         };
         let owner = program.and_then(|it| fleet.owner_of(it));
-        let standby = source.and_then(|it| fleet.standby_of(it));
         Some(Self {
             fleet,
             now,
@@ -73,7 +74,7 @@ impl<'a> Case<'a> {
             module,
             program,
             owner,
-            standby,
+            source,
         })
     }
 
@@ -84,9 +85,7 @@ impl<'a> Case<'a> {
         }
         let able = self.fleet.executors().values().filter(may_take);
         match (self.duty, self.program) {
-            (Duty::StandBy, Some(program)) => {
-                able.min_by_key(|it| Spread::of(it, program, self.fleet, self.now))
-            }
+            (Duty::StandBy { replaces }, Some(program)) => self.best_standby(program, replaces),
             // Asking these first also spares a failover a walk over all executors for each program.
             _ => self
                 .head_starts()
@@ -107,7 +106,7 @@ impl<'a> Case<'a> {
 impl Case<'_> {
     fn check_source(&self) -> Result<(), WhyNot> {
         match (self.duty, self.owner) {
-            (Duty::Own | Duty::StandBy | Duty::Replica(Purpose::Race), _) => Ok(()),
+            (Duty::Own | Duty::StandBy { .. } | Duty::Replica(Purpose::Race), _) => Ok(()),
             _ if !self.program.is_some_and(Program::is_movable) => Err(WhyNot::NotFree),
             (Duty::Replica(Purpose::Move(_)), Some(owner))
                 if owner.moving().len() >= MOVES_PER_SOURCE_MAX =>
@@ -121,7 +120,10 @@ impl Case<'_> {
     fn is_busy(&self, executor: &Executor) -> bool {
         let most = match self.duty {
             // Users are waiting, or no restore is involved.
-            Duty::Own | Duty::StandBy | Duty::Replica(Purpose::Suspicion) => return false,
+            Duty::Own | Duty::StandBy { replaces: None } | Duty::Replica(Purpose::Suspicion) => {
+                return false;
+            }
+            Duty::StandBy { .. } => return executor.unready().len() >= SEEDS_PER_DESTINATION_MAX,
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
             Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,

@@ -22,6 +22,7 @@ pub enum WhyNot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
     IsOwner,
+    IsStandby,
     Unfit(Fitness),
     NoCpu,
     NoDisk,
@@ -38,6 +39,7 @@ impl Obstacle {
     fn words(self) -> &'static str {
         match self {
             Self::IsOwner => "its owner",
+            Self::IsStandby => "standing by for it already",
             Self::Unfit(Fitness::Good) => "in good order",
             Self::Unfit(Fitness::Overloaded) => "overloaded",
             Self::Unfit(Fitness::LacksMetadata) => "unable to reach the metadata store",
@@ -76,6 +78,11 @@ impl WhyNot {
             Self::SourceBusy(_) => true,
             Self::Nobody(clauses) => clauses.iter().all(|(it, _)| *it <= Obstacle::Busy),
         }
+    }
+
+    /// Whether an executor that would do is only busy.
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::Nobody(clauses) if clauses.iter().any(|(it, _)| *it == Obstacle::Busy))
     }
 
     /// Whether some executor works and stays, so that it is room that is lacking, and not executors.

@@ -29,7 +29,8 @@ pub enum Duty {
     Own,
     /// To restore a program that another executor runs.
     Replica(Purpose),
-    StandBy,
+    /// To keep a copy of a program, perhaps in place of another standby once it has that.
+    StandBy { replaces: Option<Boot> },
 }
 
 /// What the executor must be like.

@@ -59,7 +59,7 @@ fn easiest_move(from: &Executor, to: &Executor, fleet: &Fleet, now: Duration) ->
         it.may_move(now) && !it.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, now)
     });
     let mut free = Vec::from_iter(free);
-    free.sort_by_key(|it| (it.placement_failure.is_some(), it.record.standby != Some(to.boot)));
+    free.sort_by_key(|it| (it.placement_failure.is_some(), !it.record.standbys.contains(&to.boot)));
     let needs = || Needs { only: Some(to.boot), ..Needs::at_worst(Fitness::Good) };
     Proposal::some_of(free.into_iter().map(|it| Wish::to_move(it, Ending::Rebalanced, needs())), 1)
 }

@@ -1,49 +1,43 @@
-//! Gives each program a standby in another zone, or else another rack, which keeps its checkpoint on disk
-//! and its drafts in memory. A failover then reads local disks instead of flooding the store.
+//! Gives a program that is awake two standbys, and a sleeper one, in other racks and another zone.
 //!
-//! A download can take minutes when there are many. So a standby that has its layers is replaced by a
-//! better placed one only once that *candidate* has them too. A standby with a backlog of
-//! downloads that is long, or that lasts, is raced by candidates that have none. Executors do not say
-//! how much room they have, so a candidate that fails makes way for the next.
+//! A standby is replaced by appointing one more, and dismissing the worst once none is still being seeded.
+//! So no program gives up a copy for the promise of a better one, and a newcomer that fails is simply the worst.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
-use crate::cluster::fleet::{Executor, Fitness, Fleet, Program};
-use crate::cluster::placer::{Duty, Needs, Spread, Wish};
+use crate::cluster::fleet::{Executor, Exposure, Fitness, Fleet, Holding, Program, Standby};
+use crate::cluster::placer::{Duty, Needs, Wish};
 
-/// A new standby means a download, so they are chosen at a bounded rate.
-const REQUESTED_PER_TICK: usize = 32;
-const UNREQUESTED_PER_TICK: usize = 4;
-const CANDIDACIES_PER_EXECUTOR_MAX: usize = 2;
-/// A backlog of no more than this is left alone...
-const BACKLOG_SLACK: usize = 2;
-/// ...for this long. A standby that has no room would never catch up.
-const BACKLOG_AGE_MAX: Duration = Duration::from_secs(60);
-/// A candidate finds out that it has no room only by downloading, so it is rarely asked again.
-const CANDIDACY_RETRY: Duration = Duration::from_secs(600);
-/// Downloads must not compete with a failover.
-const HOLD_OFF: Duration = Duration::from_secs(2);
+/// These bound one tick's work, to a few milliseconds. Executors pace the seeding themselves.
+const URGENT_PER_TICK: usize = 1_024;
+const ROUTINE_PER_TICK: usize = 32;
+/// A standby that has not been ready for this long is replaced, if that can be done.
+const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Whose standby to look at next.
+/// Whose standbys to look at next.
 #[derive(Default)]
 pub struct Standbys {
     requested: BTreeSet<ProgramId>,
-    /// A slow round of all programs notices executors and racks that have joined.
+    /// A slow round notices racks that have joined, standbys that stay behind, and long sleeps.
     cursor: ProgramId,
-    not_before: Duration,
-    /// Who has failed to get a program's checkpoint as a candidate, and when it may be asked again.
-    failed_candidacies: BTreeMap<(ProgramId, Boot), Duration>,
 }
 
-/// What to do with the executor that the placer finds best.
-pub enum Change {
-    Appoint,
-    /// Have it download the layers first.
-    Nominate,
+/// One step towards the standbys that a program should have.
+pub enum Step {
+    /// Appoint one more, since this one has failed or must leave.
+    Replace(Wish, Boot),
+    /// The same, if the placer's choice [is better](is_better) than this standby, which is sound.
+    Improve(Wish, Boot),
+    Dismiss {
+        host: Boot,
+        has_failed: bool,
+    },
+    /// Make the second the first.
+    Swap,
 }
 
 impl Standbys {
@@ -51,73 +45,135 @@ impl Standbys {
         self.requested.insert(id);
     }
 
-    pub fn handle_failover(&mut self, now: Duration) {
-        self.not_before = now + HOLD_OFF;
+    /// Programs whose holders have yet to hear of a change.
+    pub fn poll_requested(&mut self) -> Vec<ProgramId> {
+        std::iter::from_fn(|| self.requested.pop_first()).take(URGENT_PER_TICK).collect()
     }
 
-    pub fn handle_failed_candidacy(&mut self, id: ProgramId, candidate: Boot, now: Duration) {
-        self.failed_candidacies.retain(|_, retry_at| now < *retry_at);
-        self.failed_candidacies.insert((id, candidate), now + CANDIDACY_RETRY);
-    }
-
-    /// The programs to look at in this tick.
-    pub fn poll_due(&mut self, fleet: &Fleet, now: Duration) -> Vec<ProgramId> {
-        if now < self.not_before {
-            return Vec::new();
+    /// The other programs to look at in this tick.
+    pub fn poll_due(&mut self, fleet: &Fleet) -> Vec<ProgramId> {
+        let mut due =
+            Vec::from_iter(fleet.short_of_standbys().take(URGENT_PER_TICK).map(Program::id));
+        for leaving in fleet.executors().values().filter(|it| is_leaving(it)) {
+            due.extend(leaving.standing_by().iter().take(ROUTINE_PER_TICK));
         }
-        if self.requested.is_empty() {
-            let behind = fleet.executors().values().filter(|it| it.backlog().len() > BACKLOG_SLACK);
-            // Downloads are made in order, so the last has furthest to go.
-            let last = |it: &Executor| {
-                fleet
-                    .each(it.backlog().iter().rev())
-                    .find(|it| it.candidate.is_none())
-                    .map(Program::id)
-            };
-            self.requested.extend(behind.filter_map(last));
-        }
-        let requested = std::iter::from_fn(|| self.requested.pop_first());
-        let mut due = Vec::from_iter(requested.take(REQUESTED_PER_TICK));
-        for _ in 0..UNREQUESTED_PER_TICK {
-            let next = fleet.programs().range((Excluded(self.cursor), Unbounded)).next();
-            self.cursor = next.map(|(&id, _)| id).unwrap_or_default();
-            due.push(self.cursor);
-        }
-        due
-    }
-
-    pub fn wish(&self, program: &Program, fleet: &Fleet, now: Duration) -> Option<Wish> {
-        let mut needs = Needs::at_worst(Fitness::LacksMetadata);
-        // Any standby is better than none. But one without a cache would have the copies on disk deleted.
-        if let Some(incumbent) = fleet.standby_of(program) {
-            needs.cache = incumbent.vitals.has_cache || program.standby_cold_since.is_some();
-            let id = program.id();
-            let failed = self.failed_candidacies.range((id, Boot(0))..=(id, Boot(u64::MAX)));
-            needs.not = failed.filter(|(_, at)| now < **at).map(|((_, boot), _)| *boot).collect();
-        }
-        program.wants_standby().then(|| Wish::new(program, Duty::StandBy, needs))
+        let round = fleet.with_standbys().range((Excluded(self.cursor), Unbounded));
+        let round = Vec::from_iter(round.take(ROUTINE_PER_TICK).copied());
+        self.cursor = round.get(ROUTINE_PER_TICK - 1).copied().unwrap_or_default();
+        [due, round].concat()
     }
 }
 
-/// Whether `best` is so much better than the program's standby that a change is worth its download.
-pub fn change(program: &Program, best: &Executor, fleet: &Fleet, now: Duration) -> Option<Change> {
-    let Some(incumbent) = fleet.standby_of(program) else { return Some(Change::Appoint) };
-    let [old, new] = [incumbent, best].map(|it| Spread::of(it, program, fleet, now));
-    let is_as_well_placed = new.nearness == old.nearness && !new.is_one_too_many;
-    // Shares do not count the changes that are under way, so two at once could overshoot.
-    let is_fairer = new.share + 1 < old.share
-        && !best.was_relieved(now)
-        && fleet.owner_of(program).is_none_or(|owner| owner.changing_standby().is_empty());
-    let is_better = new.nearness < old.nearness || (is_as_well_placed && is_fairer);
-    let is_behind = program.standby_cold_since.is_some_and(|since| {
-        now >= since + BACKLOG_AGE_MAX || incumbent.backlog().len() > BACKLOG_SLACK
-    });
-    if is_better && (!program.has_layers() || program.standby_cold_since.is_some()) {
-        return Some(Change::Appoint);
+/// A wish for one more, if the program lacks a standby.
+pub fn missing(program: &Program) -> Option<Wish> {
+    (program.standbys().len() < program.standbys_needed()).then(|| wish(program, None))
+}
+
+fn wish(program: &Program, replaced: Option<&Executor>) -> Wish {
+    // One without a cache would be ready at once, and have the copies on disk deleted.
+    let cache = replaced.is_some_and(|it| it.vitals.has_cache);
+    let needs = Needs { cache, ..Needs::at_worst(Fitness::LacksMetadata) };
+    Wish::new(program, Duty::StandBy { replaces: replaced.map(|it| it.boot) }, needs)
+}
+
+/// For a program that has been given what was [`missing`], as far as that could be done.
+pub fn next_step(program: &Program, fleet: &Fleet, now: Duration) -> Option<Step> {
+    let (wanted, count) = (program.standbys_wanted(now), program.standbys().len());
+    let holders = Holders { program, fleet, now };
+    let (host, worst) = holders.worst()?;
+    let has_failed = holders.has_failed(worst);
+    let is_unsound = has_failed || is_leaving(host);
+    // A newcomer that turns out to be no better has failed too, or it would be tried again at once.
+    let has_failed = has_failed || now < worst.since + PATIENCE;
+    let dismiss = Step::Dismiss { host: host.boot, has_failed };
+    match () {
+        () if *wanted.end() == 0 => Some(dismiss),
+        () if holders.is_second_better() => Some(Step::Swap),
+        () if holders.is_any_awaited() => None,
+        () if count > *wanted.end() || (count > *wanted.start() && is_unsound) => Some(dismiss),
+        () if is_unsound => Some(Step::Replace(wish(program, Some(host)), host.boot)),
+        () if count == *wanted.start() && holders.could_do_better(host) => {
+            Some(Step::Improve(wish(program, Some(host)), host.boot))
+        }
+        () => None,
     }
-    // A candidate must have no more urgent downloads to make.
-    let may_nominate = program.candidate.is_none()
-        && best.candidacies().len() < CANDIDACIES_PER_EXECUTOR_MAX
-        && best.backlog().is_empty();
-    (may_nominate && (is_better || (is_as_well_placed && is_behind))).then_some(Change::Nominate)
+}
+
+/// Whether it is worth copying the program to `new`, in order to dismiss `old`.
+pub fn is_better(program: &Program, [new, old]: [Boot; 2], fleet: &Fleet, now: Duration) -> bool {
+    let Some((new, old)) = fleet.executor(new).zip(fleet.executor(old)) else { return false };
+    let holders = Holders { program, fleet, now };
+    let [with_new, with_old] = [new, old].map(|it| holders.exposure(old.boot, Some(it)));
+    let has_room = new.holdings() < fleet.holdings_max() && !new.vitals.is_short_of_disk;
+    has_room && (with_old.is_much_worse_than(with_new) || holders.is_overburdened(old))
+}
+
+pub fn is_leaving(executor: &Executor) -> bool {
+    executor.is_retiring() || executor.is_cut_off
+}
+
+struct Holders<'a> {
+    program: &'a Program,
+    fleet: &'a Fleet,
+    now: Duration,
+}
+
+impl<'a> Holders<'a> {
+    fn standbys(&self) -> impl Iterator<Item = (&'a Executor, &'a Standby)> + Clone + use<'a> {
+        self.fleet.standbys_of(self.program)
+    }
+
+    fn has_failed(&self, it: &Standby) -> bool {
+        it.holding == Holding::Unable || (!it.is_ready() && self.now >= it.since + PATIENCE)
+    }
+
+    fn is_any_awaited(&self) -> bool {
+        self.standbys()
+            .any(|(host, it)| !(it.is_ready() || self.has_failed(it) || is_leaving(host)))
+    }
+
+    /// The limit moves as programs come and go, so an executor is relieved only once it is well over.
+    fn is_overburdened(&self, executor: &Executor) -> bool {
+        let most = self.fleet.holdings_max();
+        executor.holdings() > most + 2 + most / 16
+    }
+
+    /// That of the holders, if one of them went and perhaps another came.
+    fn exposure(&self, without: Boot, with: Option<&'a Executor>) -> Exposure {
+        let staying = self.standbys().map(|(it, _)| it).filter(move |it| it.boot != without);
+        let all = self.fleet.owner_of(self.program).into_iter().chain(staying).chain(with);
+        Exposure::of(Vec::from_iter(all.map(|it| &it.site)).iter().copied())
+    }
+
+    /// The standby that would be missed least. Of equals that is the newest, as the others may have older copies.
+    fn worst(&self) -> Option<(&'a Executor, &'a Standby)> {
+        self.standbys().max_by_key(|(host, it)| {
+            let left = std::cmp::Reverse(self.exposure(host.boot, None));
+            // Where a standby stands is worth nothing until it has the program.
+            let place = it.is_ready().then(|| (host.holdings() > self.fleet.holdings_max(), left));
+            (is_leaving(host), !it.is_ready(), place)
+        })
+    }
+
+    fn could_do_better(&self, worst: &'a Executor) -> bool {
+        let count = self.standbys().count() + usize::from(self.program.record.owner().is_some());
+        let least = self.fleet.extent().least_exposure(count);
+        self.exposure(worst.boot, Some(worst)).is_much_worse_than(least)
+            || self.is_overburdened(worst)
+    }
+
+    /// The first inherits, so it should be ready, outlive the owner's rack, and not inherit too much.
+    fn is_second_better(&self) -> bool {
+        let mut standbys = self.standbys();
+        let (Some(owner), Some(first), Some(second)) =
+            (self.fleet.owner_of(self.program), standbys.next(), standbys.next())
+        else {
+            return false;
+        };
+        let flaws = |(host, it): (&Executor, &Standby), more| {
+            let share = owner.share_of(host.boot) + more;
+            (!it.is_ready(), is_leaving(host), host.site == owner.site, share)
+        };
+        second.1.is_ready() && flaws(second, 1) < flaws(first, 0)
+    }
 }

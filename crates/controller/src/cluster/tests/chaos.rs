@@ -98,7 +98,7 @@ fn every_program_runs_exactly_once_after_any_storm() {
         let mut expected = BTreeSet::new();
         for program in world.cluster.programs().into_iter().filter(|it| it.outcome.is_none()) {
             assert_eq!(program.state, ProgramState::Running, "{program:?}");
-            assert!(world.inspect(&program.name).standby.is_some());
+            assert_eq!(world.inspect(&program.name).standbys.len(), 2);
             expected.insert((program.executor.unwrap(), world.incarnation(&program.name)));
         }
         let held = world
@@ -108,9 +108,9 @@ fn every_program_runs_exactly_once_after_any_storm() {
         assert_eq!(held.collect::<BTreeSet<_>>(), expected);
         assert!(world.nodes.values().all(|node| node.replicas.is_empty()));
         world.cluster.fleet.check_indexes();
-        let counted =
-            world.cluster.fleet.executors().values().flat_map(|it| it.standbys().values());
-        assert_eq!(counted.sum::<usize>(), expected.len());
+        let counted = world.cluster.fleet.executors().values().map(|it| it.standing_by().len());
+        let needed = world.cluster.fleet.programs().values().map(|it| it.standbys_needed());
+        assert_eq!(counted.sum::<usize>(), needed.sum::<usize>());
         let racks = world
             .cluster
             .fleet

@@ -280,13 +280,10 @@ fn a_failover_overtakes_a_backlog_of_checkpoints() {
 fn standbys_are_few_even_and_in_another_rack_and_keep_the_latest_checkpoint() {
     let mut world = World::with_programs(40, 4, 40 * 36);
     for executor in world.cluster.fleet.executors().values() {
-        assert_eq!(Vec::from_iter(executor.standbys().values()), [&3; 12]);
-        assert!(
-            executor
-                .standbys()
-                .keys()
-                .all(|it| world.cluster.fleet.executors()[it].site != executor.site)
-        );
+        let all = world.cluster.fleet.executors().values();
+        let heirs = Vec::from_iter(all.filter(|it| executor.share_of(it.boot) > 0));
+        assert!(heirs.len() <= 18 && heirs.iter().all(|it| executor.share_of(it.boot) <= 3));
+        assert!(heirs.iter().all(|it| it.site != executor.site));
     }
     let (id, standby) = (world.incarnation("p0").program, world.inspect("p0").standby.unwrap());
     let layers = world.checkpoint("p0", &[1, 2]);
@@ -318,21 +315,21 @@ fn standbys_move_to_another_rack_when_one_appears() {
 
 #[test]
 fn a_standby_that_has_the_layers_stays_until_a_better_one_has_them_too() {
-    let mut world = World::with_programs(2, 1, 1);
+    let mut world = World::with_programs(3, 1, 1);
     let id = world.incarnation("p0").program;
     world.checkpoint("p0", &[1]);
-    world.boot("e2", "r9");
-    world.node("e2").defers_orders = true;
+    world.boot("e3", "r9");
+    world.node("e3").defers_orders = true;
     world.pass(secs(5));
     let layers = world.checkpoint("p0", &[1, 2]);
     world.pass(secs(1));
-    assert_eq!(world.inspect("p0").standby.unwrap(), "e1");
-    assert_eq!(world.node("e1").warm[&id], layers);
-
-    world.handle_deferred_orders("e2");
-    assert_eq!(world.inspect("p0").standby.unwrap(), "e2");
+    assert_eq!(world.inspect("p0").standbys, ["e1", "e2", "e3"]);
     assert_eq!(world.node("e2").warm[&id], layers);
-    assert!(!world.node("e1").warm.contains_key(&id) && !world.has_problem("standby"));
+
+    world.handle_deferred_orders("e3");
+    assert_eq!(world.inspect("p0").standbys, ["e3", "e1"]);
+    assert_eq!(world.node("e3").warm[&id], layers);
+    assert!(!world.node("e2").warm.contains_key(&id) && !world.has_problem("standby"));
 }
 
 #[test]

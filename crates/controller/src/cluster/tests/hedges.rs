@@ -201,7 +201,7 @@ fn expected_failure_a_program_with_two_damaged_checkpoints_writes_a_new_one_whil
     assert!(is_asked(&world));
 }
 
-const EXECUTORS: [&str; 3] = ["e0", "e1", "e2"];
+const EXECUTORS: [&str; 4] = ["e0", "e1", "e2", "e3"];
 const PROGRAMS: [&str; 3] = ["p0", "p1", "p2"];
 
 /// What the leader's decisions about one program change.
@@ -256,7 +256,7 @@ impl Trial {
         let layers = |it: &Lineage| {
             Vec::from_iter(it.checkpoint.layers.iter().map(|layer| Object::Layer(id, *layer)))
         };
-        let keepers = [record.owner(), record.standby];
+        let keepers = Vec::from_iter(record.holders().map(Some));
         let keepers = self.world.nodes.iter().filter(|it| keepers.contains(&Some(it.1.hello.boot)));
         Snapshot {
             latest: layers(&record.history.latest),

@@ -174,6 +174,7 @@ fn a_program_finds_the_one_executor_that_can_run_it_though_that_is_the_busiest()
     assert_eq!((world.state("p0"), world.owner("p0")), (ProgramState::Running, "e0".into()));
 
     world.node("e1").gives_programs_up = false;
+    world.pass(TICK);
     world.command(migrate("p0", "e1")).unwrap();
 }
 

@@ -36,13 +36,17 @@ fn refuse(world: &mut World, name: &str) {
 }
 
 #[test]
-fn programs_are_spread_over_zones_before_racks_and_each_standby_is_in_another_zone() {
-    let mut world = at_sites(&["z0/r0", "z0/r1", "z1/r0", "z1/r1"]);
+fn programs_are_spread_over_zones_before_racks_and_each_has_holders_in_three_racks_of_two_zones() {
+    let mut world =
+        at_sites(&["z0/r0", "z0/r1", "z1/r0", "z1/r1", "z0/r0", "z0/r1", "z1/r0", "z1/r1"]);
     let names = start_all(&mut world, 16);
-    let zone = |executor: String| executor.as_str() >= "e2";
+    let rack = |executor: String| executor[1..].parse::<u8>().unwrap() % 4;
+    let zone = |executor| rack(executor) / 2;
     assert_ne!(zone(world.owner("p0")), zone(world.owner("p1")));
     for name in &names {
-        assert_ne!(zone(world.owner(name)), zone(world.inspect(name).standby.unwrap()), "{name}");
+        let holders = || world.inspect(name).standbys.into_iter().chain([world.owner(name)]);
+        assert_eq!(BTreeSet::from_iter(holders().map(rack)).len(), 3, "{name}");
+        assert_eq!(BTreeSet::from_iter(holders().map(zone)).len(), 2, "{name}");
     }
 }
 
@@ -53,10 +57,10 @@ fn a_standby_moves_to_another_zone_once_there_is_one_and_back_to_another_rack_wh
     assert_eq!((world.owner("p0"), world.inspect("p0").standby), ("e0".into(), Some("e2".into())));
     world.boot("e3", "z1/r0");
     world.pass(secs(1));
-    assert_eq!(world.inspect("p0").standby.unwrap(), "e3");
+    assert_eq!(world.inspect("p0").standbys, ["e2", "e3"]);
     world.kill(&["e3"]);
     world.pass(secs(1));
-    assert_eq!(world.inspect("p0").standby.unwrap(), "e2");
+    assert_eq!(world.inspect("p0").standbys, ["e2", "e1"]);
 }
 
 #[test]

@@ -1,18 +1,19 @@
-use driftwood_protocol::audit::Object;
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Outcome, Recovery, Report, Status};
 
 use super::world::*;
+use crate::cluster::{Command, TICK};
+use crate::records::{ProgramRecord, decode};
+use crate::view::Drain;
 
-const WAITS: &str = "for a standby to download";
+const WAITS: &str = "for a standby to get a copy";
 
-fn standby(world: &World) -> String {
-    world.inspect("p0").standby.unwrap()
+fn standbys(world: &World) -> Vec<String> {
+    world.inspect("p0").standbys
 }
 
-/// How often the executor has been told to get a program's layers.
-fn downloads(world: &World, name: &str) -> usize {
-    let is_download = |it: &&Order| matches!(it, Order::Warm(_, layers) if !layers.is_empty());
-    world.nodes[name].received.iter().filter(is_download).count()
+/// How often the executor has become a standby.
+fn appointments(world: &World, name: &str) -> usize {
+    world.nodes[name].appointments
 }
 
 /// Such an executor says at once that it has all that it should.
@@ -21,15 +22,126 @@ fn take_cache(world: &mut World, name: &str) {
     (node.vitals.has_cache, node.is_cache_full) = (false, false);
 }
 
-/// `p0` has a checkpoint that no executor has room for. Also returns those that are neither its owner
-/// nor its standby.
+fn set_status(world: &mut World, status: Status) {
+    let (id, owner) = (world.incarnation("p0"), world.owner("p0"));
+    world.node(&owner).programs.insert(id, status.clone());
+    world.report(&owner, Report::Status(id, status));
+}
+
+/// `p0` has a checkpoint that no executor has room for. Also returns those that do not hold it.
 fn world_with_full_caches() -> (World, Vec<String>) {
-    let mut world = World::with_programs(5, 5, 1);
+    let (mut world, others) = (World::with_programs(3, 3, 1), ["e3", "e4", "e5"]);
     world.nodes.values_mut().for_each(|node| node.is_cache_full = true);
     world.checkpoint("p0", &[1]);
-    let busy = [world.owner("p0"), standby(&world)];
-    let others = (0..5).map(|index| format!("e{index}")).filter(|it| !busy.contains(it)).collect();
-    (world, others)
+    for name in others {
+        world.boot(name, name);
+        world.node(name).is_cache_full = true;
+    }
+    (world, others.map(String::from).into())
+}
+
+fn has_first_two_standbys(world: &World) -> bool {
+    standbys(world) == ["e1", "e2"] || standbys(world) == ["e2", "e1"]
+}
+
+#[test]
+fn small_clusters_are_green_with_as_many_standbys_as_they_can_have() {
+    for executors in 1..=4 {
+        let mut world = World::with_programs(executors, 1, 1);
+        world.checkpoint("p0", &[1]);
+        assert_eq!(standbys(&world).len(), (executors - 1).min(2));
+        assert_eq!(world.cluster.status().problems, [""; 0]);
+    }
+}
+
+#[test]
+fn the_commit_of_a_failover_names_the_next_standby() {
+    let mut world = World::with_programs(4, 4, 1);
+    world.checkpoint("p0", &[1]);
+    world.pass(secs(1));
+    world.commits.clear();
+    world.kill(&["e0"]);
+    let first = world.commits.iter().flatten().find(|it| it.path.starts_with("programs/"));
+    let record: ProgramRecord = decode(first.unwrap().value.as_ref().unwrap()).unwrap();
+    let boots = ["e1", "e2", "e3"].map(|name| world.nodes[name].hello.boot);
+    assert_eq!(Vec::from_iter(record.holders()), boots);
+}
+
+#[test]
+fn the_readier_standby_inherits_and_of_two_that_are_ready_the_healthier() {
+    let heir_after = |trouble: fn(&mut World)| {
+        let mut world = World::with_programs(4, 4, 1);
+        world.checkpoint("p0", &[1]);
+        world.node("e3").defers_orders = true;
+        trouble(&mut world);
+        world.pass(TICK * 2);
+        world.kill(&["e0"]);
+        world.owner("p0")
+    };
+    assert_eq!(heir_after(|_| {}), "e1");
+    assert_eq!(heir_after(|world| world.fall_behind("e1", "p0")), "e2");
+    assert_eq!(heir_after(|world| world.node("e1").vitals.overloaded = true), "e2");
+    assert_eq!(heir_after(|world| world.node("e1").vitals.lag_us = 10_000_000), "e2");
+    assert_eq!(heir_after(|world| world.kill(&["e1"])), "e2");
+    let busy_but_ready = |world: &mut World| {
+        world.fall_behind("e1", "p0");
+        world.node("e2").vitals.overloaded = true;
+    };
+    assert_eq!(heir_after(busy_but_ready), "e2");
+}
+
+#[test]
+fn a_program_keeps_its_second_standby_between_turns_and_gives_it_up_in_a_long_sleep() {
+    let mut world = World::with_programs(4, 4, 1);
+    world.checkpoint("p0", &[1]);
+    for _ in 0..4 {
+        set_status(&mut world, Status::Running(Recovery::default()));
+        set_status(&mut world, Status::Sleeping);
+        world.pass(secs(300));
+        assert_eq!(standbys(&world), ["e1", "e2"]);
+    }
+    world.pass(secs(310));
+    assert_eq!((standbys(&world).len(), appointments(&world, "e2")), (1, 1));
+    world.elect();
+    world.pass(secs(5));
+    assert!(standbys(&world).len() == 1 && !world.has_problem("standby"));
+
+    set_status(&mut world, Status::Running(Recovery::default()));
+    world.pass(TICK);
+    assert_eq!(standbys(&world).len(), 2);
+}
+
+#[test]
+fn the_executor_that_a_program_has_left_becomes_its_standby() {
+    let mut world = World::with_programs(6, 6, 1);
+    world.checkpoint("p0", &[1]);
+    world.command(migrate("p0", "e1")).unwrap();
+    assert_eq!(standbys(&world), ["e2", "e0"]);
+}
+
+#[test]
+fn a_drain_waits_until_the_standby_that_takes_over_is_ready() {
+    let mut world = World::with_programs(4, 4, 1);
+    world.checkpoint("p0", &[1]);
+    world.node("e3").defers_orders = true;
+    let drain = world.ask(Command::Drain("e1".into(), Drain::default()));
+    world.pass(secs(2));
+    assert_eq!(standbys(&world), ["e2", "e1", "e3"]);
+    assert!(!world.replies.contains_key(&drain));
+    world.node("e3").defers_orders = false;
+    world.wait(drain).unwrap();
+    assert_eq!(standbys(&world), ["e2", "e3"]);
+}
+
+#[test]
+fn an_executor_that_is_alone_in_its_rack_holds_no_more_than_twice_its_share() {
+    let mut world = World::new(9, 1);
+    world.boot("e9", "r9");
+    world.pass(secs(1));
+    (0..200).for_each(|index| _ = world.start(&format!("p{index}")).unwrap());
+    world.pass(secs(5));
+    let lone = world.cluster.fleet.executor(world.nodes["e9"].hello.boot).unwrap();
+    assert!((110..=120).contains(&lone.holdings()), "it holds {}", lone.holdings());
 }
 
 #[test]
@@ -38,108 +150,79 @@ fn a_standby_without_room_for_one_program_loses_it_to_whichever_executor_has_roo
         let (mut world, others) = world_with_full_caches();
         world.node(&others[roomy]).is_cache_full = false;
         world.pass(secs(70));
-        assert_eq!(standby(&world), others[roomy]);
-        assert!(!world.has_problem(WAITS));
+        assert_eq!(standbys(&world)[0], others[roomy]);
     }
 }
 
 #[test]
-fn a_program_that_fits_nowhere_keeps_its_standby_and_is_rarely_downloaded_until_one_has_room() {
+fn a_program_that_fits_nowhere_keeps_its_standbys_and_is_rarely_offered_until_others_have_room() {
     let (mut world, others) = world_with_full_caches();
-    let first = standby(&world);
-    world.pass(secs(600));
-    assert!(standby(&world) == first && world.has_problem(WAITS));
-    assert!(others.iter().all(|name| downloads(&world, name) == 1));
+    world.pass(secs(590));
+    assert!(has_first_two_standbys(&world) && world.has_problem(WAITS));
+    assert!(others.iter().all(|name| appointments(&world, name) == 1));
 
-    world.node(&others[2]).is_cache_full = false;
+    others[1..].iter().for_each(|name| world.node(name).is_cache_full = false);
     world.pass(secs(70));
-    assert_eq!(standby(&world), others[2]);
+    assert!(standbys(&world) == others[1..] && !world.has_problem(WAITS));
 }
 
 #[test]
-fn candidates_without_room_take_turns_and_are_asked_again_after_ten_minutes() {
-    let (mut world, others) = (World::with_programs(2, 1, 1), ["e2", "e3", "e4"]);
+fn better_placed_executors_without_room_take_turns_and_are_asked_again_after_ten_minutes() {
+    let (mut world, others) = (World::with_programs(3, 1, 1), ["e3", "e4", "e5"]);
     world.checkpoint("p0", &[1]);
     for name in others {
         world.boot(name, "r9");
         world.node(name).is_cache_full = true;
     }
     world.pass(secs(590));
-    assert!(standby(&world) == "e1" && others.iter().all(|name| downloads(&world, name) == 1));
+    assert_eq!(standbys(&world), ["e1", "e2"]);
+    assert!(others.iter().all(|name| appointments(&world, name) == 1));
 
-    world.node("e4").is_cache_full = false;
+    world.node("e5").is_cache_full = false;
     world.pass(secs(70));
-    assert_eq!(standby(&world), "e4");
+    assert_eq!(standbys(&world), ["e5", "e1"]);
 }
 
-/// A candidate without a cache would win at once, though only the standby has an older checkpoint.
+/// It would be ready at once, though only the others have an older checkpoint.
 #[test]
-fn a_standby_that_lacks_one_checkpoint_stays_while_the_store_is_out() {
-    let (mut world, others) = world_with_full_caches();
-    let (owner, first) = (world.owner("p0"), standby(&world));
-    take_cache(&mut world, &others[0]);
-    (world.is_store_down, world.node(&owner).vitals.store_down) = (true, true);
-    world.pass(secs(120));
-    assert_eq!(standby(&world), first);
+fn standbys_that_lack_one_checkpoint_do_not_lose_their_older_copies_to_one_without_a_cache() {
+    for is_store_down in [false, true] {
+        let (mut world, others) = world_with_full_caches();
+        take_cache(&mut world, &others[0]);
+        (world.is_store_down, world.node("e0").vitals.store_down) = (is_store_down, is_store_down);
+        world.pass(secs(120));
+        assert!(has_first_two_standbys(&world) && world.has_problem(WAITS));
+    }
 }
 
 #[test]
 fn a_better_placed_executor_without_a_cache_takes_over_only_from_another_without_one() {
-    for (has_cache, expected) in [(true, "e1"), (false, "e2")] {
-        let mut world = World::with_programs(2, 1, 1);
-        world.node("e1").vitals.has_cache = has_cache;
+    for has_cache in [true, false] {
+        let mut world = World::with_programs(3, 1, 1);
+        ["e1", "e2"].into_iter().for_each(|name| world.node(name).vitals.has_cache = has_cache);
         world.checkpoint("p0", &[1]);
-        world.boot("e2", "r9");
-        take_cache(&mut world, "e2");
+        world.boot("e3", "r9");
+        take_cache(&mut world, "e3");
         world.pass(secs(60));
-        assert_eq!(standby(&world), expected);
+        assert_eq!(standbys(&world).contains(&"e3".into()), !has_cache);
     }
 }
 
+/// Each of the two changes looks fairer by itself.
 #[test]
-fn a_better_placed_executor_without_room_does_not_download_the_layers_again_and_again() {
-    let mut world = World::with_programs(2, 1, 1);
-    world.checkpoint("p0", &[1]);
-    world.boot("e2", "r9");
-    world.node("e2").is_cache_full = true;
-    world.pass(secs(60));
-    assert_eq!((standby(&world).as_str(), downloads(&world, "e2")), ("e1", 1));
-}
-
-#[test]
-fn a_standby_that_lacks_one_checkpoint_does_not_lose_its_older_copies_to_one_without_a_cache() {
-    let (mut world, others) = world_with_full_caches();
-    let (first, id) = (standby(&world), world.incarnation("p0").program);
-    let base = Object::Layer(id, world.nodes[&first].warm[&id][0]);
-    world.node(&first).copies.insert(base.clone());
-    world.checkpoint("p0", &[1, 2]);
-    take_cache(&mut world, &others[0]);
-    world.pass(secs(120));
-    let has_copy = world.nodes.values().any(|node| node.copies.contains(&base));
-    assert_eq!((has_copy, world.has_problem(WAITS)), (true, true));
-}
-
-/// Each of the two moves looks fairer by itself.
-#[test]
-fn two_programs_do_not_change_standbys_together_and_back_again() {
-    let mut world = World::new(1, 1);
-    let programs = ["p0", "p1"];
-    programs.iter().for_each(|name| _ = world.start(name).unwrap());
+fn two_programs_do_not_change_their_first_standbys_together_and_back_again() {
+    let (mut world, programs) = (World::with_programs(1, 1, 2), ["p0", "p1"]);
     world.boot("e1", "r1");
     world.pass(secs(1));
     programs.iter().for_each(|name| _ = world.checkpoint(name, &[1]));
     world.boot("e2", "r2");
-    for _ in 0..10 {
-        for name in ["e1", "e2"] {
-            world.node(name).defers_orders = true;
-            world.pass(ms(200));
-            world.handle_deferred_orders(name);
-        }
-    }
-    let mut standbys = programs.map(|name| world.inspect(name).standby.unwrap());
-    standbys.sort();
-    // It is told once as the candidate, and once as the standby.
-    assert_eq!((standbys, downloads(&world, "e2")), (["e1".into(), "e2".into()], 2));
+    world.pass(secs(2));
+    world.commits.clear();
+    world.pass(secs(2));
+    assert!(world.commits.iter().flatten().all(|it| !it.path.starts_with("programs/")));
+    let mut firsts = programs.map(|name| world.inspect(name).standby.unwrap());
+    firsts.sort();
+    assert_eq!((firsts, appointments(&world, "e2")), (["e1".into(), "e2".into()], 2));
 }
 
 #[test]
@@ -151,7 +234,7 @@ fn an_owner_that_becomes_the_standby_of_its_failed_program_keeps_the_fallback_to
     world.pass(secs(1));
     let id = world.incarnation("p0").program;
     world.kill(&["e1"]);
-    world.end("p0", driftwood_protocol::control::Outcome::Failed("trap".into()));
+    world.end("p0", Outcome::Failed("trap".into()));
     world.pass(secs(1));
     assert_eq!(world.node("e0").warm[&id], [fallback, latest].concat());
 }

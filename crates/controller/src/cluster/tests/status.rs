@@ -19,11 +19,11 @@ fn problems_take_a_few_lines_however_many_programs_they_concern() {
 
 #[test]
 fn a_program_without_a_standby_is_a_problem_only_where_it_could_have_one() {
-    let mut world = World::with_programs(3, 3, 1);
+    let mut world = World::with_programs(4, 4, 1);
     let standby = |world: &World| world.inspect("p0").standby.unwrap();
     let first = standby(&world);
     world.kill(&[&first]);
-    assert!(world.has_problem("program p0 is without a standby"));
+    assert!(world.has_problem("program p0 is short of a standby"));
     world.pass(secs(5));
     assert_eq!(world.cluster.status().problems.len(), 1, "only the executor is still missed");
     world.command(Command::Forget(first)).unwrap();
@@ -36,23 +36,23 @@ fn a_program_without_a_standby_is_a_problem_only_where_it_could_have_one() {
 
 #[test]
 fn a_new_standby_counts_once_it_has_the_layers_and_is_not_waited_for_at_each_checkpoint() {
-    const WAITS: &str = "1 program waits for a standby to download";
-    let mut world = World::with_programs(3, 3, 1);
+    const WAITS: &str = "1 program waits for a standby to get a copy";
+    let mut world = World::with_programs(4, 4, 1);
     let standby = |world: &World| world.inspect("p0").standby.unwrap();
     let first = standby(&world);
-    let third = ["e1", "e2"].into_iter().find(|name| *name != first).unwrap();
+    let third = "e3";
     [&first, third].into_iter().for_each(|name| world.node(name).defers_orders = true);
     world.checkpoint("p0", &[1]);
     assert_eq!(world.cluster.status().problems, [""; 0]);
 
     world.kill(&[&first]);
     world.pass(secs(5));
-    assert!(standby(&world) == third && world.has_problem(WAITS));
+    assert!(world.inspect("p0").standbys[1] == third && world.has_problem(WAITS));
     world.handle_deferred_orders(third);
     world.checkpoint("p0", &[1, 2]);
     assert!(!world.has_problem(WAITS));
 
-    world.report(third, Report::Warmed(world.incarnation("p0").program, false));
+    world.fall_behind(third, "p0");
     assert!(world.has_problem(WAITS));
 }
 
@@ -73,18 +73,16 @@ fn a_standby_that_falls_behind_loses_the_programs_that_it_is_late_with_and_does_
     let names = Vec::from_iter((0..48).map(|index| format!("p{index}")));
     names.iter().for_each(|name| _ = world.checkpoint(name, &[1]));
     let duties = |world: &World| {
-        let is_duty = |name: &&String| world.inspect(name).standby.unwrap() == "e0";
+        let is_duty = |name: &&String| world.inspect(name).standbys.contains(&"e0".into());
         Vec::from_iter(names.iter().filter(is_duty))
     };
     let before = duties(&world);
     let (late, punctual) = before.split_at(8);
     for name in late {
-        world.report("e0", Report::Warmed(world.incarnation(name).program, false));
+        world.fall_behind("e0", name);
     }
-    world.pass(secs(60));
-    let after = duties(&world);
-    assert!(after.ends_with(punctual));
-    assert!(after.len() <= punctual.len() + 2, "only a short backlog is left alone");
+    world.pass(secs(70));
+    assert_eq!(duties(&world), punctual);
 }
 
 #[test]

@@ -482,6 +482,11 @@ impl World {
         layers
     }
 
+    /// Has a standby report that it is no longer ready for the program.
+    pub fn fall_behind(&mut self, standby: &str, name: &str) {
+        self.report(standby, Report::Warmed(self.incarnation(name).program, false));
+    }
+
     /// Has the program end by itself.
     pub fn end(&mut self, name: &str, outcome: Outcome) {
         let (incarnation, owner) = (self.incarnation(name), self.owner(name));

@@ -77,6 +77,7 @@ fn text(inspection: &Inspection) -> String {
         module,
         started_at_ms,
         standby,
+        standbys,
         recovery,
         slow_replay,
         past,
@@ -85,7 +86,7 @@ fn text(inspection: &Inspection) -> String {
     let mut facts = vec![
         ("app", format!("{}, module {:.12}", program.app, module.0)),
         ("started", ago(*started_at_ms)),
-        ("standby", or_dash(standby.as_ref())),
+        ("standbys", or_dash(standby.as_ref().map(|_| standbys.join(", ")))),
         ("checkpoint", lineage(&history.latest)),
         ("fallback", or_dash(history.fallback.as_ref().map(lineage))),
         ("went live", or_dash(recovery.as_ref().map(events::recovery))),

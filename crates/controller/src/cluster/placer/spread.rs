@@ -1,0 +1,67 @@
+//! Which executor is best as a program's next standby.
+//!
+//! Executors form a ring, in the order of their boots. The search begins after the owner, and ends once it
+//! has met a dozen against which nothing speaks. So it takes as long in a large fleet as in a small one, an
+//! owner's programs share a few standbys, and every executor is among those few for as many owners.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use driftwood_protocol::Boot;
+
+use super::Case;
+use crate::cluster::fleet::{Executor, Exposure, Program};
+
+/// Every heir reads the end of the dead executor's log, and too few would be overrun by its programs.
+const HEIRS_PER_EXECUTOR: usize = 12;
+
+/// What speaks against an executor. Fields are compared in order, and less is better.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    lacks_cache: bool,
+    has_failed: bool,
+    is_short_of_disk: bool,
+    has_twice_its_share: bool,
+    exposure: Exposure,
+}
+
+impl<'a> Case<'a> {
+    pub(super) fn best_standby(
+        &self,
+        program: &Program,
+        replaced: Option<Boot>,
+    ) -> Option<&'a Executor> {
+        let staying = self.fleet.standbys_of(program).map(|(it, _)| it);
+        let staying = self.owner.into_iter().chain(staying.filter(|it| Some(it.boot) != replaced));
+        let sites = Vec::from_iter(staying.map(|it| &it.site));
+        // The first of two is sent the most, so it need not leave the zone. The second will.
+        let is_first = sites.len() == 1;
+        let is_first_of_two = is_first && program.standbys_needed() == 2;
+        let counted = |it: Exposure| if is_first_of_two { it.of_racks_alone() } else { it };
+        let least = counted(self.fleet.extent().least_exposure(sites.len() + 1));
+        let (none, holdings_max) =
+            (Drawbacks { exposure: least, ..Drawbacks::default() }, self.fleet.holdings_max());
+
+        // The executor that it has just left has all of it already.
+        let former = program.saved.as_ref().and_then(|it| self.fleet.executor(it.owner()?));
+        let able = former.into_iter().chain(self.ring()).filter(|it| self.obstacle(it).is_none());
+        let scored = able.scan(0, |flawless, it| {
+            let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
+                lacks_cache: !it.vitals.has_cache,
+                has_failed: program.has_failed_as_standby(it.boot, self.now),
+                is_short_of_disk: it.vitals.is_short_of_disk,
+                has_twice_its_share: it.holdings() >= holdings_max,
+                exposure: counted(Exposure::of(sites.iter().copied().chain([&it.site]))),
+            })?;
+            *flawless += usize::from(drawbacks <= none);
+            let lacks_copy = former.is_none_or(|former| former.boot != it.boot);
+            let share = self.owner.filter(|_| is_first).map(|owner| owner.share_of(it.boot));
+            Some(((drawbacks, lacks_copy, share, it.standing_by().len()), it))
+        });
+        scored.min_by_key(|(score, _)| *score).map(|(_, it)| it)
+    }
+
+    fn ring(&self) -> impl Iterator<Item = &'a Executor> + use<'a> {
+        let (all, start) = (self.fleet.executors(), self.owner.map_or(Boot(0), |it| it.boot));
+        all.range((Excluded(start), Unbounded)).chain(all.range(..=start)).map(|(_, it)| it)
+    }
+}

@@ -1,0 +1,129 @@
+//! Has executors build replicas of programs that others run.
+//!
+//! A planned move is made of a replica's rounds:
+//!
+//! ```text
+//!   destination:  Prepare ▶ Prepared ▶ Prepare ▶ Prepared (quick)                   Assign
+//!   source:                                               Release ▶ Released ▶ commit ▲
+//!                                                         └────── the program stalls ─┘
+//! ```
+//!
+//! A move is not saved until it has happened. If the leader dies first, the program either runs on
+//! where it is, or its `Released` reaches the next leader, which finds it an owner.
+
+use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::{Boot, ProgramId};
+
+use super::Cluster;
+use super::fleet::{
+    Executor, NextStep, PlacementFailure, Program, Purpose, ROUND_TIMEOUT, Replica,
+};
+use crate::view::Ending;
+
+impl Cluster {
+    /// Takes away an executor's replicas of others' programs.
+    pub(super) fn relieve(&mut self, boot: Boot) {
+        for id in self.fleet.duties(boot, Executor::replicas) {
+            self.abandon_replica(id);
+        }
+    }
+
+    /// Called before `owner` gets the program. It goes on from its replica, and keeps what it held as a standby.
+    pub(super) fn hand_over(&mut self, id: ProgramId, owner: Boot) {
+        if let Some(host) = self.take_replica(id).filter(|&host| host != owner) {
+            self.order(host, Order::Abandon(id));
+        }
+        self.fleet.change(id, |program| program.dismiss(owner));
+    }
+
+    /// Only [`Self::grant`] calls this, with the placer's choice.
+    pub(super) fn build_replica(&mut self, id: ProgramId, host: Boot, purpose: Purpose) {
+        self.fleet.change(id, |program| program.replica = Some(Replica::new(host, purpose)));
+        self.begin_round(id, host);
+    }
+
+    fn begin_round(&mut self, id: ProgramId, host: Boot) {
+        self.fleet.change(id, |it| it.replica.iter_mut().for_each(|it| it.begin_round(self.now)));
+        if let Some(program) = self.fleet.program(id) {
+            self.order(host, Order::Prepare(self.durable_past(program)));
+        }
+    }
+
+    pub(super) fn handle_prepared(
+        &mut self,
+        host: Boot,
+        incarnation: Incarnation,
+        result: Result<(), String>,
+    ) {
+        let id = incarnation.program;
+        let is_its = |it: &&Program| {
+            it.incarnation() == incarnation && it.replica.as_ref().is_some_and(|it| it.host == host)
+        };
+        let Some(owner) = self.fleet.program(id).filter(is_its).and_then(|it| it.record.owner())
+        else {
+            return;
+        };
+        if let Err(why) = result {
+            return self.fail_replica(id, host, &why);
+        }
+        let step = self.fleet.change(id, |it| it.replica.as_mut()?.handle_prepared(self.now));
+        let Some(NextStep { is_outrun, release }) = step.flatten() else { return };
+        if is_outrun {
+            self.apply_deferred(id, owner);
+        }
+        match release {
+            Some(why) => self.order_release(id, why),
+            None => self.begin_round(id, host),
+        }
+    }
+
+    pub(super) fn handle_replica_stalled(&mut self, host: Boot, id: ProgramId) {
+        self.fleet.change(id, |program| {
+            let replica = program.replica.iter_mut().filter(|it| it.host == host);
+            replica.for_each(|it| it.has_stalled = true);
+        });
+    }
+
+    /// Tells the owner to let the program go. That cannot be taken back, so the first reason stands.
+    pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
+        let released = self.fleet.change(id, |program| {
+            program.releasing.get_or_insert(why);
+            Some((program.record.owner()?, program.incarnation()))
+        });
+        if let Some((owner, incarnation)) = released.flatten() {
+            self.order(owner, Order::Release(incarnation));
+        }
+    }
+
+    pub(super) fn time_out_moves(&mut self) {
+        let overdue = self.fleet.each(self.fleet.preparing()).filter_map(|program| {
+            let replica = program.replica.as_ref().filter(|it| it.is_overdue(self.now))?;
+            Some((program.id(), replica.host))
+        });
+        for (id, host) in Vec::from_iter(overdue) {
+            self.fail_replica(id, host, &format!("it was not ready after {ROUND_TIMEOUT:?}"));
+        }
+    }
+
+    fn fail_replica(&mut self, id: ProgramId, host: Boot, why: &str) {
+        let text = format!("{} could not take it over: {why}", self.name_of(host));
+        self.record_event_of(id, text.clone());
+        let failure = PlacementFailure { at: self.now, executor: host, text };
+        self.fleet.change(id, |program| program.placement_failure = Some(failure));
+        self.abandon_replica(id);
+    }
+
+    /// Drops the replica, if there is one, and with it a move that has not come to `Release`.
+    pub(super) fn abandon_replica(&mut self, id: ProgramId) {
+        if let Some(host) = self.take_replica(id) {
+            self.order(host, Order::Abandon(id));
+            self.advance_history(id);
+        }
+    }
+
+    fn take_replica(&mut self, id: ProgramId) -> Option<Boot> {
+        let host = self.fleet.change(id, |program| program.replica.take())??.host;
+        self.progressed = true;
+        Some(host)
+    }
+}
