@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftwood_net::Network;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorContact, millis};
-use driftwood_protocol::timeouts::AWAY_AFTER;
+use driftwood_protocol::timeouts::{ANSWERS_MOVE_AFTER, AWAY_AFTER};
 use driftwood_worker::{Anchor, Anchors};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -106,6 +106,8 @@ impl Connections {
         let has_better =
             self.all.values().any(|it| it.flapping.is_steady(now) && !it.anchor.draining);
         for it in self.all.values_mut() {
+            it.anchor.is_silent = it.missed_for >= ANSWERS_MOVE_AFTER
+                || it.anchor.link.is_none() && it.lifeline.has_ended();
             it.anchor.is_away =
                 it.missed_for >= AWAY_AFTER || has_better && it.flapping.is_hopeless(now);
         }

@@ -24,6 +24,7 @@ pub struct Lifeline {
     anchor: Boot,
     address: String,
     is_open: AtomicBool,
+    is_refused: AtomicBool,
 }
 
 struct Connection {
@@ -39,12 +40,18 @@ impl Connection {
 
 impl Lifeline {
     pub fn new(network: Arc<dyn Network>, anchor: Boot, address: String) -> Arc<Self> {
-        Arc::new(Self { network, anchor, address, is_open: AtomicBool::new(false) })
+        let (is_open, is_refused) = Default::default();
+        Arc::new(Self { network, anchor, address, is_open, is_refused })
     }
 
     /// If so, the anchor's process lives, or its machine is out of reach.
     pub fn is_open(&self) -> bool {
         self.is_open.load(Ordering::Relaxed)
+    }
+
+    /// Whether it has closed, and the anchor's port has refused the next, as after the end of its process.
+    pub fn has_ended(&self) -> bool {
+        !self.is_open() && self.is_refused.load(Ordering::Relaxed)
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -76,7 +83,11 @@ impl Lifeline {
 
     async fn dial(&self) -> Connection {
         loop {
-            match timeout(DIAL_TIMEOUT, self.dial_once()).await {
+            let dialled = timeout(DIAL_TIMEOUT, self.dial_once()).await;
+            let is_refused =
+                matches!(&dialled, Ok(Err(it)) if it.kind() == io::ErrorKind::ConnectionRefused);
+            self.is_refused.store(is_refused, Ordering::Relaxed);
+            match dialled {
                 Ok(Ok(connection)) => return connection,
                 _ => sleep(REDIAL).await,
             }
@@ -122,8 +133,9 @@ mod tests {
         drop(listener);
         let silence = LIFELINE_RENEW_EVERY + ANCHOR_SILENCE_MAX;
         assert!(timeout(silence, second.0.recv::<ToAnchor>()).await.is_err() && lifeline.is_open());
+        assert!(!lifeline.has_ended());
         drop(second);
         sleep(REDIAL).await;
-        assert!(!lifeline.is_open());
+        assert!(!lifeline.is_open() && lifeline.has_ended());
     }
 }

@@ -36,6 +36,12 @@ impl Headers {
         self.tokens(name).any(|listed| listed.eq_ignore_ascii_case(token.as_bytes()))
     }
 
+    /// Whether `Content-Type` names this, with or without parameters.
+    pub fn has_media_type(&self, media_type: &str) -> bool {
+        let mut parts = self.values("content-type").flat_map(|it| it.split(|byte| *byte == b';'));
+        parts.any(|part| part.trim_ascii().eq_ignore_ascii_case(media_type.as_bytes()))
+    }
+
     /// Adds a header at the end, beside any of the same name.
     pub fn add(&mut self, name: &str, value: impl Into<Vec<u8>>) {
         self.0.push((name.into(), value.into()));

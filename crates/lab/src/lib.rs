@@ -85,6 +85,7 @@ pub use once::once_per_run;
 pub use report::Report;
 pub use revocations::Damage;
 pub use run::{Target, run};
+pub use server::background::BackgroundModel;
 pub use server::forecaster::Forecaster;
 pub use server::provider::Provider;
 pub use server::storyteller::Storyteller;

@@ -32,7 +32,7 @@ impl EgressRule {
     /// Allows any request to `to`, and adds nothing.
     pub fn new(to: Target) -> Self {
         let (headers, allow) = Default::default();
-        Self { to, retry: Retry::default(), headers, allow, public_only: false }
+        Self { to, retry: Retry::default(), headers, allow, public_only: false, resume: None }
     }
 
     /// The rules that let a program reach `host:port`: one, or one for effects and one for raw bytes.

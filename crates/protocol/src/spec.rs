@@ -113,6 +113,21 @@ pub struct EgressRule {
     /// Whether private addresses are refused, as they always are for a wildcard.
     #[serde(default)]
     pub public_only: bool,
+    /// How an answer that breaks off is taken up again.
+    #[serde(default)]
+    pub resume: Option<Resume>,
+}
+
+/// A way in which a provider lets a stream of events go on over a new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Resume {
+    /// OpenAI's Responses API, with `background`.
+    OpenaiResponses,
+    /// Google's Interactions API, with `background`.
+    GeminiInteractions,
+    /// A `GET` of the same URL with `Last-Event-ID`, as server-sent events have it.
+    LastEventId,
 }
 
 /// What to do with an effect that may or may not have reached its server.

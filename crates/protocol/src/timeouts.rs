@@ -99,6 +99,8 @@ pub const KEEPALIVE: Duration = ms(1_000);
 pub const LINK_SILENCE_MAX: Duration = ms(3_000);
 /// A link that breaks sooner after it was made may have carried nothing.
 pub const LINK_STEADY_AFTER: Duration = ms(5_000);
+/// An executor that has had no link for this long takes answers that can be resumed to another anchor.
+pub const ANSWERS_MOVE_AFTER: Duration = ms(1_500);
 /// An executor that has then had no lasting link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
 /// How often an anchor asks the leader about the programs that its peers wait for.

@@ -45,6 +45,8 @@ pub(crate) enum Record<'a> {
     },
     /// The egress rules from now on, encoded. A program's first incarnation makes one, too.
     Egress(&'a [u8]),
+    /// The same, as level 1 encoded them.
+    EgressWithoutResume(&'a [u8]),
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
     /// A piece of the old code's `/tmp`, encoded. New code gets them all before it first runs.
@@ -96,7 +98,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::KeyTag(tag) => Stored::KeyTag { tag },
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
-            Self::Egress(rules) => Stored::Egress(rules),
+            Self::Egress(rules) => Stored::Rules(rules),
+            Self::EgressWithoutResume(rules) => Stored::Egress(rules),
             Self::Predecessor(bytes) => Stored::Predecessor(bytes),
             Self::Files { piece, more } => Stored::Files { piece, more },
         }
@@ -127,7 +130,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Call => Arrival::Call,
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
-            Stored::Egress(rules) => return Ok(Self::Egress(rules)),
+            Stored::Rules(rules) => return Ok(Self::Egress(rules)),
+            Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
             Stored::Files { piece, more } => return Ok(Self::Files { piece, more }),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),

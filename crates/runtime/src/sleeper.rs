@@ -20,6 +20,7 @@ pub struct Sleeper {
     uptime: Duration,
     timer: Option<Duration>,
     streams: RestingStreams,
+    movable_answers: Vec<Boot>,
     console: RestingConsole,
 }
 
@@ -32,6 +33,7 @@ impl Sleeper {
         Ok(Some(Self {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
+            movable_answers: host.net.movable_answers().map(|(anchor, _)| anchor).collect(),
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
         }))
@@ -71,6 +73,11 @@ impl Sleeper {
     /// The anchors that hold its streams. Some come more than once.
     pub fn anchors(&self) -> impl Iterator<Item = Boot> {
         self.streams.anchors()
+    }
+
+    /// The anchors through which it awaits the rest of an answer that another could bring.
+    pub fn movable_answers(&self) -> &[Boot] {
+        &self.movable_answers
     }
 
     /// Whether it has a stream that waits for an anchor to be opened at.

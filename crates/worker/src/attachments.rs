@@ -76,6 +76,10 @@ impl Attachments {
         !self.anchors.contains_key(&anchor)
     }
 
+    pub fn is_in_doubt(&self, anchor: Boot) -> bool {
+        self.anchors.get(&anchor).is_some_and(Anchor::is_in_doubt)
+    }
+
     pub fn is_away(&self, anchor: Boot) -> bool {
         self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_away)
     }

@@ -317,9 +317,16 @@ pub struct Anchor {
     pub draining: bool,
     /// Whether it has had no lasting link for so long that effects should not wait for it.
     pub is_away: bool,
+    /// It has had no link for some seconds, or its process seems to have ended.
+    pub is_silent: bool,
 }
 
 impl Anchor {
+    /// Whether answers that can be taken up again should go on through another.
+    pub fn is_in_doubt(&self) -> bool {
+        self.draining || self.is_silent || self.is_away
+    }
+
     /// Whether new streams may be opened through it.
     pub fn is_good(&self) -> bool {
         self.link.is_some() && !self.draining && !self.is_away

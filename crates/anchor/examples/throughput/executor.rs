@@ -117,6 +117,7 @@ impl Executor {
             key: "key".into(),
             attempt: 1,
             is_only_attempt: false,
+            follow_up: None,
             interface: Default::default(),
         };
         self.link.push(&ToAnchor::Frame(key.0, key.1, Frame::Open(Box::new(opening))));

@@ -16,13 +16,15 @@ pub struct RequestInfo {
     pub in_http_1_0: bool,
     /// It must be the only request on its connection.
     pub in_isolation: bool,
+    /// If its answer is a stream of events, that can be taken up again.
+    pub is_resumable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     body: Body,
     reusable: bool,
-    is_success: bool,
+    status: u16,
     framing: Framing,
 }
 
@@ -34,6 +36,8 @@ enum Framing {
     Chunks,
     /// Without chunks, up to the close, since the guest speaks HTTP/1.0.
     Bare,
+    /// Without chunks, to be cut into events, which get chunks of their own.
+    Events,
 }
 
 impl Answer {
@@ -51,7 +55,7 @@ impl Answer {
                 continue;
             }
             let body = head.body(info.for_head)?;
-            let (reusable, is_success) = (may_reuse(&head, info), head.status < 300);
+            let (reusable, status) = (may_reuse(&head, info), head.status);
             // This error describes only this attempt, so mark the outcome as unknown. "Busy, try
             // again" may even mean that an earlier attempt is still being carried out.
             if head.status >= 400 && earlier_attempts != Outcome::NotSent {
@@ -60,14 +64,14 @@ impl Answer {
             head.minor_version = 1;
             head.headers.remove_hop_by_hop();
             let framing = reframe(&mut head, body, info)?;
-            if !matches!(body, Body::Sized(_)) {
+            if !matches!(body, Body::Sized(_)) || framing == Framing::Events {
                 head.headers.remove("content-length");
             }
             // Rewriting may have made the head longer, and the runtime reads it with the same
             // limit.
             let head = Some(head.encode()).filter(|head| head.len() <= HEAD_BYTES_MAX);
             return Ok(Some((
-                Self { body, reusable, is_success, framing },
+                Self { body, reusable, status, framing },
                 head.ok_or(Malformed::LONG_HEAD)?,
             )));
         }
@@ -79,7 +83,7 @@ impl Answer {
             Framing::AsItCame => {
                 self.body.advance(bytes).inspect(|count| emit(&bytes[..*count]))?
             }
-            Framing::Bare => self.body.decode(bytes, usize::MAX, emit)?,
+            Framing::Bare | Framing::Events => self.body.decode(bytes, usize::MAX, emit)?,
             Framing::Chunks if bytes.is_empty() => 0,
             Framing::Chunks => {
                 let size = format!("{:x}\r\n", bytes.len());
@@ -109,7 +113,16 @@ impl Answer {
 
     /// Whether the guest will take it to mean that the server has accepted the request.
     pub fn is_success(&self) -> bool {
-        self.is_success
+        self.status < 300
+    }
+
+    /// As the server gave it.
+    pub fn status(&self) -> u16 {
+        self.status
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.framing == Framing::Events
     }
 
     /// Whether the connection can carry another request.
@@ -120,19 +133,30 @@ impl Answer {
 
 /// Chooses how the guest is given the body, and has `head` say so.
 fn reframe(head: &mut Response, body: Body, info: RequestInfo) -> Result<Framing, Malformed> {
+    let is_coded =
+        head.headers.values("transfer-encoding").any(|it| !it.eq_ignore_ascii_case(b"chunked"));
     if info.in_http_1_0 {
-        if head.headers.values("transfer-encoding").any(|it| !it.eq_ignore_ascii_case(b"chunked")) {
+        if is_coded {
             return Err(Malformed("HTTP/1.0 cannot carry its transfer coding"));
         }
         head.headers.remove("transfer-encoding");
         head.headers.add("Connection", "close");
         Ok(Framing::Bare)
+    } else if info.is_resumable && !is_coded && is_plain_event_stream(head) {
+        head.headers.set("Transfer-Encoding", "chunked");
+        Ok(Framing::Events)
     } else if body == Body::UntilClose {
         head.headers.add("Transfer-Encoding", "chunked");
         Ok(Framing::Chunks)
     } else {
         Ok(Framing::AsItCame)
     }
+}
+
+fn is_plain_event_stream(Response { status, headers, .. }: &Response) -> bool {
+    *status == 200
+        && headers.has_media_type("text/event-stream")
+        && headers.values("content-encoding").all(|it| it.eq_ignore_ascii_case(b"identity"))
 }
 
 /// Whether the server will take the next bytes for a new request, and answer that next.

@@ -1,7 +1,8 @@
 //! One effect, from the first byte of its request to the last of its answer.
 //!
 //! A request may be sent again only until the answer's head has been passed on. After that, the
-//! guest would read the start of one answer and the end of another.
+//! guest would read the start of one answer and the end of another. Some answers can then be
+//! [taken up again](resuming), by a stream that goes through the same stages.
 //!
 //! A stream reaches the server at most once. If that fails, the stream is ended as in doubt, and the
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_http::{Doubt, Malformed, Notice, Outcome, ResponseReader, StatusCode};
+use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,9 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
+use super::reply::Reply;
 use super::request::{Grant, Outgoing};
+use super::resuming::{self, Break, Cursor, Events};
 use super::secrets::{self, Secrets};
 use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, upstreams};
@@ -30,7 +34,7 @@ use crate::handover::Task;
 use crate::hub::Port;
 use crate::outside;
 use crate::scheduler::yield_turn;
-use crate::switchboard::{Demand, Output, Stream};
+use crate::switchboard::{Demand, Output};
 use crate::wire::Wire;
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
@@ -50,6 +54,7 @@ pub struct Effect {
     rule: EgressRule,
     attempt: u8,
     interface: FormatLevel,
+    follow_up: Option<FollowUp>,
     stage: Stage,
 }
 
@@ -80,19 +85,21 @@ struct Question {
     received: ResponseReader,
 }
 
-/// An answer that has begun.
-#[derive(Clone, Serialize, Deserialize)]
-struct Reply {
-    upload: Upload,
-    answer: Answer,
-    /// `Some` if the server accepted the request before it had all of it. The bytes that complete the
-    /// answer then wait here until it has, so that a guest never takes a cut upload for a whole one.
-    held: Option<Vec<u8>>,
-}
-
 impl Effect {
-    pub fn new(rule: EgressRule, key: String, attempt: u8, interface: FormatLevel) -> Self {
-        Self { rule, attempt, interface, stage: Stage::Receiving { key, outgoing: Box::default() } }
+    pub fn new(
+        rule: EgressRule,
+        key: String,
+        attempt: u8,
+        interface: FormatLevel,
+        follow_up: Option<FollowUp>,
+    ) -> Self {
+        Self {
+            rule,
+            attempt,
+            interface,
+            follow_up,
+            stage: Stage::Receiving { key, outgoing: Box::default() },
+        }
     }
 
     pub fn needs_socket(&self) -> bool {
@@ -103,8 +110,14 @@ impl Effect {
 /// Carries the effect on from its present stage.
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
     port.hub.clone().scheduler.spawn(async move {
-        let Effect { rule, attempt, interface, stage } = &mut effect;
-        let attempt = Attempt { port: &port, rule, number: *attempt, interface: *interface };
+        let Effect { rule, attempt, interface, follow_up, stage } = &mut effect;
+        let attempt = Attempt {
+            port: &port,
+            rule,
+            number: *attempt,
+            interface: *interface,
+            follow_up: follow_up.as_ref(),
+        };
         if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
         }
@@ -116,6 +129,7 @@ struct Attempt<'a> {
     rule: &'a EgressRule,
     number: u8,
     interface: FormatLevel,
+    follow_up: Option<&'a FollowUp>,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -167,7 +181,7 @@ impl Attempt<'_> {
         let settings = self.port.hub.current_settings().unwrap_or_default();
         let own = access.as_ref().map(|access| &access.secrets);
         let secrets = Secrets { all: &settings.secrets, own, app: self.port.app() };
-        let grant = Grant { rule: self.rule, key, secrets };
+        let grant = Grant { rule: self.rule, key, secrets, follow_up: self.follow_up };
         loop {
             let step = self.port.until(|stream| match stream.output() {
                 Output::Pending => None,
@@ -194,7 +208,13 @@ impl Attempt<'_> {
         }
         let for_head = outgoing.asks_for_head();
         match std::mem::take(outgoing).finish() {
-            Ok((request, info)) => {
+            Ok(_)
+                if self.follow_up.is_some_and(|it| resuming::is_needless(self.rule.resume, it)) =>
+            {
+                self.answer(&resuming::end_of_answer())
+            }
+            Ok((request, mut info)) => {
+                info.is_resumable |= self.resumed().is_some();
                 Some(Stage::Dialling { key: key.to_owned(), request, info, failures: 0 })
             }
             Err(notice) => self.refuse(&notice, for_head),
@@ -250,14 +270,15 @@ impl Attempt<'_> {
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
         let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
         let error = match self.await_head(question, wire.as_mut()?).await {
-            Some(Ok((answer, head))) => {
-                let upload = std::mem::take(&mut question.upload);
-                let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
-                let mut reply = Reply { upload, answer, held: is_early.then(Vec::new) };
-                let after_head = Some(question.received.rest());
-                let begun = self.port.with(|stream| reply.pass_on(&head, after_head, stream));
-                return begun.is_ok().then_some(Stage::Answering(reply));
+            Some(Ok((answer, head))) if answer.has_events() || self.resumed().is_none() => {
+                return self.begin_reply(question, answer, head, wire);
             }
+            Some(Ok((answer, _))) => match answer.status() {
+                status @ (408 | 409 | 429 | 500..) => io::Error::other(format!("status {status}")),
+                status => {
+                    return self.give_up(&format!("{to} sent no events, with status {status}"));
+                }
+            },
             Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
                 return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
@@ -277,6 +298,52 @@ impl Attempt<'_> {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)
+    }
+
+    fn begin_reply(
+        &self,
+        question: &mut Question,
+        answer: Answer,
+        mut head: Vec<u8>,
+        wire: &mut Option<Wire>,
+    ) -> Option<Stage> {
+        let events = self.rule.resume.filter(|_| answer.has_events()).map(|dialect| {
+            let head = std::mem::take(&mut head);
+            Box::new(match self.resumed() {
+                Some((id, cursor)) => Events::resume(dialect, id.into(), cursor),
+                None => Events::begin(dialect, head),
+            })
+        });
+        let upload = std::mem::take(&mut question.upload);
+        let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
+        let mut reply = Reply { upload, answer, held: is_early.then(Vec::new), events };
+        let after_head = Some(question.received.rest());
+        match self.port.with(|stream| reply.pass_on(&head, after_head, stream)) {
+            Ok(()) => Some(Stage::Answering(reply)),
+            Err(cause) => self.handle_break(&reply, &cause, wire),
+        }
+    }
+
+    /// If it returns nothing, dropping the port ends the stream with an error.
+    fn handle_break(&self, reply: &Reply, cause: &Break, wire: &mut Option<Wire>) -> Option<Stage> {
+        *wire = None;
+        match cause {
+            Break::Splice => self.give_up("the server did not go on where it had stopped"),
+            Break::Cut => (!reply.events.as_ref()?.has_advanced()).then_some(Stage::BackingOff),
+        }
+    }
+
+    /// The answer that this attempt takes up again, and where.
+    fn resumed(&self) -> Option<(&str, Cursor)> {
+        let FollowUp::Resume { id, cursor } = self.follow_up? else { return None };
+        Some((id, Cursor::parse(cursor)?))
+    }
+
+    /// The guest is in the middle of an answer, where it can only be told that the connection broke.
+    fn give_up<T>(&self, why: &str) -> Option<T> {
+        log_refusal(self.port, self.rule, &format!("cannot resume or cancel an answer: {why}"));
+        self.port.with(|stream| stream.cut(Failure::Unreachable));
+        None
     }
 
     /// Returns nothing if the guest has given up, and the server has not answered soon after.
@@ -328,8 +395,10 @@ impl Attempt<'_> {
             reply.upload.advance(open, self.port, cx);
             self.poll_body(reply, open, read_ahead_bytes, cx)
         });
-        read.await.ok()?;
-        let Reply { upload, answer, held } = reply;
+        if let Err(cause) = read.await {
+            return self.handle_break(reply, &cause, wire);
+        }
+        let Reply { upload, answer, held, .. } = reply;
         if let Some(held) = held {
             tokio::select! {
                 biased;
@@ -364,7 +433,7 @@ impl Attempt<'_> {
         wire: &mut Wire,
         read_ahead_bytes: usize,
         cx: &mut Context<'_>,
-    ) -> Poll<io::Result<()>> {
+    ) -> Poll<Result<(), Break>> {
         let mut demand = self.port.with(|stream| {
             stream.watch(cx.waker());
             stream.demand(read_ahead_bytes)
@@ -382,7 +451,7 @@ impl Attempt<'_> {
                     reply.pass_on(&[], bytes, stream).map(|()| stream.demand(read_ahead_bytes))
                 })
             });
-            demand = ready!(read)?.map_err(invalid)?;
+            demand = ready!(read).map_err(|_| Break::Cut)??;
         }
         cx.waker().wake_by_ref();
         Poll::Pending
@@ -409,7 +478,10 @@ impl Attempt<'_> {
     }
 
     fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
-        self.answer(&notice.to_guest(outcome, !for_head))
+        match self.follow_up {
+            Some(_) => self.give_up(&notice.message),
+            None => self.answer(&notice.to_guest(outcome, !for_head)),
+        }
     }
 
     /// Ends the effect with an answer of the anchor's own.
@@ -430,42 +502,10 @@ impl Attempt<'_> {
 /// The start of an answer, and its head as the guest sees it.
 type Head = Result<(Answer, Vec<u8>), AttemptError>;
 
-impl Reply {
-    /// Hands the program `head` and the next bytes of the body, or `None` once the server has closed.
-    fn pass_on(
-        &mut self,
-        head: &[u8],
-        bytes: Option<&[u8]>,
-        stream: &mut Stream,
-    ) -> Result<(), Malformed> {
-        let mut emit = |bytes: &[u8]| match &mut self.held {
-            _ if bytes.is_empty() => {}
-            Some(held) => held.extend_from_slice(bytes),
-            None => stream.write(bytes),
-        };
-        emit(head);
-        match bytes {
-            Some(bytes) => self.answer.push(bytes, emit)?,
-            None if self.upload.has_failed() => return Err(Malformed("the connection was reset")),
-            None => self.answer.handle_close(emit)?,
-        }
-        match (&mut self.held, self.answer.is_complete()) {
-            (Some(held), false) => stream.write(&std::mem::take(held)),
-            (None, true) => stream.end(Ending::Clean),
-            (Some(_), true) | (None, false) => {}
-        }
-        Ok(())
-    }
-}
-
 fn bad_gateway(message: String) -> Notice {
     Notice::new(StatusCode::BAD_GATEWAY, message)
 }
 
 async fn back_off(failures: u8) {
     sleep(FIRST_BACKOFF * (1 << failures.saturating_sub(1))).await;
-}
-
-fn invalid(problem: Malformed) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, problem)
 }

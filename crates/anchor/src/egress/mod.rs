@@ -7,7 +7,9 @@ mod effect;
 mod local_ports;
 mod pool;
 mod public;
+mod reply;
 mod request;
+mod resuming;
 mod secrets;
 mod smuggling;
 mod upload;
@@ -18,6 +20,7 @@ use std::io;
 use std::pin::pin;
 
 pub use children::Children;
+use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Failure, Opening};
 use driftwood_protocol::{EgressRule, Retry};
 pub use effect::{Effect, resume};
@@ -38,13 +41,15 @@ const REFUSALS_LOGGED: u64 = 100;
 pub fn open(port: Port, opening: Opening) {
     match opening {
         Opening::Raw(rule) if !rule.to.scheme.carries_effects() => dial(port, rule),
-        Opening::Effect { mut rule, key, attempt, is_only_attempt, interface }
+        Opening::Effect { mut rule, key, attempt, is_only_attempt, interface, follow_up }
             if rule.to.scheme.carries_effects() =>
         {
-            if is_only_attempt {
-                rule.retry = Retry::Never;
-            }
-            resume(port, None, Effect::new(rule, key, attempt, interface));
+            rule.retry = match follow_up {
+                Some(FollowUp::Resume { .. }) => Retry::Idempotent,
+                None if !is_only_attempt => rule.retry,
+                Some(FollowUp::Cancel { .. }) | None => Retry::Never,
+            };
+            resume(port, None, Effect::new(rule, key, attempt, interface, follow_up));
         }
         _ => port.with(|stream| stream.cut(Failure::Unreachable)),
     }

@@ -4,11 +4,13 @@ use bytes::Bytes;
 use driftwood_http::{
     Body, Headers, Malformed, Notice, REQUEST_BYTES_MAX, Request, StatusCode, may_have_ended,
 };
-use driftwood_protocol::EgressRule;
+use driftwood_protocol::answer_pieces::FollowUp;
+use driftwood_protocol::{EgressRule, Resume};
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
 use super::answer::RequestInfo;
+use super::resuming;
 use super::secrets::Secrets;
 use super::smuggling::{self, BodyScan};
 
@@ -29,6 +31,7 @@ pub struct Grant<'a> {
     pub rule: &'a EgressRule,
     pub key: &'a str,
     pub secrets: Secrets<'a>,
+    pub follow_up: Option<&'a FollowUp>,
 }
 
 /// A request that is still arriving.
@@ -41,6 +44,7 @@ pub struct Outgoing {
     stage: Stage,
     asks_for_head: bool,
     in_http_1_0: bool,
+    resume: Option<Resume>,
 }
 
 impl Outgoing {
@@ -76,6 +80,9 @@ impl Outgoing {
             with_body: !bytes.is_empty(),
             in_http_1_0: self.in_http_1_0,
             in_isolation,
+            is_resumable: self
+                .resume
+                .is_some_and(|it| resuming::asks_for_resumable(it, &head, &bytes)),
         };
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
@@ -102,7 +109,9 @@ impl Outgoing {
                     let rest = std::mem::take(&mut self.bytes).split_off(length);
                     self.asks_for_head = request.method == "HEAD";
                     self.in_http_1_0 = request.minor_version == 0;
-                    let body = request.body()?;
+                    self.resume = grant.rule.resume;
+                    let body =
+                        if grant.follow_up.is_some() { Body::Sized(0) } else { request.body()? };
                     self.stage = Stage::Body(grant.rewrite(request)?, body);
                     self.try_push(&rest, grant)?;
                 }
@@ -157,6 +166,10 @@ impl Grant<'_> {
             let message = format!("the egress rule for {to} {problem}");
             Notice::new(StatusCode::BAD_GATEWAY, message)
         })?;
+        if let Some(follow_up) = self.follow_up {
+            let dialect = self.rule.resume.ok_or(Malformed("its rule has no `resume`"))?;
+            resuming::redirect(dialect, &mut request, follow_up)?;
+        }
         Ok(request)
     }
 

@@ -28,6 +28,7 @@ fn prepare<'a>(
     let bind = |value: &str| BoundSecret { value: Secret(value.into()), binding: binding.clone() };
     let all = &secrets.map(|(name, value)| (name.into(), bind(value))).into();
     let grant = Grant {
+        follow_up: None,
         rule: &rule,
         key: "key-1",
         secrets: Secrets { all, own: Some(&[].into()), app: "app".into() },

@@ -26,7 +26,14 @@ fn opening(
     is_only_attempt: bool,
     interface: FormatLevel,
 ) -> Opening {
-    Opening::Effect { rule: rule.clone(), key: "key-1".into(), attempt, is_only_attempt, interface }
+    Opening::Effect {
+        rule: rule.clone(),
+        key: "key-1".into(),
+        attempt,
+        is_only_attempt,
+        interface,
+        follow_up: None,
+    }
 }
 
 pub fn post(executor: &mut Executor, rule: &EgressRule) -> Serial {

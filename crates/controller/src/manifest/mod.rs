@@ -121,6 +121,10 @@ fn check_rule(rule: &EgressRule, earlier: &[EgressRule]) -> Result<(), Refusal> 
     if !rule.headers.is_empty() && !to.scheme.carries_effects() {
         return Err(invalid(format!("{to} carries raw bytes, so it cannot have `headers`")));
     }
+    if rule.resume.is_some() && (!to.scheme.carries_effects() || to.is_internal()) {
+        return Err(invalid(format!("{to} cannot have `resume`"))
+            .help("only the answers of an http:// or https:// server can be taken up again"));
+    }
     for (name, value) in &rule.headers {
         if http::HeaderName::from_str(name).is_err() || http::HeaderValue::from_str(value).is_err()
         {

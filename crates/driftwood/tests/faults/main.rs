@@ -20,6 +20,7 @@ mod moves;
 mod partitions;
 mod replacements;
 mod restores;
+mod resumed_answers;
 mod shared_disk;
 mod sleep;
 mod smoke;

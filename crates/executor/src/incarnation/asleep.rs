@@ -58,7 +58,10 @@ impl Asleep {
     pub fn is_affected_by(&self, anchors: &Anchors) -> bool {
         let has_gone = |anchor| anchors.get(&anchor).is_none_or(|it| it.is_away);
         let has_route = anchors.values().any(|it| it.is_good());
-        self.sleeper.anchors().any(has_gone) || self.sleeper.awaits_route() && has_route
+        let is_in_doubt = |anchor| anchors.get(anchor).is_some_and(|it| it.is_in_doubt());
+        let wants_route =
+            self.sleeper.awaits_route() || self.sleeper.movable_answers().iter().any(is_in_doubt);
+        self.sleeper.anchors().any(has_gone) || wants_route && has_route
     }
 
     /// Returns the frames that may have been lost with the last link, or `None` if the anchor lacks

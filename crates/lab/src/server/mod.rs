@@ -3,6 +3,7 @@
 //! agent frameworks.
 
 mod anthropic;
+pub mod background;
 pub mod forecaster;
 pub mod model;
 pub mod openai;

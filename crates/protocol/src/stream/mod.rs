@@ -23,6 +23,7 @@ pub use receiver::{Receiver, ReceiverState};
 pub use sender::{Sender, SenderState};
 use serde::{Deserialize, Serialize};
 
+use crate::answer_pieces::FollowUp;
 use crate::{Boot, EgressRule, FormatLevel, Offset};
 
 /// How far a sender may run ahead of the last acknowledgement.
@@ -107,6 +108,8 @@ pub enum Opening {
         is_only_attempt: bool,
         /// That of the program's module, which decides how it is told of an effect in doubt.
         interface: FormatLevel,
+        /// What this stream is for, if the answer began on another.
+        follow_up: Option<FollowUp>,
     },
     /// The program's parent calls it, with an effect that may come again. The bytes are an HTTP request.
     FromParent {

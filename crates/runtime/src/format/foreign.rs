@@ -5,12 +5,13 @@ use std::net::{IpAddr, SocketAddr};
 use driftwood_continuation::{Continuation, Dormant, Frame, Value};
 use driftwood_http::websocket::Messages;
 use driftwood_http::{Body, Chunking};
+use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{
     Digest, Ending, Failure, Opening, Progress, Receiver, ReceiverState, Sender, SenderState,
 };
 use driftwood_protocol::{
-    Boot, EgressRule, FormatLevel, JournalMode, ModuleHash, Offset, ProgramId, Retry, Scheme,
-    Serial, Spec, StreamId, Target,
+    Boot, EgressRule, FormatLevel, JournalMode, ModuleHash, Offset, ProgramId, Resume, Retry,
+    Scheme, Serial, Spec, StreamId, Target,
 };
 
 use super::{Convert, Malformed, convert, stored};
@@ -41,7 +42,11 @@ convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
 } without { own_env });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
-convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only });
+convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only, resume });
+convert!(struct EgressRule as stored::RuleWithoutResume {
+    to, retry, headers, allow, public_only,
+} without { resume });
+convert!(enum Resume as stored::Resume { OpenaiResponses, GeminiInteractions, LastEventId });
 convert!(struct Target as stored::Target { scheme, host, port });
 convert!(enum Scheme as stored::Scheme { Http, Https, Tcp, Tls });
 convert!(enum Retry as stored::Retry { Default, Never, Idempotent });
@@ -49,9 +54,10 @@ convert!(enum Retry as stored::Retry { Default, Never, Idempotent });
 convert!(struct StreamId as stored::StreamId { anchor, serial });
 convert!(enum Serial as stored::Serial { Ingress(number), Egress(number) });
 convert!(enum Opening as stored::Opening {
-    Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface },
+    Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface, follow_up },
     FromParent { key, attempt, interface },
 });
+convert!(enum FollowUp as stored::FollowUp { Resume { id, cursor }, Cancel { id, cursor } });
 convert!(enum Ending as stored::Ending { Clean, Broken(failure) });
 convert!(enum Failure as stored::Failure { Unreachable, PeerLost, Aborted, AnchorLost, Unknown });
 convert!(struct Progress as stored::Progress { offset, digest });

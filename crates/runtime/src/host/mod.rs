@@ -120,7 +120,8 @@ impl Host {
                 self.console.stdin_open = more;
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
-            Record::Egress(rules) => self.grant(rules)?,
+            Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
+            Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }

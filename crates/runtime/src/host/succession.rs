@@ -1,6 +1,7 @@
 //! How the host changes when its program gets new egress rules or new code, or becomes a fork.
 
-use driftwood_protocol::{Offset, Spec};
+use driftwood_protocol::{EgressRule, Offset, Spec};
+use serde::de::DeserializeOwned;
 
 use super::{Host, InvalidArrival};
 use crate::format::{self, Convert, Malformed, stored};
@@ -12,8 +13,14 @@ impl Host {
         (self.grants.rules != self.spec.egress).then(encode)
     }
 
-    pub(super) fn grant(&mut self, rules: &[u8]) -> Result<(), InvalidArrival> {
-        let rules: Vec<stored::EgressRule> = format::decode_whole(rules)?;
+    pub(super) fn grant<Stored: DeserializeOwned>(
+        &mut self,
+        rules: &[u8],
+    ) -> Result<(), InvalidArrival>
+    where
+        EgressRule: Convert<Stored>,
+    {
+        let rules: Vec<Stored> = format::decode_whole(rules)?;
         self.grants.set(Convert::load(rules)?);
         self.net.regrant(&self.grants);
         Ok(())

@@ -96,6 +96,12 @@ impl Recorder {
                     self.divert_effects(*anchor);
                     continue;
                 }
+                Input::AnchorInDoubt(anchor) => {
+                    while let Some(reset) = self.state.host.net.withdraw_answer(*anchor) {
+                        self.admit_own(Record::Network(reset));
+                    }
+                    continue;
+                }
                 Input::Hold(hold) => {
                     self.hold(hold);
                     continue;

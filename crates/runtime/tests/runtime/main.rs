@@ -21,6 +21,7 @@ mod python;
 mod recursion;
 mod repeats;
 mod replay;
+mod resumed_answers;
 mod rig;
 mod scripted;
 mod sockets;

@@ -313,6 +313,9 @@ impl Live {
             } else if self.attachments.is_away(anchor) {
                 program.deliver(Input::AnchorAway(anchor));
             }
+            if self.attachments.is_in_doubt(anchor) {
+                program.deliver(Input::AnchorInDoubt(anchor));
+            }
         }
         // Last, or a sleeper would release its effects to the anchor that it knew of, which may be dead.
         if let Some(hold) = self.hold.take() {

@@ -60,7 +60,7 @@ pub(crate) enum Record<'a> {
     MemoryLimit {
         bytes: u64,
     },
-    /// Holds a `Vec<EgressRule>`.
+    /// Holds a `Vec<RuleWithoutResume>`. Only level 1 wrote it.
     Egress(#[serde(with = "serde_bytes")] &'a [u8]),
     Call,
     HangUp {
@@ -99,4 +99,6 @@ pub(crate) enum Record<'a> {
     Refuse {
         stream: u64,
     },
+    /// Holds a `Vec<EgressRule>`.
+    Rules(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -112,7 +112,7 @@ impl From<v1::HttpConnection> for HttpConnection {
             rule: old.rule.into(),
             splitter: old.splitter,
             waiting: old.waiting,
-            answer: old.answer,
+            answer: old.answer.into(),
             sdk_try: old.sdk_try.map(SdkTry::Guessed),
             gathered: old.gathered,
             closing: old.closing,

@@ -6,6 +6,7 @@
 //! Chunks of both levels are read as `Record`s of this one. So level 1's variants keep their places
 //! and their contents, the types inside their bytes included, and new ones go at the end.
 
+mod answers;
 mod chunk;
 mod effects;
 mod host;
@@ -14,6 +15,7 @@ mod spec;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::answers::{Answer, FollowUp, Reached, ResumableAnswer};
 pub(crate) use self::chunk::Record;
 pub(crate) use self::effects::{
     Abandoned, CallName, EffectKeys, Fate, HttpConnection, NamedCalls, NamedTry, Remembered,
@@ -23,7 +25,7 @@ pub(crate) use self::host::Host;
 pub(crate) use self::net::{
     EndedCalls, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place, Socket, Stream, Streams,
 };
-pub(crate) use self::spec::{EgressRule, Grants, Retry, Spec};
+pub(crate) use self::spec::{EgressRule, Grants, Resume, Retry, RuleWithoutResume, Spec};
 use super::v1;
 pub(crate) use super::v1::*;
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Dialogue, EffectKeys, EgressRule, Failure, HttpConnection, Progress, Receiver, Sender, Serials,
-    StreamId, v1,
+    Dialogue, EffectKeys, EgressRule, Failure, FollowUp, HttpConnection, Progress, Receiver,
+    RuleWithoutResume, Sender, Serials, StreamId, v1,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +90,7 @@ impl From<v1::Stream> for Stream {
                 attempt,
                 is_only_attempt: false,
                 interface: 1,
+                follow_up: None,
             },
         });
         Self { place, opening, sender, receiver, closed, dialogue }
@@ -108,9 +109,20 @@ pub(crate) enum Place {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Opening {
     Ingress,
-    Raw(EgressRule),
-    Effect { rule: EgressRule, key: String, attempt: u8, is_only_attempt: bool, interface: u8 },
-    FromParent { key: String, attempt: u8, interface: u8 },
+    Raw(RuleWithoutResume),
+    Effect {
+        rule: EgressRule,
+        key: String,
+        attempt: u8,
+        is_only_attempt: bool,
+        interface: u8,
+        follow_up: Option<FollowUp>,
+    },
+    FromParent {
+        key: String,
+        attempt: u8,
+        interface: u8,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]

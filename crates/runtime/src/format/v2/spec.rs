@@ -49,9 +49,34 @@ pub(crate) struct EgressRule {
     pub headers: BTreeMap<String, String>,
     pub allow: Vec<String>,
     pub public_only: bool,
+    pub resume: Option<Resume>,
 }
 
 impl From<v1::EgressRule> for EgressRule {
+    fn from(old: v1::EgressRule) -> Self {
+        let RuleWithoutResume { to, retry, headers, allow, public_only } = old.into();
+        Self { to, retry, headers, allow, public_only, resume: None }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Resume {
+    OpenaiResponses,
+    GeminiInteractions,
+    LastEventId,
+}
+
+/// A raw stream's rule, and any rule inside a record of level 1.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RuleWithoutResume {
+    pub to: Target,
+    pub retry: Retry,
+    pub headers: BTreeMap<String, String>,
+    pub allow: Vec<String>,
+    pub public_only: bool,
+}
+
+impl From<v1::EgressRule> for RuleWithoutResume {
     fn from(v1::EgressRule { to, retry, headers, allow, public_only }: v1::EgressRule) -> Self {
         let retry = match retry {
             v1::Retry::Idempotent => Retry::Default,

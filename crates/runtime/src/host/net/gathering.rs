@@ -18,9 +18,8 @@ pub(super) const TOP_UP_BELOW_BYTES: usize = WINDOW_BYTES / 2;
 const MODEL_SDK_HEADER: &str = "x-stainless-lang";
 /// Vercel's and Google's put these in `User-Agent`. Modules of level 1 were run without regard to them.
 const MODEL_SDK_AGENTS: [&[u8]; 2] = [b"ai-sdk", b"google-genai-sdk/"];
-const JSON: &[u8] = b"application/json";
-const STREAM_TYPES: [&[u8]; 3] =
-    [b"text/event-stream", b"application/x-ndjson", b"application/jsonl"];
+const JSON: &str = "application/json";
+const STREAM_TYPES: [&str; 3] = ["text/event-stream", "application/x-ndjson", "application/jsonl"];
 
 /// Whether the answer that begins with `received` is one document, to a request that does something.
 ///
@@ -32,7 +31,7 @@ pub(super) fn is_held_back(request: &[u8], received: &[u8], interface: FormatLev
     else {
         return false;
     };
-    let has_type = |kind| has_media_type(&answer.headers, kind);
+    let has_type = |kind| answer.headers.has_media_type(kind);
     if matches!(&*request.method, "GET" | "HEAD") || STREAM_TYPES.into_iter().any(has_type) {
         return false;
     }
@@ -46,9 +45,4 @@ fn is_from_model_sdk(headers: &Headers, interface: FormatLevel) -> bool {
     let mut products = headers.values("user-agent").flat_map(|it| it.split(|byte| *byte == b' '));
     let is_known = |product: &[u8]| MODEL_SDK_AGENTS.iter().any(|it| product.starts_with(it));
     headers.contains(MODEL_SDK_HEADER) || interface > FormatLevel::V1 && products.any(is_known)
-}
-
-fn has_media_type(headers: &Headers, media_type: &[u8]) -> bool {
-    let mut parts = headers.values("content-type").flat_map(|it| it.split(|byte| *byte == b';'));
-    parts.any(|part| part.trim_ascii().eq_ignore_ascii_case(media_type))
 }

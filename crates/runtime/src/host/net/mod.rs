@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel};
+use driftwood_protocol::{Boot, EgressRule, FormatLevel};
 
 pub(crate) use self::dialogue::final_head;
 use self::http::Connection;
@@ -233,6 +233,20 @@ impl Net {
         })
     }
 
+    /// The answers that could go on through another anchor than they come through.
+    pub fn movable_answers(&self) -> impl Iterator<Item = (Boot, Key)> {
+        self.sockets.values().filter_map(|socket| match socket {
+            Socket::Http(it) => it.replaceable_anchor(&self.streams).zip(it.stream()),
+            Socket::Stream(_) => None,
+        })
+    }
+
+    /// Takes one of those away from `anchor`.
+    pub fn withdraw_answer(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+        let (_, key) = self.movable_answers().find(|(at, _)| *at == anchor)?;
+        self.streams.withdraw(key)
+    }
+
     pub(super) fn regrant(&mut self, grants: &Grants) {
         self.streams.regrant(grants);
         self.advance_all(|connection| connection.regrant(grants));
@@ -256,7 +270,7 @@ impl Net {
             }
         }
         if let Some(connection) = receiver {
-            connection.gather(&mut self.streams, room);
+            connection.gather(&mut self.streams, &mut self.keys, room);
         }
     }
 

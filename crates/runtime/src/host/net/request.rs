@@ -13,6 +13,14 @@ pub(super) struct Request {
     pub flags: RequestFlags,
 }
 
+impl Request {
+    pub fn drop_body(&mut self) {
+        if let Ok(Some((_, length))) = driftwood_http::Request::parse(&self.bytes) {
+            self.bytes = Bytes::copy_from_slice(&self.bytes[..length]);
+        }
+    }
+}
+
 /// What a request asks of the connection that carries it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct RequestFlags {

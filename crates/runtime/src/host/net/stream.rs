@@ -63,6 +63,14 @@ impl Stream {
         }
     }
 
+    /// The anchor that holds it, or last did.
+    pub fn anchor(&self) -> Option<Boot> {
+        match self.place {
+            Place::At(StreamId { anchor, .. }) | Place::Dead { anchor, .. } => Some(anchor),
+            Place::Unrouted { .. } | Place::Local | Place::Parked => None,
+        }
+    }
+
     pub fn is_local(&self) -> bool {
         matches!(self.place, Place::Local)
     }

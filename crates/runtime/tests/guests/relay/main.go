@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log"
 	"net/http"
 	"os"
@@ -46,10 +47,43 @@ func relay(w http.ResponseWriter, r *http.Request) error {
 	return lines.Err()
 }
 
+var answers = make(chan io.ReadCloser)
+
+// ask passes a request on to the model, and leaves the answer to whoever watches.
+func ask(w http.ResponseWriter, r *http.Request) {
+	answer, err := http.Post(model+"/"+r.PathValue("path"), "application/json", r.Body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	answers <- answer.Body
+}
+
+func watch(w http.ResponseWriter, r *http.Request) {
+	w.(http.Flusher).Flush()
+	answer, buffer := <-answers, make([]byte, 4096)
+	defer answer.Close()
+	for r.Context().Err() == nil {
+		count, err := answer.Read(buffer)
+		w.Write(buffer[:count])
+		w.(http.Flusher).Flush()
+		if err == io.EOF {
+			return
+		} else if err != nil {
+			fmt.Fprint(w, "ERROR ", err)
+			return
+		}
+	}
+}
+
 func main() {
-	log.Fatal(http.ListenAndServe("localhost:8080", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	http.HandleFunc("/ask/{path...}", ask)
+	http.HandleFunc("/watch", watch)
+	http.HandleFunc("/ping", func(http.ResponseWriter, *http.Request) {})
+	http.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if err := relay(w, r); err != nil {
 			log.Print(err)
 		}
-	})))
+	})
+	log.Fatal(http.ListenAndServe("localhost:8080", nil))
 }

@@ -78,10 +78,15 @@ impl Streams {
 
     /// Takes one effect away from `anchor`, if it can go through another without the guest knowing.
     pub fn withdraw_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
-        self.route.filter(|route| *route != anchor)?;
-        let (serial, key) =
-            self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
-        self.final_frames.push_back((StreamId { anchor, serial }, Frame::Reset(Failure::Aborted)));
+        let (_, key) = self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
+        self.withdraw(key)
+    }
+
+    /// Takes a stream away from its anchor, if the route leads to another.
+    pub(in crate::host::net) fn withdraw(&mut self, key: Key) -> Option<Arrival<'static>> {
+        let Place::At(id) = self.get(key).place else { return None };
+        self.route.filter(|route| *route != id.anchor)?;
+        self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
         Some(Arrival::Reset(key, Failure::AnchorLost))
     }
 

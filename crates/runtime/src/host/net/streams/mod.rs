@@ -110,6 +110,19 @@ impl Streams {
         key
     }
 
+    pub(super) fn send_request(
+        &mut self,
+        opening: Opening,
+        request: &[u8],
+        avoid: Option<Boot>,
+    ) -> Key {
+        let stream = self.open(opening, avoid);
+        let sender = &mut self.touch(stream).sender;
+        sender.write(request);
+        sender.end(Ending::Clean);
+        stream
+    }
+
     /// Unacknowledged bytes of requests that no connection holds a copy of any more.
     pub(super) fn orphaned_request_bytes(&self) -> usize {
         let is_effect =

@@ -4,14 +4,18 @@
 //! order. So an idle keep-alive connection depends on no anchor, a partial request is never sent,
 //! and an effect whose anchor dies can be sent through another without the guest noticing.
 
+mod resumable;
+
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
 use driftwood_http::{Notice, Outcome, StatusCode, is_mcp_post};
+use driftwood_protocol::answer_pieces::Piece;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 
+use self::resumable::{Next, Resumable};
 use super::gathering;
 use super::keys::{EffectKeys, doubt};
 use super::repeats::{Abandoned, Fate, Try};
@@ -54,6 +58,7 @@ enum Answer {
     Local(Bytes),
     /// The last one broke off.
     Broken,
+    Resumable(Resumable),
 }
 
 struct Effect {
@@ -95,8 +100,7 @@ impl Connection {
 
     /// The size of the requests that it holds.
     pub fn held_bytes(&self) -> usize {
-        let in_flight =
-            if let Answer::Awaited(effect) = &self.answer { effect.request.bytes.len() } else { 0 };
+        let in_flight = self.unanswered_effect().map_or(0, |it| it.request.bytes.len());
         self.splitter.buffered_bytes() + self.waiting_bytes + in_flight
     }
 
@@ -144,13 +148,22 @@ impl Connection {
     /// Follows the rule that `grants` has for its server. If there is none, it sends nothing more.
     pub fn regrant(&mut self, grants: &Grants) {
         match grants.in_place_of(&self.rule) {
-            Some(rule) => self.rule = rule,
-            None => self.drop_unsent(),
+            Some(rule) => {
+                if rule.resume != self.rule.resume {
+                    self.disown_answer();
+                }
+                self.rule = rule;
+            }
+            None => {
+                self.disown_answer();
+                self.drop_unsent();
+            }
         }
     }
 
     /// The parent will send the requests that have been begun, so a fork must not.
     pub fn fork(&mut self) {
+        self.disown_answer();
         if self.splitter.buffered_bytes() + self.waiting_bytes > 0 {
             self.drop_unsent();
         }
@@ -158,8 +171,27 @@ impl Connection {
 
     /// The effect whose answer it waits for, if the guest has seen none of that.
     pub fn awaited(&self) -> Option<SentEffect> {
-        let Answer::Awaited(Effect { request, key, .. }) = &self.answer else { return None };
-        Some(self.describe(request, key))
+        self.unanswered_effect().map(|it| self.describe(&it.request, &it.key))
+    }
+
+    fn unanswered_effect(&self) -> Option<&Effect> {
+        match &self.answer {
+            Answer::Awaited(effect) => Some(effect),
+            Answer::Resumable(answer) if !answer.has_begun() => Some(&answer.effect),
+            _ => None,
+        }
+    }
+
+    /// The anchor that its answer comes through, if that could go on through another.
+    pub fn replaceable_anchor(&self, streams: &Streams) -> Option<Boot> {
+        let Answer::Resumable(answer) = &self.answer else { return None };
+        answer.replaceable_anchor(streams)
+    }
+
+    fn disown_answer(&mut self) {
+        if let Answer::Resumable(answer) = &mut self.answer {
+            answer.disown();
+        }
     }
 
     fn drop_unsent(&mut self) {
@@ -194,6 +226,8 @@ impl Connection {
             Answer::Streaming(stream) => streams.get(*stream).readable(),
             Answer::Local(bytes) => Ok(bytes),
             Answer::Broken => Err(Error::Reset),
+            Answer::Resumable(answer) if answer.shown().is_empty() => Err(Error::WouldBlock),
+            Answer::Resumable(answer) => Ok(answer.shown()),
         }
     }
 
@@ -206,6 +240,7 @@ impl Connection {
                     self.gathered.is_empty() || stream.receiver.unread().is_empty();
                 stream.ending().is_some() && is_in_one_piece
             }
+            Answer::Resumable(answer) => answer.is_ending(streams),
             _ => self.readable(streams) != Err(Error::WouldBlock),
         }
     }
@@ -216,6 +251,7 @@ impl Connection {
             Answer::Streaming(_) if !self.gathered.is_empty() => self.gathered = BytesMut::new(),
             Answer::Streaming(stream) => streams.touch(*stream).receiver.consume(count),
             Answer::Local(bytes) => bytes.advance(count),
+            Answer::Resumable(answer) => answer.consume(count),
             Answer::Idle | Answer::Awaited(_) | Answer::Broken => {}
         }
         self.top_up(streams);
@@ -244,6 +280,12 @@ impl Connection {
                 streams.forget(stream, Frame::Release)
             }
             Answer::Streaming(stream) => streams.forget(stream, Frame::Reset(Failure::Aborted)),
+            Answer::Resumable(answer) => {
+                if !answer.has_begun() {
+                    fate = Fate::Interrupted;
+                }
+                answer.abandon(&self.rule, keys.interface, streams);
+            }
             Answer::Idle | Answer::Local(_) | Answer::Broken => {}
         }
         self.settle(fate, keys);
@@ -278,12 +320,21 @@ impl Connection {
     }
 
     pub fn gathered_bytes(&self) -> usize {
-        self.gathered.len()
+        match &self.answer {
+            Answer::Resumable(answer) => answer.held_bytes(),
+            _ => self.gathered.len(),
+        }
     }
 
     /// Keeps an answer that is being held back from filling its stream's window, or shows it to the
     /// guest if the program has no `room` left to hold it.
-    pub fn gather(&mut self, streams: &mut Streams, room: usize) {
+    pub fn gather(&mut self, streams: &mut Streams, keys: &mut EffectKeys, room: usize) {
+        if let Answer::Resumable(answer) = &mut self.answer {
+            if room == 0 {
+                answer.break_off(streams);
+            }
+            return self.advance(streams, keys);
+        }
         if let Answer::Awaited(Effect { stream, .. }) = self.answer {
             match streams.get(stream).receiver.unread().len() {
                 ..gathering::TAKE_AT_BYTES => {}
@@ -313,20 +364,29 @@ impl Connection {
     /// Advances the connection's state as far as it can go. Called after each write, read and
     /// arrival.
     pub fn advance(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
-        while !self.cannot_advance(streams) {
+        loop {
+            self.receive_pieces(streams, keys);
+            if self.cannot_advance(streams) {
+                return;
+            }
             self.answer = match std::mem::replace(&mut self.answer, Answer::Idle) {
+                Answer::Awaited(effect) if self.has_pieces(&effect, streams) => {
+                    Answer::Resumable(Resumable::new(effect))
+                }
+                Answer::Resumable(answer) => self.after_stream(answer, streams, keys),
                 Answer::Awaited(effect) if self.may_show(&effect, streams) => {
                     let unread = streams.get(effect.stream).receiver.unread();
                     let received = if self.gathered.is_empty() { unread } else { &self.gathered };
                     self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, received));
                     Answer::Streaming(effect.stream)
                 }
-                Answer::Awaited(effect) => self.unanswered(effect, streams, keys),
+                Answer::Awaited(effect) => {
+                    let has_begun = streams.get(effect.stream).has_received();
+                    self.unanswered(effect, has_begun, streams, keys)
+                }
                 Answer::Streaming(stream) => {
                     let whole = streams.get(stream).ending() == Some(Ending::Clean);
-                    streams.forget(stream, Frame::Release);
-                    self.settle(if whole { Fate::Taken } else { Fate::Interrupted }, keys);
-                    if whole { Answer::Idle } else { Answer::Broken }
+                    self.finish(stream, whole, streams, keys)
                 }
                 Answer::Local(_) | Answer::Broken => Answer::Idle,
                 Answer::Idle => match self.next_answer(streams, keys) {
@@ -335,6 +395,48 @@ impl Connection {
                 },
             };
         }
+    }
+
+    fn has_pieces(&self, effect: &Effect, streams: &Streams) -> bool {
+        self.gathered.is_empty() && Piece::begins(streams.get(effect.stream).receiver.unread())
+    }
+
+    fn receive_pieces(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
+        let Answer::Resumable(answer) = &mut self.answer else { return };
+        let had_begun = answer.has_begun();
+        answer.receive(streams);
+        if answer.has_begun() && !had_begun {
+            self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, answer.shown()));
+        }
+    }
+
+    fn after_stream(
+        &mut self,
+        mut answer: Resumable,
+        streams: &mut Streams,
+        keys: &mut EffectKeys,
+    ) -> Answer {
+        match answer.next(streams) {
+            None => {}
+            Some(Next::Resume) => answer.resume(&self.rule, keys.interface, streams),
+            Some(Next::Unanswered) => return self.unanswered(answer.effect, false, streams, keys),
+            Some(Next::End { is_whole }) => {
+                return self.finish(answer.effect.stream, is_whole, streams, keys);
+            }
+        }
+        Answer::Resumable(answer)
+    }
+
+    fn finish(
+        &mut self,
+        stream: Key,
+        is_whole: bool,
+        streams: &mut Streams,
+        keys: &mut EffectKeys,
+    ) -> Answer {
+        streams.forget(stream, Frame::Release);
+        self.settle(if is_whole { Fate::Taken } else { Fate::Interrupted }, keys);
+        if is_whole { Answer::Idle } else { Answer::Broken }
     }
 
     fn cannot_advance(&self, streams: &Streams) -> bool {
@@ -350,6 +452,7 @@ impl Connection {
             }
             Answer::Local(bytes) => !bytes.is_empty(),
             Answer::Broken => true,
+            Answer::Resumable(answer) => answer.next(streams).is_none(),
         }
     }
 
@@ -458,23 +561,21 @@ impl Connection {
             attempt,
             is_only_attempt: self.is_sent_once(request, keys),
             interface: keys.interface,
+            follow_up: None,
         };
-        let stream = streams.open(opening, avoid);
-        let sender = &mut streams.touch(stream).sender;
-        sender.write(&request.bytes);
-        sender.end(Ending::Clean);
-        stream
+        streams.send_request(opening, &request.bytes, avoid)
     }
 
     /// The stream ended before the guest saw any answer.
-    fn unanswered(&mut self, effect: Effect, streams: &mut Streams, keys: &EffectKeys) -> Answer {
+    fn unanswered(
+        &mut self,
+        effect: Effect,
+        has_begun: bool,
+        streams: &mut Streams,
+        keys: &EffectKeys,
+    ) -> Answer {
         let stream = streams.get(effect.stream);
-        let anchor = match stream.place {
-            Place::At(id) => Some(id.anchor),
-            Place::Dead { anchor, .. } => Some(anchor),
-            Place::Unrouted { .. } | Place::Local | Place::Parked => None,
-        };
-        let has_begun = stream.has_received();
+        let anchor = stream.anchor();
         self.gathered = BytesMut::new();
         let (in_doubt, avoid) = match stream.ending() {
             // The server has carried it out, so another attempt could only repeat it.
@@ -521,7 +622,7 @@ convert!(struct Connection as stored::HttpConnection {
     rule, splitter, waiting, answer, sdk_try, gathered, closing, refusal,
 } without { waiting_bytes } then Self::recounted);
 convert!(enum Answer as stored::Answer {
-    Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken,
+    Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken, Resumable(answer),
 });
 convert!(struct Effect as stored::Effect { request, key, stream, sends });
 
@@ -530,6 +631,7 @@ impl Connection {
     pub fn stream(&self) -> Option<Key> {
         match self.answer {
             Answer::Awaited(Effect { stream, .. }) | Answer::Streaming(stream) => Some(stream),
+            Answer::Resumable(ref answer) => Some(answer.effect.stream),
             Answer::Idle | Answer::Local(_) | Answer::Broken => None,
         }
     }

@@ -1,0 +1,60 @@
+//! An answer that has begun, on its way to the program.
+
+use driftwood_protocol::stream::Ending;
+use serde::{Deserialize, Serialize};
+
+use super::answer::Answer;
+use super::resuming::{Break, Events};
+use super::upload::Upload;
+use crate::switchboard::Stream;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reply {
+    pub upload: Upload,
+    pub answer: Answer,
+    /// `Some` if the server accepted the request before it had all of it. The bytes that complete the
+    /// answer then wait here until it has, so that a guest never takes a cut upload for a whole one.
+    pub held: Option<Vec<u8>>,
+    /// `Some` if the answer can be taken up again.
+    pub events: Option<Box<Events>>,
+}
+
+impl Reply {
+    /// Hands the program `head` and the next bytes of the body, or `None` once the server has closed.
+    pub fn pass_on(
+        &mut self,
+        head: &[u8],
+        bytes: Option<&[u8]>,
+        stream: &mut Stream,
+    ) -> Result<(), Break> {
+        let has_room = self.events.as_ref().is_none_or(|it| stream.may_hold(it.held_bytes()));
+        let mut send = |bytes: &[u8]| match &mut self.held {
+            _ if bytes.is_empty() => {}
+            Some(held) => held.extend_from_slice(bytes),
+            None => stream.write(bytes),
+        };
+        let mut emit = |bytes: &[u8]| match &mut self.events {
+            Some(events) => events.push(bytes),
+            None => send(bytes),
+        };
+        emit(head);
+        match bytes {
+            Some(bytes) => self.answer.push(bytes, emit).map_err(|_| Break::Cut)?,
+            None if self.upload.has_failed() => return Err(Break::Cut),
+            None => self.answer.handle_close(emit).map_err(|_| Break::Cut)?,
+        }
+        if let Some(events) = &mut self.events {
+            let mut pieces = Vec::new();
+            let polled = events.poll(self.answer.is_complete(), has_room, &mut pieces);
+            send(&pieces);
+            stream.set_unwritten_bytes(events.held_bytes());
+            polled?;
+        }
+        match (&mut self.held, self.answer.is_complete()) {
+            (Some(held), false) => stream.write(&std::mem::take(held)),
+            (None, true) => stream.end(Ending::Clean),
+            (Some(_), true) | (None, false) => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! All that differs between providers: which requests can be taken up again, how, and what events say.
+
+use std::borrow::Cow;
+
+use driftwood_http::{Malformed, Request};
+use driftwood_protocol::Resume;
+use driftwood_protocol::answer_pieces::FollowUp;
+use http::HeaderValue;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+
+use super::{Cursor, sse};
+
+/// These are about the effect's body, or name the effect, or could make the rest unreadable.
+const NOT_REPEATED: [&str; 7] = [
+    "content-length",
+    "transfer-encoding",
+    "content-type",
+    "content-encoding",
+    "idempotency-key",
+    driftwood_http::CALL_HEADER,
+    "accept-encoding",
+];
+
+/// What an event says about where the answer stands.
+#[derive(PartialEq, Eq)]
+pub enum Meaning {
+    /// It is no part of the answer, so it may be lost or come twice.
+    SignOfLife,
+    /// The provider can go on after it.
+    Named { event: String, answer: Option<String>, is_last: bool },
+    /// It is part of the answer, and has no name to go on from.
+    Unnamed,
+    /// `[DONE]`.
+    Done,
+}
+
+/// How the first event of a new stream relates to the last of the one before.
+pub enum Succession {
+    Follows,
+    Repeats,
+    Strays,
+}
+
+#[derive(Deserialize)]
+struct Options {
+    background: Option<bool>,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    id: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct OpenAiEvent<'a> {
+    #[serde(borrow, rename = "type")]
+    kind: Cow<'a, str>,
+    sequence_number: Option<u64>,
+    response: Option<Answer>,
+}
+
+#[derive(Deserialize)]
+struct GeminiEvent<'a> {
+    #[serde(borrow)]
+    event_type: Cow<'a, str>,
+    event_id: Option<String>,
+    interaction: Option<Answer>,
+}
+
+/// Whether the answer to this request outlives its connection. The others are cancelled with it.
+pub fn asks_for_resumable(dialect: Resume, request: &Request, body: &[u8]) -> bool {
+    let is_in_background =
+        || serde_json::from_slice(body).is_ok_and(|it: Options| it.background == Some(true));
+    is_call(dialect, request) && (dialect == Resume::LastEventId || is_in_background())
+}
+
+fn is_call(dialect: Resume, request: &Request) -> bool {
+    let collection = match dialect {
+        Resume::OpenaiResponses => "/responses",
+        Resume::GeminiInteractions => "/interactions",
+        Resume::LastEventId => return matches!(&*request.method, "GET" | "POST"),
+    };
+    request.method == "POST"
+        && request.target.split('?').next().is_some_and(|path| path.ends_with(collection))
+}
+
+/// Turns the head of an effect's request into that of its `follow_up`.
+pub fn redirect(
+    dialect: Resume,
+    request: &mut Request,
+    follow_up: &FollowUp,
+) -> Result<(), Malformed> {
+    const STRANGE: Malformed = Malformed("the answer has no id or cursor that a request can carry");
+    if !is_call(dialect, request) {
+        return Err(Malformed("no answer to such a request can be taken up again"));
+    }
+    NOT_REPEATED.into_iter().for_each(|name| request.headers.remove(name));
+    let (FollowUp::Resume { id, .. } | FollowUp::Cancel { id, .. }) = follow_up;
+    let is_segment = |byte: u8| byte.is_ascii_alphanumeric() || b"-_=".contains(&byte);
+    if dialect != Resume::LastEventId && (id.is_empty() || !id.bytes().all(is_segment)) {
+        return Err(STRANGE);
+    }
+    let (path, query) =
+        request.target.split_at(request.target.find('?').unwrap_or(request.target.len()));
+    let FollowUp::Resume { cursor, .. } = follow_up else {
+        request.target = format!("{path}/{id}/cancel{query}");
+        request.headers.set("Accept", "application/json");
+        request.headers.set("Content-Length", "0");
+        return Ok(());
+    };
+    let Cursor { event, .. } = Cursor::parse(cursor).ok_or(STRANGE)?;
+    request.method = "GET".into();
+    let parameter = match dialect {
+        Resume::OpenaiResponses => "starting_after",
+        Resume::GeminiInteractions => "last_event_id",
+        Resume::LastEventId => {
+            HeaderValue::try_from(&event).map_err(|_| STRANGE)?;
+            request.headers.set("Last-Event-ID", event);
+            return Ok(());
+        }
+    };
+    const RESERVED: &percent_encoding::AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    let (joint, event) =
+        (if query.is_empty() { '?' } else { '&' }, utf8_percent_encode(&event, RESERVED));
+    request.target = format!("{path}/{id}{query}{joint}stream=true&{parameter}={event}");
+    Ok(())
+}
+
+/// Whether an event says that the answer is over.
+pub fn marks_its_end(dialect: Resume) -> bool {
+    dialect != Resume::LastEventId
+}
+
+pub fn names_every_event(dialect: Resume) -> bool {
+    dialect == Resume::OpenaiResponses
+}
+
+pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
+    let meaning = match (dialect, sse::data(event)) {
+        (Resume::LastEventId, data) => match sse::values(event, "id").last() {
+            Some(id) => of_id(id),
+            None => data.is_none().then_some(Meaning::SignOfLife),
+        },
+        (_, None) => Some(Meaning::SignOfLife),
+        (_, Some(data)) if *data == *b"[DONE]" => Some(Meaning::Done),
+        (Resume::OpenaiResponses, Some(data)) => of_openai(&data),
+        (Resume::GeminiInteractions, Some(data)) => of_gemini(&data),
+    };
+    meaning.unwrap_or(Meaning::Unnamed)
+}
+
+/// Such an answer has no id of its own, and is known by that of its first event.
+fn of_id(id: &[u8]) -> Option<Meaning> {
+    let id =
+        str::from_utf8(id).ok().filter(|id| !id.is_empty() && !id.contains(char::is_control))?;
+    Some(Meaning::Named { event: id.into(), answer: Some(id.into()), is_last: false })
+}
+
+fn of_openai(data: &[u8]) -> Option<Meaning> {
+    let OpenAiEvent { kind, sequence_number, response } = serde_json::from_slice(data).ok()?;
+    // Its number is not one of the answer's.
+    if kind == "keepalive" {
+        return Some(Meaning::SignOfLife);
+    }
+    let kind = kind.strip_prefix("response.").unwrap_or(&kind);
+    let is_last = matches!(kind, "completed" | "failed" | "incomplete" | "cancelled" | "error");
+    let answer = response.and_then(|it| it.id);
+    Some(Meaning::Named { event: sequence_number?.to_string(), answer, is_last })
+}
+
+fn of_gemini(data: &[u8]) -> Option<Meaning> {
+    let GeminiEvent { event_type, event_id, interaction } = serde_json::from_slice(data).ok()?;
+    let is_last = event_type.starts_with("interaction.complete") || event_type == "error";
+    let event = event_id.filter(|id| !id.is_empty())?;
+    Some(Meaning::Named { event, answer: interaction.and_then(|it| it.id), is_last })
+}
+
+pub fn succession(
+    dialect: Resume,
+    (id, cursor): (&str, &str),
+    (answer, event): (&Option<String>, &str),
+) -> Succession {
+    match dialect {
+        Resume::OpenaiResponses => match (cursor.parse::<u64>(), event.parse::<u64>()) {
+            _ if answer.as_ref().is_some_and(|answer| answer != id) => Succession::Strays,
+            (Ok(cursor), Ok(event)) if event <= cursor => Succession::Repeats,
+            (Ok(cursor), Ok(event)) if event - 1 == cursor => Succession::Follows,
+            _ => Succession::Strays,
+        },
+        Resume::GeminiInteractions if answer.as_ref().is_some_and(|answer| answer != id) => {
+            Succession::Strays
+        }
+        // The server has ignored the header, and begun again. That may be another answer.
+        Resume::LastEventId if event == id => Succession::Strays,
+        _ if event == cursor => Succession::Repeats,
+        _ => Succession::Follows,
+    }
+}

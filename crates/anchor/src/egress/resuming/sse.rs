@@ -1,0 +1,89 @@
+//! Finds where server-sent events end, and leaves their bytes as they are.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+const IDLE_BYTES_MAX: usize = 8 << 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Splitter {
+    bytes: Vec<u8>,
+    /// What lies before this has been taken.
+    start: usize,
+    /// No event ends between `start` and this.
+    scanned: usize,
+    /// Whether the line that `scanned` is in has begun.
+    is_in_line: bool,
+    /// Whether the start of the present event has been taken.
+    is_in_event: bool,
+}
+
+/// An event up to and including its empty line, or the rest of one.
+pub struct Event<'a> {
+    pub bytes: &'a [u8],
+    pub is_whole: bool,
+}
+
+impl Splitter {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.scanned -= self.start;
+        self.bytes.drain(..std::mem::take(&mut self.start));
+        if self.bytes.is_empty() {
+            self.bytes.shrink_to(IDLE_BYTES_MAX);
+        }
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.len() - self.start
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event<'_>> {
+        loop {
+            let rest = &self.bytes[self.scanned..];
+            let text_bytes = memchr::memchr2(b'\r', b'\n', rest).unwrap_or(rest.len());
+            self.scanned += text_bytes;
+            self.is_in_line |= text_bytes > 0;
+            self.scanned += match &self.bytes[self.scanned..] {
+                [] => return None,
+                // Its `\n` may be on its way, unless this server's lines end without one.
+                [b'\r'] if !self.bytes.ends_with(b"\r\r") => return None,
+                [b'\r', b'\n', ..] => 2,
+                _ => 1,
+            };
+            if !std::mem::take(&mut self.is_in_line) {
+                let start = std::mem::replace(&mut self.start, self.scanned);
+                let is_whole = !std::mem::take(&mut self.is_in_event);
+                return Some(Event { bytes: &self.bytes[start..self.start], is_whole });
+            }
+        }
+    }
+
+    /// Gives up waiting for the end of the present event.
+    pub fn take_unfinished(&mut self) -> &[u8] {
+        let start = std::mem::replace(&mut self.start, self.bytes.len());
+        self.is_in_event |= start < self.start;
+        self.scanned = self.start;
+        &self.bytes[start..]
+    }
+}
+
+/// The values of an event's lines that have this name.
+pub fn values<'a>(event: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    let event = event.strip_prefix("\u{feff}".as_bytes()).unwrap_or(event);
+    event.split(|byte| matches!(byte, b'\r' | b'\n')).filter_map(|line| {
+        match line.strip_prefix(name.as_bytes())? {
+            [b':', b' ', value @ ..] | [b':', value @ ..] | value @ [] => Some(value),
+            _ => None,
+        }
+    })
+}
+
+pub fn data(event: &[u8]) -> Option<Cow<'_, [u8]>> {
+    values(event, "data").map(Cow::Borrowed).reduce(|mut all, line| {
+        all.to_mut().push(b'\n');
+        all.to_mut().extend_from_slice(&line);
+        all
+    })
+}

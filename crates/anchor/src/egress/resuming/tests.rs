@@ -1,0 +1,214 @@
+use driftwood_http::{Body, Request};
+use driftwood_protocol::Resume::{GeminiInteractions, LastEventId, OpenaiResponses};
+use proptest::prelude::*;
+
+use super::*;
+
+/// What a program's host makes of the pieces.
+#[derive(Debug, Default)]
+struct Seen {
+    id: Option<String>,
+    cursor: Option<String>,
+    content: Vec<u8>,
+    is_whole: bool,
+}
+
+impl Seen {
+    fn feed(&mut self, events: &mut Events, bytes: &[u8], has_ended: bool) -> Result<(), Break> {
+        let mut pieces = Vec::new();
+        events.push(bytes);
+        let polled = events.poll(has_ended, true, &mut pieces);
+        let mut rest = &pieces[..];
+        while let Some((piece, length)) = Piece::decode(rest).unwrap() {
+            match piece {
+                Piece::Id(id) => self.id = Some(id.into()),
+                Piece::Events { cursor, content } => {
+                    self.cursor = cursor.map(Into::into);
+                    self.content.extend(content);
+                }
+                Piece::Last(content) => {
+                    self.is_whole = true;
+                    self.content.extend(content);
+                }
+            }
+            rest = &rest[length..];
+        }
+        polled
+    }
+
+    fn after(dialect: Resume, text: &str) -> Self {
+        let mut seen = Self::default();
+        seen.feed(&mut begin(dialect), text.as_bytes(), false).unwrap();
+        seen
+    }
+
+    fn resume(&self, dialect: Resume) -> Option<Events> {
+        Some(Events::resume(dialect, self.id.clone()?, Cursor::parse(self.cursor.as_ref()?)?))
+    }
+
+    fn text(&self) -> String {
+        let (mut text, mut body) = (Vec::new(), Body::chunked());
+        let chunks = self.content.strip_prefix(b"HEAD").unwrap();
+        assert_eq!(body.decode(chunks, usize::MAX, |it| text.extend(it)), Ok(chunks.len()));
+        assert_eq!(body.is_complete(), self.is_whole);
+        String::from_utf8(text).unwrap()
+    }
+}
+
+fn begin(dialect: Resume) -> Events {
+    Events::begin(dialect, b"HEAD".into())
+}
+
+fn openai(kind: &str, number: usize) -> String {
+    let response = if kind == "delta" { "" } else { r#","response":{"id":"r1"}"# };
+    format!("data: {{\"type\":\"response.{kind}\",\"sequence_number\":{number}{response}}}\n\n")
+}
+
+fn event(dialect: Resume, number: usize, is_last: bool) -> String {
+    let kind = if is_last { "completed" } else { "created" };
+    match dialect {
+        OpenaiResponses => openai(kind, number),
+        GeminiInteractions => format!(
+            "data: {{\"event_type\":\"interaction.{kind}\",\ndata: \"event_id\":\"{number}\",\
+             \"interaction\":{{\"id\":\"r1\"}}}}\n\n"
+        ),
+        LastEventId => format!(": hello\nid:{number}\ndata\n\n"),
+    }
+}
+
+proptest! {
+    #[test]
+    fn every_event_comes_once_wherever_the_answer_is_cut(
+        dialect in prop::sample::select(vec![OpenaiResponses, GeminiInteractions, LastEventId]),
+        line_end in prop::sample::select(vec!["\n", "\r\n", "\r"]),
+        cuts in prop::collection::vec(0..200usize, 0..8),
+        read_bytes in 1..150usize,
+    ) {
+        let all = Vec::from_iter((0..6).map(|n| event(dialect, n, n == 5).replace('\n', line_end)));
+        let mut seen = Seen::default();
+        for cut in cuts.into_iter().map(Some).chain([None]) {
+            let mut events = seen.resume(dialect).unwrap_or_else(|| begin(dialect));
+            let next = events.cursor.as_ref().map_or(0, |it| it.event.parse::<usize>().unwrap() + 1);
+            // Nothing tells such an answer from one that the server has forgotten.
+            prop_assume!(dialect != LastEventId || next < all.len());
+            let rest = all[next..].concat().into_bytes();
+            for read in rest[..cut.map_or(rest.len(), |it| it.min(rest.len()))].chunks(read_bytes) {
+                seen.feed(&mut events, read, false).unwrap();
+            }
+            seen.feed(&mut events, &[], cut.is_none()).unwrap();
+        }
+        prop_assert_eq!((seen.text(), seen.is_whole), (all.concat(), true));
+    }
+}
+
+#[test]
+fn a_sign_of_life_neither_shows_the_head_nor_moves_the_cursor() {
+    let idle = ": ping\n\ndata: {\"type\":\"keepalive\",\"sequence_number\":9}\n\n";
+    assert_eq!(Seen::after(OpenaiResponses, idle).content, b"");
+    let text = format!("{idle}{}{idle}", openai("created", 0));
+    let seen = Seen::after(OpenaiResponses, &text);
+    assert_eq!((seen.text(), seen.cursor.as_deref()), (text, Some("r0")));
+}
+
+#[test]
+fn a_provider_that_goes_on_elsewhere_is_not_passed_on() {
+    let start = openai("created", 0) + &openai("delta", 1);
+    let ids = "id: 0\ndata: a\n\nid: 1\ndata: b\n\n";
+    let first = event(GeminiInteractions, 0, false);
+    for (dialect, start, stray) in [
+        (OpenaiResponses, &*start, openai("delta", 3)),
+        (OpenaiResponses, &start, openai("created", 0).replace("r1", "r2")),
+        (OpenaiResponses, &start, "data: [DONE]\n\n".into()),
+        (OpenaiResponses, &start, "data: what\n\n".into()),
+        (GeminiInteractions, &first, event(GeminiInteractions, 1, true).replace("r1", "r2")),
+        (LastEventId, ids, ids.into()),
+    ] {
+        let mut seen = Seen::after(dialect, start);
+        let mut events = seen.resume(dialect).unwrap();
+        assert_eq!(seen.feed(&mut events, stray.as_bytes(), true), Err(Break::Splice), "{stray}");
+        assert_eq!((&*seen.text(), seen.is_whole), (start, false));
+    }
+}
+
+#[test]
+fn numbered_events_that_come_again_are_dropped() {
+    let start = openai("created", 0) + &openai("delta", 1);
+    let all = start.clone() + &openai("completed", 2);
+    let mut seen = Seen::after(OpenaiResponses, &start);
+    seen.feed(&mut seen.resume(OpenaiResponses).unwrap(), all.as_bytes(), true).unwrap();
+    assert_eq!((seen.text(), seen.is_whole), (all, true));
+}
+
+#[test]
+fn a_clean_end_is_a_cut_unless_the_answer_is_known_to_be_over() {
+    let (mut seen, start) = (Seen::default(), openai("created", 0));
+    assert_eq!(seen.feed(&mut begin(OpenaiResponses), start.as_bytes(), true), Err(Break::Cut));
+    assert_eq!((seen.text(), seen.is_whole), (start, false));
+    for (dialect, is_last) in [(LastEventId, false), (OpenaiResponses, true)] {
+        let mut seen = Seen::after(dialect, &event(dialect, 0, is_last));
+        let ended = seen.feed(&mut seen.resume(dialect).unwrap(), &[], true);
+        assert_eq!((ended.is_ok(), seen.is_whole), (is_last, is_last));
+    }
+}
+
+#[test]
+fn after_an_event_without_a_name_of_its_own_there_is_no_cursor_until_the_next() {
+    let long = format!("id: 1\ndata: {}", "x".repeat(EVENT_BYTES_MAX));
+    for (doubtful, rest) in [("data: b\n\n", ""), ("id: 0\ndata: b\n\n", ""), (&long, "\n\n")] {
+        let (mut seen, mut events, mut cursors) = (Seen::default(), begin(LastEventId), Vec::new());
+        let texts = ["id: 0\ndata: a\n\n", doubtful, rest, "id: 2\ndata: c\n\n"];
+        for text in texts {
+            seen.feed(&mut events, text.as_bytes(), false).unwrap();
+            cursors.push(seen.cursor.clone().unwrap_or_default());
+        }
+        assert_eq!(cursors, ["r0", "", "", "r2"]);
+        assert!(seen.text() == texts.concat() && events.held_bytes() == 0);
+    }
+}
+
+#[test]
+fn a_follow_up_reaches_only_its_own_answer() {
+    let redirected = |dialect, line: &str, id: &str, cursor: Option<&str>| {
+        let head =
+            format!("{line} HTTP/1.1\r\nContent-Length: 9\r\nIdempotency-Key: k\r\nA: b\r\n\r\n");
+        let (mut request, _) = Request::parse(head.as_bytes()).unwrap().unwrap();
+        let follow_up = match cursor {
+            Some(cursor) => FollowUp::Resume { id: id.into(), cursor: cursor.into() },
+            None => FollowUp::Cancel { id: id.into(), cursor: None },
+        };
+        redirect(dialect, &mut request, &follow_up).ok()?;
+        Some(String::from_utf8(request.encode()).unwrap().trim_end().replace("\r\n", "|"))
+    };
+    assert_eq!(
+        [
+            redirected(OpenaiResponses, "POST /v1/responses", "r_1", Some("r7")),
+            redirected(GeminiInteractions, "POST /v1/interactions?key=k", "i", Some("ra&b c")),
+            redirected(LastEventId, "POST /mcp", "0", Some("r7")),
+            redirected(OpenaiResponses, "POST /responses?v=1", "r_1", None),
+        ]
+        .map(Option::unwrap),
+        [
+            "GET /v1/responses/r_1?stream=true&starting_after=7 HTTP/1.1|A: b",
+            "GET /v1/interactions/i?key=k&stream=true&last_event_id=a%26b%20c HTTP/1.1|A: b",
+            "GET /mcp HTTP/1.1|A: b|Last-Event-ID: 7",
+            "POST /responses/r_1/cancel?v=1 HTTP/1.1|A: b|Accept: application/json|Content-Length: 0",
+        ]
+    );
+    for id in ["", "..", "../files", "a?b", "a%2f"] {
+        assert_eq!(redirected(OpenaiResponses, "POST /v1/responses", id, None), None, "{id}");
+    }
+    assert_eq!(redirected(OpenaiResponses, "POST /v1/batches", "b", None), None);
+    assert_eq!(redirected(LastEventId, "GET /", "0", Some("r7\r\nA: c")), None);
+}
+
+#[test]
+fn only_an_answer_in_the_background_can_be_taken_up() {
+    let asks = |line: &str, body: &str| {
+        let (request, _) =
+            Request::parse(format!("{line} HTTP/1.1\r\n\r\n").as_bytes()).unwrap().unwrap();
+        asks_for_resumable(OpenaiResponses, &request, body.as_bytes())
+    };
+    assert!(asks("POST /v1/responses?a", r#"{"input": [], "background": true}"#));
+    assert!(!asks("POST /v1/responses", r#"{"input": {"background": true}}"#));
+    assert!(!asks("POST /v1/chat/completions", r#"{"background": true}"#));
+}

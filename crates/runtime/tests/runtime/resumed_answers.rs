@@ -1,0 +1,157 @@
+//! Answers that come in pieces, and go on over a new stream.
+
+use driftwood_protocol::answer_pieces::{FollowUp, Piece};
+use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::{Frame, StreamId};
+use driftwood_runtime::Input;
+
+use crate::effects::{ANSWER, REQUEST, answer, effect};
+use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
+use crate::scripted::*;
+
+fn events<'a>(cursor: &'a str, content: &'a str) -> Piece<'a> {
+    Piece::Events { cursor: Some(cursor).filter(|it| !it.is_empty()), content: content.as_bytes() }
+}
+
+/// Sends all of `pieces` but their last `missing_bytes`.
+fn send(guest: &mut ScriptedGuest, stream: StreamId, pieces: &[Piece<'_>], missing_bytes: usize) {
+    let mut bytes = Vec::new();
+    pieces.iter().for_each(|piece| piece.encode(&mut bytes));
+    guest.peer(stream).sender.write(&bytes[..bytes.len() - missing_bytes]);
+    guest.run_until_idle();
+}
+
+/// Reads the start of an answer, whose next piece has come in part.
+fn begin(guest: &mut ScriptedGuest) -> u64 {
+    let fd = guest.connect("model:80").unwrap();
+    guest.write(fd, REQUEST).unwrap();
+    send(guest, egress(ANCHOR, 1), &[Piece::Id("r"), events("1", "one"), events("2", "lost")], 1);
+    assert_eq!([guest.read(fd), guest.read(fd)], [Ok("one".into()), Err(AGAIN)]);
+    fd
+}
+
+fn follow_up(guest: &mut ScriptedGuest, stream: StreamId) -> Option<FollowUp> {
+    assert_eq!(effect(guest, stream), ("uid-1".into(), REQUEST.trim_end_matches("hi").into()));
+    let Some(Opening::Effect { follow_up, .. }) = &guest.peer(stream).opening else { panic!() };
+    follow_up.clone()
+}
+
+fn after(cursor: &str) -> Option<FollowUp> {
+    Some(FollowUp::Resume { id: "r".into(), cursor: cursor.into() })
+}
+
+fn cut(guest: &mut ScriptedGuest, stream: StreamId, failure: Failure) {
+    guest.peer(stream).sender.end(Ending::Broken(failure));
+    guest.run_until_idle();
+}
+
+#[test]
+fn an_answer_goes_on_after_its_last_whole_piece_and_leaves_its_connection_usable() {
+    under_every_disruption(|guest| {
+        let fd = begin(guest);
+        cut(guest, egress(ANCHOR, 1), Failure::PeerLost);
+        assert_eq!(follow_up(guest, egress(ANCHOR, 2)), after("1"));
+        send(guest, egress(ANCHOR, 2), &[events("2", "two")], 0);
+
+        guest.lose_anchor(ANCHOR);
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        assert_eq!(follow_up(guest, egress(OTHER_ANCHOR, 1)), after("2"));
+        send(guest, egress(OTHER_ANCHOR, 1), &[Piece::Last(b" end")], 0);
+        assert_eq!(guest.read(fd), Ok("two end".into()));
+
+        guest.write(fd, REQUEST).unwrap();
+        assert_eq!(effect(guest, egress(OTHER_ANCHOR, 2)), ("uid-2".into(), REQUEST.into()));
+        answer(guest, egress(OTHER_ANCHOR, 2));
+        assert_eq!(guest.read(fd), Ok(ANSWER.into()));
+    });
+}
+
+#[test]
+fn an_answer_of_which_nothing_was_shown_is_asked_for_again_under_its_key() {
+    under_every_disruption(|guest| {
+        let fd = guest.connect("model:80").unwrap();
+        guest.write(fd, REQUEST).unwrap();
+        send(guest, egress(ANCHOR, 1), &[Piece::Id("other"), events("1", "lost")], 1);
+        cut(guest, egress(ANCHOR, 1), Failure::Unknown);
+        assert_eq!(effect(guest, egress(ANCHOR, 2)), ("uid-1".into(), REQUEST.into()));
+        send(guest, egress(ANCHOR, 2), &[Piece::Id("r"), events("1", "one")], 0);
+        cut(guest, egress(ANCHOR, 2), Failure::PeerLost);
+        assert_eq!(follow_up(guest, egress(ANCHOR, 3)), after("1"));
+        assert_eq!(guest.read(fd), Ok("one".into()));
+    });
+}
+
+#[test]
+fn an_answer_breaks_if_it_has_no_cursor_or_is_refused_or_gets_no_further() {
+    let cases =
+        [("", Failure::PeerLost, 1), ("1", Failure::Unreachable, 1), ("1", Failure::Unknown, 9)];
+    for (cursor, failure, streams) in cases {
+        under_every_disruption(|guest| {
+            let fd = guest.connect("model:80").unwrap();
+            guest.write(fd, REQUEST).unwrap();
+            for serial in 1..=streams {
+                send(guest, egress(ANCHOR, serial), &[Piece::Id("r"), events(cursor, "a")], 0);
+                cut(guest, egress(ANCHOR, serial), failure);
+                assert_eq!(guest.read(fd), Ok("a".into()));
+            }
+            assert_eq!((guest.read(fd), guest.peers.len() as u64), (Err(RESET), streams));
+        });
+    }
+}
+
+#[test]
+fn an_answer_leaves_an_anchor_in_doubt_only_at_a_cursor_and_for_another() {
+    under_every_disruption(|guest| {
+        let (fd, first) = (guest.connect("model:80").unwrap(), egress(ANCHOR, 1));
+        guest.write(fd, REQUEST).unwrap();
+        for (cursor, route) in [("1", ANCHOR), ("", OTHER_ANCHOR), ("3", OTHER_ANCHOR)] {
+            assert_eq!(guest.peer(first).final_frame, None);
+            send(guest, first, &[Piece::Id("r"), events(cursor, "a")], 0);
+            guest.program.deliver(Input::Route(Some(route)));
+            guest.program.deliver(Input::AnchorInDoubt(ANCHOR));
+            assert_eq!([guest.read(fd), guest.read(fd)], [Ok("a".into()), Err(AGAIN)]);
+        }
+        assert_eq!(follow_up(guest, egress(OTHER_ANCHOR, 1)), after("3"));
+    });
+}
+
+#[test]
+fn an_answer_that_the_guest_closes_is_cancelled() {
+    under_every_disruption(|guest| {
+        let fd = begin(guest);
+        guest.close(fd);
+        let cancel = FollowUp::Cancel { id: "r".into(), cursor: Some("1".into()) };
+        assert_eq!(follow_up(guest, egress(ANCHOR, 2)), Some(cancel));
+        assert_eq!(guest.peer(egress(ANCHOR, 1)).final_frame, Some(Frame::Reset(Failure::Aborted)));
+    });
+}
+
+#[test]
+fn a_guest_that_does_not_read_holds_the_provider_back() {
+    let mut guest = ScriptedGuest::new();
+    let (fd, content) = (guest.connect("model:80").unwrap(), "x".repeat(100 << 10));
+    guest.write(fd, REQUEST).unwrap();
+    send(&mut guest, egress(ANCHOR, 1), &[events("1", &content); 50], 0);
+    assert!(guest.peer(egress(ANCHOR, 1)).sender.kept_bytes() > 3 << 20);
+}
+
+#[test]
+fn a_fork_neither_takes_up_nor_cancels_its_parents_answer() {
+    for reads in [true, false] {
+        let guest = &mut ScriptedGuest::new();
+        let fd = guest.connect("model:80").unwrap();
+        guest.write(fd, REQUEST).unwrap();
+        send(guest, egress(ANCHOR, 1), &[Piece::Id("r"), events("1", "one")], 0);
+
+        guest.program = guest.replay_on(&guest.code).unwrap();
+        let (spec, world) = (guest.spec.clone(), guest.world.clone());
+        guest.program.fork(&spec);
+        guest.program.tap_console();
+        guest.program.go_live(world, None);
+        if reads {
+            assert_eq!([guest.read(fd), guest.read(fd)], [Ok("one".into()), Err(RESET)]);
+        }
+        guest.close(fd);
+        assert_eq!(guest.program.streams(), []);
+    }
+}
