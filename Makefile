@@ -1,4 +1,4 @@
-.PHONY: browser build check componentizers demo deps doc-tests expected-failures fixtures fresh-seeds go-guests jars
+.PHONY: browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
 .PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak test test-build test-deps
 .DELETE_ON_ERROR:
 
@@ -19,6 +19,11 @@ pip_install = PIP_ROOT_USER_ACTION=ignore python3 -m pip install --quiet --no-de
 
 build: deps
 	cargo build --release --locked
+
+# A tarball that needs only Java.
+dist: build
+	rm -rf dist
+	deploy/pack target/release/driftwood dist
 
 demo:
 	$(call need,go,Go 1.26 or later)

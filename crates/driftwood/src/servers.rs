@@ -1,7 +1,7 @@
 //! Finds the servers that are not ours: BookKeeper and ZooKeeper.
 //!
-//! `make deps` puts them in `.deps`, which is looked for beside this binary and in each directory
-//! above it, unless `DRIFTWOOD_DEPS` names it.
+//! A release has them in `lib/driftwood`, and `make deps` puts them in `.deps`. Both are looked for beside
+//! this binary and in each directory above it, unless `DRIFTWOOD_DEPS` names the place.
 
 use std::env;
 use std::os::unix::fs::MetadataExt;
@@ -91,20 +91,25 @@ fn find(file: &str) -> anyhow::Result<PathBuf> {
     let exe = env::current_exe().context("cannot tell where this binary is")?;
     let places: Vec<PathBuf> = match env::var_os("DRIFTWOOD_DEPS") {
         Some(deps) => vec![std::path::absolute(deps)?],
-        None => exe.ancestors().skip(1).filter_map(trusted_deps).collect(),
+        None => exe.ancestors().skip(1).flat_map(trusted_places).collect(),
     };
     places.iter().map(|deps| deps.join(file)).find(|path| path.exists()).ok_or_else(|| {
         failure(
-            format!("the replicated stores' servers are not installed: no .deps/{file} was found"),
-            "run `make deps` in Driftwood's source tree; on another machine, copy .deps next to \
-             the binary, or name it with DRIFTWOOD_DEPS",
+            format!("the replicated stores' servers are not installed: {file} was not found"),
+            "use the binary in a release's tarball, or run `make deps` in Driftwood's source tree \
+             and name its .deps with DRIFTWOOD_DEPS",
         )
     })
 }
 
-/// The `.deps` in `dir`, unless another user has left it where anybody may write, as in /tmp.
-fn trusted_deps(dir: &Path) -> Option<PathBuf> {
-    let deps = dir.join(".deps");
+fn trusted_places(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let installed = trusted(dir, "lib").and_then(|lib| trusted(&lib, "driftwood"));
+    trusted(dir, ".deps").into_iter().chain(installed)
+}
+
+/// `name` in `dir`, unless another user has left it where anybody may write, as in /tmp.
+fn trusted(dir: &Path, name: &str) -> Option<PathBuf> {
+    let deps = dir.join(name);
     let (is_public, owner) =
         (dir.metadata().ok()?.mode() & 0o002 != 0, deps.symlink_metadata().ok()?.uid());
     (!is_public || [0, geteuid().as_raw()].contains(&owner)).then_some(deps)

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use driftwood::cluster_file::ClusterFile;
-use driftwood_lab::wait;
+use driftwood_lab::{guest, wait};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde_json::Value;
@@ -38,7 +38,7 @@ fn has_other_users() -> Result<bool> {
     Ok(geteuid().is_root() && chown(tempfile::tempdir()?, Some(NOBODY), Some(NOBODY)).is_ok())
 }
 
-/// An ordinary user's home, with a copy of the binary, since the source tree may be closed to it.
+/// An ordinary user's home, with a release unpacked in it, and only Java on the `PATH`.
 struct Home {
     dir: TempDir,
     user: Option<u32>,
@@ -47,8 +47,11 @@ struct Home {
 impl Home {
     fn new() -> Result<Self> {
         let (dir, user) = (tempfile::tempdir_in("/tmp")?, has_other_users()?.then_some(NOBODY));
-        // In a process of its own: a file that any process has open for writing cannot be run.
-        ensure!(Command::new("install").arg(DRIFTWOOD).arg(dir.path()).status()?.success());
+        let install =
+            r#"tar -xf "$("$0" "$1" .)" --strip-components 1 && ln -s "$(command -v java)" bin"#;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", install]).arg(guest::repository().join("deploy/pack")).arg(DRIFTWOOD);
+        ensure!(shell.current_dir(&dir).status()?.success());
         chown(&dir, user, user)?;
         Ok(Self { dir, user })
     }
@@ -60,9 +63,10 @@ impl Home {
     }
 
     fn cli(&self, args: &str) -> Result<String> {
-        let mut command = Command::new(self.dir.path().join("driftwood"));
+        let mut command = Command::new(self.dir.path().join("bin/driftwood"));
         command.args(args.split(' ')).current_dir(&self.dir).stdin(Stdio::null());
-        command.env_clear().env("HOME", self.dir.path());
+        command.env_clear().env("HOME", self.dir.path()).env("PATH", self.dir.path().join("bin"));
+        command.env("DRIFTWOOD_EVICT_AFTER_MS", "5000");
         command.env("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
         if let Some(user) = self.user {
             command.uid(user).gid(user);
@@ -79,11 +83,20 @@ impl Drop for Home {
     }
 }
 
-/// Each user has a registry of ports. So another user's cluster must not share a network with root's,
-/// which other tests start and stop meanwhile.
 #[test]
 fn an_ordinary_users_cluster_checkpoints_moves_and_fails_over() -> Result<()> {
-    let test = || {
+    on_its_own_network("up --detach --executors 2 --anchors 1")
+}
+
+#[test]
+fn an_ordinary_user_runs_a_replicated_cluster_from_the_tarball_with_only_java() -> Result<()> {
+    on_its_own_network("up --detach --executors 2 --anchors 1 --replicated")
+}
+
+/// Each user has a registry of ports. So another user's cluster must not share a network with root's,
+/// which other tests start and stop meanwhile.
+fn on_its_own_network(up: &'static str) -> Result<()> {
+    let test = move || {
         let loopback = ["ip", "link", "set", "lo", "up"];
         if Command::new("unshare")
             .arg("--net")
@@ -95,19 +108,19 @@ fn an_ordinary_users_cluster_checkpoints_moves_and_fails_over() -> Result<()> {
             unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
             ensure!(Command::new(loopback[0]).args(&loopback[1..]).status()?.success());
         }
-        checkpoint_move_and_fail_over()
+        checkpoint_move_and_fail_over(up)
     };
     std::thread::spawn(test).join().expect("the test has panicked")
 }
 
-fn checkpoint_move_and_fail_over() -> Result<()> {
+fn checkpoint_move_and_fail_over(up: &str) -> Result<()> {
     let home = Home::new()?;
     if geteuid().is_root() && home.user.is_none() {
         return driftwood_lab::skip("root cannot become another user here");
     }
     home.write("counter.wasm", wat::parse_str(COUNTER)?)?;
     home.write("driftwood.toml", "name = 'counter'\nmodule = 'counter.wasm'")?;
-    for args in ["up --detach --executors 2 --anchors 1", "deploy .", "start counter --name p"] {
+    for args in [up, "deploy .", "start counter --name p"] {
         home.cli(args)?;
     }
     let inspect = || anyhow::Ok(serde_json::from_str::<Value>(&home.cli("inspect p --json")?)?);
