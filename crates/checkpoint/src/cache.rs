@@ -146,6 +146,12 @@ impl Cache {
         cache_file::room_within(unspent.min(self.space().room_bytes(Use::NewCopies)))
     }
 
+    /// Whether its copies take over four fifths of the room that they could have.
+    pub fn is_nearly_full(&self) -> bool {
+        let used_bytes = self.local.as_ref().map_or(0, |it| it.inventory.lock().used_bytes());
+        self.free_bytes() < used_bytes / 4
+    }
+
     /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.
     pub fn space(&self) -> Space {
         self.local.as_ref().map_or(Space::UNKNOWN, |local| *local.space.lock())

@@ -15,6 +15,7 @@
 
 // Each module uses only those above it.
 mod flapping;
+mod idlers;
 mod platform;
 
 mod drafts;
@@ -43,6 +44,7 @@ mod modules;
 mod pins;
 
 mod restore;
+mod stored_console;
 
 mod giving_way;
 mod incarnation;

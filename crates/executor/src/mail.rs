@@ -54,6 +54,10 @@ pub enum Mail {
     /// bequest.
     Upgrade(Arc<Spec>, Duration, Option<Bequest>),
     Release,
+    /// Get ready to be a long sleeper, and say when that is so.
+    Offer,
+    /// Become one, if it still has so many chunks.
+    PutAway(u64),
     Stop,
 }
 
@@ -75,6 +79,10 @@ pub enum News {
     Adopted(Incarnation, ClockShift),
     /// It has ended without writing a record. Its last status follows.
     WroteNothing(Incarnation),
+    /// It has fallen asleep with no stream, until this time at most.
+    Idle(Incarnation, Option<Duration>),
+    /// The answer to [`Mail::Offer`].
+    Storable(Incarnation),
     /// A replay has long been computing at this place. It is repeated while that lasts, because the
     /// replay may have begun as a replica, before the program was assigned here.
     SlowReplay(ProgramId, String),

@@ -18,14 +18,15 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::Executor;
 use crate::connections::Connections;
+use crate::idlers::{Idlers, Pressure};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::pins::Pins;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
+use crate::{Executor, stored_console};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
@@ -59,6 +60,7 @@ pub struct Supervisor {
     connections: Connections,
     anchors: Anchors,
     roster: Roster,
+    idlers: Idlers,
     slots: BTreeMap<ProgramId, Slot>,
     /// The last epoch that was started here, of each program that has no slot any more.
     forgotten: BTreeMap<ProgramId, Epoch>,
@@ -70,7 +72,7 @@ pub struct Supervisor {
     /// The controller asks for a few at a time.
     audits: JoinSet<()>,
     /// An operator is waiting for each.
-    rescues: JoinSet<()>,
+    errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
     module_pages: Pages<ModuleHash>,
 }
@@ -91,6 +93,7 @@ impl Supervisor {
             connections,
             anchors: Anchors::default(),
             roster: Roster::default(),
+            idlers: Idlers::new(executor.limits.store_only_after),
             slots: BTreeMap::new(),
             forgotten: BTreeMap::new(),
             needs_seal: false,
@@ -99,7 +102,7 @@ impl Supervisor {
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
             audits: JoinSet::new(),
-            rescues: JoinSet::new(),
+            errands: JoinSet::new(),
             assignment_pages: Pages::default(),
             module_pages: Pages::default(),
         }
@@ -115,6 +118,14 @@ impl Supervisor {
             Order::Saved(id, history) => self.handle_saved(id, history),
             Order::Permit(id, permit) => self.post_to(id, Mail::Permit(permit)),
             Order::Release(id) => self.post_to(id, Mail::Release),
+            Order::PutAway(id, chunks) => self.post_to(id, Mail::PutAway(chunks)),
+            Order::ReadStoredConsole(request, past, from) => {
+                let layers = self.ports.restorer.layers.clone();
+                self.run_errand(stored_console::read(layers, request, past, from));
+            }
+            Order::SaveConsole(past) => {
+                self.run_errand(stored_console::save(self.ports.restorer.layers.clone(), past));
+            }
             Order::Upgrade { incarnation, spec, wait_ms } => {
                 self.upgrade(incarnation, spec, Duration::from_millis(wait_ms));
             }
@@ -155,7 +166,15 @@ impl Supervisor {
     pub fn handle_news(&mut self, news: News) {
         let now = self.now();
         let report = match news {
-            News::Status(id, status) => self.roster.handle_status(id, status),
+            News::Status(id, status) => {
+                self.idlers.forget(id);
+                self.roster.handle_status(id, status)
+            }
+            News::Idle(id, timer) if self.slot(id).is_some() => {
+                return self.idlers.handle_idle(now, id, timer);
+            }
+            News::Idle(..) => return,
+            News::Storable(id) => Some(Report::Storable(id)),
             News::Checkpointed(id, checkpoint, from) => {
                 self.roster.handle_checkpoint(now, id, checkpoint, from)
             }
@@ -206,10 +225,18 @@ impl Supervisor {
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
         }
+        self.offer_idlers(now, vitals.memory);
         self.admit_extra_heap(now, vitals.memory);
         vitals.largest =
             if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
         answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
+    }
+
+    fn offer_idlers(&mut self, now: Duration, memory: Memory) {
+        let is_disk_tight = self.ports.restorer.layers.cache.is_nearly_full();
+        for id in self.idlers.poll_offers(now, Pressure { memory, is_disk_tight }) {
+            self.post_to(id, Mail::Offer);
+        }
     }
 
     fn admit_extra_heap(&mut self, now: Duration, memory: Memory) {
@@ -320,6 +347,7 @@ impl Supervisor {
             }
             self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
+            self.idlers.forget(id);
             self.pins.release(id.program);
         }
     }
@@ -340,12 +368,17 @@ impl Supervisor {
     }
 
     fn rescue(&mut self, request: u64, parent: Assignment) {
-        while self.rescues.try_join_next().is_some() {}
         let ports = self.ports.clone();
-        self.rescues.spawn(async move {
-            let rescue = ports.restorer.rescue(&parent, &ports.clock).await;
-            ports.outbox.report(Report::Rescued(request, rescue));
+        self.run_errand(async move {
+            Some(Report::Rescued(request, ports.restorer.rescue(&parent, &ports.clock).await))
         });
+    }
+
+    fn run_errand(&mut self, errand: impl Future<Output = Option<Report>> + Send + 'static) {
+        while self.errands.try_join_next().is_some() {}
+        let outbox = self.ports.outbox.clone();
+        self.errands
+            .spawn(async move { errand.await.into_iter().for_each(|it| outbox.report(it)) });
     }
 
     fn audit(&mut self, subject: Subject, objects: Vec<Object>) {

@@ -85,6 +85,7 @@ impl Clip for Status {
             | Self::Running(_)
             | Self::Sleeping
             | Self::Released(_)
+            | Self::PutAway(..)
             | Self::Upgraded(..)
             | Self::NoRoom(..) => {}
         }

@@ -20,6 +20,7 @@ use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
 use crate::link::Retirement;
+use crate::long_sleep::Resting;
 use crate::permit::{AccessVersion, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
@@ -176,6 +177,12 @@ pub enum Order {
     Permit(Incarnation, Permit),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
+    /// After `Storable`: report `PutAway`, if it is still asleep with so many chunks.
+    PutAway(Incarnation, u64),
+    /// Like `ReadConsole`, from a long sleeper's checkpoint.
+    ReadStoredConsole(u64, Assignment, Offset),
+    /// Copy a long sleeper's stdout and stderr out of its checkpoint, and report `ConsoleSaved`.
+    SaveConsole(Assignment),
     /// Hand the program over to new code, and report `Upgraded` or `NotUpgraded`. It is ignored while
     /// another upgrade of the incarnation is under way.
     Upgrade {
@@ -343,6 +350,10 @@ pub enum Report {
     /// It has ended without writing a record, so its span can be [dropped](History::drop_empty_span).
     /// Sent just before its last status.
     WroteNothing(Incarnation),
+    /// It could be a [long sleeper](crate::long_sleep). Repeated until `PutAway` comes, or it wakes.
+    Storable(Incarnation),
+    /// The answer to `SaveConsole`, whether or not that could be done.
+    ConsoleSaved(ProgramId),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
     Prepared(Incarnation, Result<(), String>),
     /// That replica is [stalled](Status::Stalled). It goes on trying.
@@ -536,6 +547,8 @@ pub enum Status {
     Sleeping,
     /// It will never run here again, and all its records lie before this durable position.
     Released(Position),
+    /// Like `Released`, and it needs no executor until a peer or its timer wakes it.
+    PutAway(Position, Resting),
     /// Like `Released`, because new code has taken over, whose records lie before that position too.
     /// The next epoch is used up, whether or not the upgrade is then committed.
     Upgraded(Position, Successor),

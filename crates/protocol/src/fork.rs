@@ -29,6 +29,9 @@ pub struct Parent {
     pub spans: Vec<Span>,
     /// Likewise.
     pub clock_shift: Option<ClockShift>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slept_until_ns: Option<u64>,
     /// Set if the parent had failed.
     pub rescue: Option<Rescue>,
 }
@@ -36,16 +39,17 @@ pub struct Parent {
 impl Parent {
     /// The past of the program `spec`.
     pub fn new(spec: &Spec, lineage: Lineage, rescue: Option<Rescue>) -> Self {
-        let Lineage { checkpoint, spans, clock_shift, parent } = lineage;
+        let Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent } = lineage;
         assert!(parent.is_none(), "a fork is forked only once it has a checkpoint");
         let (id, uid, name) = (spec.id, spec.uid.clone(), spec.name.clone());
-        Self { id, uid, name, checkpoint, spans, clock_shift, rescue }
+        Self { id, uid, name, checkpoint, spans, clock_shift, slept_until_ns, rescue }
     }
 
     /// How to rebuild the parent.
     pub fn lineage(&self) -> Lineage {
         let (checkpoint, spans) = (self.checkpoint.clone(), self.spans.clone());
-        Lineage { checkpoint, spans, clock_shift: self.clock_shift, parent: None }
+        let Self { clock_shift, slept_until_ns, .. } = *self;
+        Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent: None }
     }
 
     /// What to replay the parent's past with. Limits and egress rules may have changed since the fork,

@@ -22,6 +22,7 @@ mod id;
 mod keys;
 mod lineage;
 pub mod link;
+pub mod long_sleep;
 mod page;
 pub mod permit;
 pub mod sabotage;

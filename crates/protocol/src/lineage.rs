@@ -112,6 +112,10 @@ pub struct Lineage {
     pub spans: Vec<Span>,
     /// Set if an incarnation has taken the program over without running it.
     pub clock_shift: Option<ClockShift>,
+    /// Set if the program has been a long sleeper: when that ended, as an uptime of the incarnation
+    /// that took the checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slept_until_ns: Option<u64>,
     /// Set in a fork, until it has a checkpoint.
     pub parent: Option<Box<Parent>>,
 }

@@ -17,6 +17,12 @@ pub enum StopPoint {
     Assigned,
     /// It has replayed that program's past, and has yet to run it.
     Replayed,
+    /// A sleeper could be put away. Its executor has yet to say so, or the leader has just heard it.
+    Storable,
+    /// It has been. Its executor has yet to say so, or the leader has just heard it.
+    PutAway,
+    /// The leader has chosen an executor for a long sleeper, and has yet to save that.
+    Waking,
 }
 
 impl StopPoint {

@@ -90,6 +90,11 @@ impl Sleeper {
         self.streams.is_held
     }
 
+    /// Whether it has any connection or effect, even one that no anchor has just now.
+    pub fn has_streams(&self) -> bool {
+        !self.streams.summaries.is_empty() || self.anchors().next().is_some()
+    }
+
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
         self.streams.summaries.clone()

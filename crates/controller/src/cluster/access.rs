@@ -87,8 +87,8 @@ impl Cluster {
 
     pub(super) fn program_secrets(&self) -> impl Iterator<Item = SecretView> {
         let all = self.accesses.wanted().iter();
-        let all = all
-            .filter_map(|(id, access)| Some((&self.fleet.programs().get(id)?.spec.name, access)));
+        let all =
+            all.filter_map(|(id, access)| Some((&self.fleet.program(*id)?.spec.name, access)));
         all.flat_map(|(program, access)| {
             access.secrets.iter().map(|(name, secret)| SecretView {
                 name: name.clone(),
@@ -136,7 +136,7 @@ impl Cluster {
     /// have died. Level 1 also stored children without their parents' secrets.
     pub(super) fn complete_accesses(&mut self) {
         for id in Vec::from_iter(self.accesses.wanted().keys().copied()) {
-            if self.fleet.programs().contains_key(&id) {
+            if self.fleet.contains(id) {
                 self.pass_secrets_down(id);
             } else if self.unreadable.is_empty() {
                 let changed = self.accesses.handle_removal(id);

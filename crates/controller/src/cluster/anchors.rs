@@ -26,6 +26,7 @@ impl Cluster {
         self.detector.handle_report(boot);
         self.anchors.handle_report(boot, &report, self.now);
         if let AnchorReport::Inquire(programs) = &report {
+            self.handle_demand(programs);
             self.policies.stranded.handle_inquiry(boot, programs, &self.fleet, self.now);
         }
         match report {

@@ -99,7 +99,7 @@ impl Cluster {
         if key.len() > KEY_BYTES_MAX {
             return Err(Invalid.because("the effect's key is too long"));
         }
-        let parent = self.fleet.programs().get(parent).filter(|it| !it.removed);
+        let parent = self.fleet.program(*parent).filter(|it| !it.removed);
         if !parent.is_some_and(|it| it.spec.egress.iter().any(|rule| rule.to.app() == Some(app))) {
             return Err(Conflict.because(format!("no rule names app `{app}`")));
         }
@@ -201,7 +201,7 @@ impl Cluster {
     /// Called once a new leader has every program.
     pub(super) fn find_orphans(&mut self) {
         for parent in self.families.parents() {
-            if !self.fleet.programs().contains_key(&parent) {
+            if !self.fleet.contains(parent) {
                 self.families.handle_removal(parent);
             }
         }

@@ -191,7 +191,9 @@ impl Cluster {
             Command::RotateUrl(name) => self.rotate_url(&name),
             Command::ReadConsole(name, from) => {
                 let order = |program| Order::ReadConsole { request: request.0, program, from };
-                self.ask_owner(&name, order).map(Goal::Console)
+                let id = self.ask_owner(&name, order)?;
+                self.read_stored_console(id, request, from);
+                Ok(Goal::Console(id, from))
             }
             Command::ListStreams(name) => {
                 let order = |program| Order::ListStreams { request: request.0, program };
@@ -293,6 +295,8 @@ impl Cluster {
             self.fleet.change(id, |program| program.record.stopping = true);
             self.abandon_replica(id);
             self.unsaved.urgently(Key::Program(id));
+        } else if program.record.long_sleep.is_some() {
+            self.stop_long_sleeper(id);
         } else if program.record.outcome.is_none() {
             self.end_program(id, Outcome::Stopped);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::millis;
 
 use super::fleet::{Departure, Executor, Program};
-use crate::view::{Cause, Event, Failover, Recovered};
+use crate::view::{Cause, Ending, Event, Failover, Recovered};
 
 const EVENTS_MAX: usize = 2_048;
 const TEXT_BYTES_MAX: usize = 1_024;
@@ -109,6 +109,8 @@ impl Events {
                     failover.recovered.push(Recovered { name, executor, running_ms, recovery });
                 }
             }
+            // Sleeping and waking are routine, and would crowd all else out.
+            (None, Some(last)) if last.ending == Ending::PutAway => {}
             (None, Some(last)) => {
                 let text = format!("runs on {executor}, was on {}: {}", last.executor, last.ending);
                 self.record(name, text, now);

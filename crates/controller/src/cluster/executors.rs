@@ -97,6 +97,8 @@ impl Cluster {
             {
                 self.split_span(incarnation.program, boot, at);
             }
+            Report::Storable(incarnation) => self.handle_storable(boot, incarnation),
+            Report::ConsoleSaved(id) => self.handle_console_saved(id),
             Report::WroteNothing(incarnation) if self.fleet.is_current(boot, incarnation) => {
                 self.fleet.change(incarnation.program, |it| it.wrote_nothing = true);
             }
@@ -106,6 +108,7 @@ impl Cluster {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
             Report::Awaited(anchor, programs) => {
+                self.handle_demand(&programs);
                 self.policies.stranded.handle_inquiry(anchor, &programs, &self.fleet, self.now)
             }
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
@@ -149,10 +152,9 @@ impl Cluster {
                 self.handle_reading(RequestId(request), Answer::Streams(streams));
             }
             Report::Leaving => {
-                self.fleet
-                    .executor_mut(boot)
-                    .into_iter()
-                    .for_each(|it| it.departure = Departure::Leaving);
+                if let Some(executor) = self.fleet.executor_mut(boot) {
+                    executor.departure = Departure::Leaving;
+                }
                 self.record_event(self.name_of(boot), "is shutting down");
             }
         }

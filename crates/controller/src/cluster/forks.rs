@@ -81,6 +81,12 @@ impl Cluster {
         let program = self.named_program(name)?;
         let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
         let (parent, history) = (program.incarnation(), &program.record.history);
+        if let Some(long_sleep) = program.long_sleep() {
+            let slept_until_ns = Some(long_sleep.uptime_ns(self.settings.clock(self.now)));
+            let lineage = Lineage { slept_until_ns, ..history.latest.clone() };
+            let pending = PendingFork { fork, parent, asked: None, question, is_rescue: false };
+            return self.make_fork(&pending, lineage, None).map(Goal::Live);
+        }
         let past = self.durable_past(program);
         let (asked, order) = match (&program.record.outcome, program.record.owner()) {
             _ if !program.has_past() => return Err(cannot("it has ended")),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::{Epoch, KeyId, ModuleHash, ProgramId};
+use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
 
 use super::fleet::Program;
 use super::forks::PendingFork;
@@ -43,13 +43,13 @@ pub enum Goal {
     Undrained(String),
     Rotated(KeyId),
     KeysCounted,
-    Console(ProgramId),
+    Console(ProgramId, Offset),
     Streams(ProgramId),
 }
 
 impl Goal {
     fn is_reading(&self) -> bool {
-        matches!(self, Self::Console(_) | Self::Streams(_))
+        matches!(self, Self::Console(..) | Self::Streams(_))
     }
 
     fn timeout(&self) -> Duration {
@@ -134,7 +134,7 @@ impl Cluster {
             Goal::Deployed(app) => self.check_deployed(app)?,
             &Goal::Live(id) => {
                 let program = self.surviving(id)?;
-                require(program.is_live() || program.has_ended(), || self.describe(program))?;
+                require(program.is_settled() || program.has_ended(), || self.describe(program))?;
             }
             Goal::Moved { id, from_epoch, to } => {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
@@ -142,19 +142,25 @@ impl Cluster {
             &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             &Goal::Ended(id) => self.check_ended(id)?,
-            Goal::Gone(id) => {
-                require(!self.fleet.programs().contains_key(id), || "it is being removed")?
-            }
+            Goal::Gone(id) => require(!self.fleet.contains(*id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
             Goal::Undrained(name) => self.check_undrained(name)?,
             &Goal::Rotated(key) => self.keys.check_rotated(key, &self.fleet)?,
             Goal::KeysCounted => self.keys.check_counted(waiter.since)?,
-            &Goal::Console(id) => {
+            &Goal::Console(id, from) => {
+                let long_sleep = self.surviving(id)?.long_sleep();
+                if let Some(end) =
+                    long_sleep.map(|it| it.resting.console_end).filter(|it| *it <= from)
+                {
+                    return Ok(Answer::Console(end, Vec::new()));
+                }
                 self.check_ended(id)?;
                 return Ok(Answer::ConsoleStored(id, self.surviving(id)?.spec.uid.clone()));
             }
             &Goal::Streams(id) => {
-                self.check_ended(id)?;
+                if self.fleet.long_sleeper(id).is_none() {
+                    self.check_ended(id)?;
+                }
                 return Ok(Answer::Streams(Vec::new()));
             }
         }
@@ -217,7 +223,8 @@ impl Cluster {
         if program.record.outcome.is_some() || program.record.stopping {
             return Err(cannot("it has ended"));
         }
-        require(program.is_movable(), || self.describe(program))?;
+        let is_long_sleeper = program.long_sleep().is_some();
+        require(program.is_movable() || is_long_sleeper, || self.describe(program))?;
         let owner = self.fleet.owner_of(program);
         if to.map_or(program.record.epoch > from_epoch, |to| owner.is_some_and(|it| it.name == to))
         {
@@ -246,8 +253,11 @@ impl Cluster {
                 None
             }
         };
-        let wish = requests::migration(program, destination);
-        self.grant(&wish).map_err(|why| Pending.because(format!("the move waits, since {why}")))?;
+        let begun = match is_long_sleeper {
+            true => self.wake(id, destination),
+            false => self.grant(&requests::migration(program, destination)).map(drop),
+        };
+        begun.map_err(|why| Pending.because(format!("the move waits, since {why}")))?;
         Err(Pending.because("the move has begun"))
     }
 

@@ -32,6 +32,7 @@ mod holds;
 mod housekeeping;
 mod jobs;
 mod keys;
+mod long_sleep;
 mod membership;
 mod names;
 mod placement;
@@ -404,6 +405,7 @@ impl Cluster {
     pub fn poll_output(&mut self) -> Option<Output> {
         if self.outputs.is_empty() {
             if std::mem::take(&mut self.progressed) {
+                self.wake_those_due();
                 self.check_goals();
             }
             self.begin_commit();
@@ -420,6 +422,11 @@ impl Cluster {
         self.keep_house(Housekeeping::handle_tick);
         self.audit_store();
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
+        self.policies.wakes.handle_tick(self.now);
+        self.fleet.pack();
+        if self.fleet.packed_count() > 0 {
+            self.settings.save_clock(self.now, &mut self.unsaved);
+        }
         self.unsaved.tick(self.now, self.lease_period());
         self.progressed = true;
     }

@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     /// Whether executors are still arriving, so that the first would get more than its share.
-    fn awaits_more_executors(&self) -> bool {
+    pub(super) fn awaits_more_executors(&self) -> bool {
         self.policies.recovery.awaits_executors(self.now) || !self.knows_node_states()
     }
 

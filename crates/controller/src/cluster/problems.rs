@@ -134,6 +134,7 @@ impl Cluster {
         });
         let causes = [
             self.unassigned_problem(),
+            self.wake_problem(),
             self.fleet.refusal_problem(),
             self.policies.races.problem(&self.fleet),
             self.fleet.give_up_problem(self.now),

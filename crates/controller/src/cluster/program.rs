@@ -28,7 +28,7 @@ impl Cluster {
             self.families.handle_dismissal(id);
         }
         let is_unassigned = program.record.owner().is_none() && program.record.outcome.is_none();
-        program.needs_owner_at = is_unassigned.then_some(self.now);
+        program.needs_owner_at = (is_unassigned && !program.is_settled()).then_some(self.now);
         let is_up = |it: &Boot| self.membership.is_live(*it) && self.fleet.executor(*it).is_some();
         for host in std::mem::take(&mut program.record.standbys).into_iter().filter(is_up) {
             program.appoint(host, self.now);
@@ -133,6 +133,7 @@ impl Cluster {
             Status::Running(_) => self.went_live(owner, id, Activity::Running),
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
+            Status::PutAway(at, resting) => self.handle_put_away(owner, id, at, resting),
             Status::Upgraded(at, successor) => self.handle_upgraded(owner, id, at, successor),
             Status::GivenUp(at, why) => self.handle_given_up(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
@@ -178,7 +179,7 @@ impl Cluster {
     }
 
     /// A release that this leader did not ask for was an earlier leader's order.
-    fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
+    pub(super) fn handle_released(&mut self, owner: Boot, id: ProgramId, at: Position) {
         let asked = self.fleet.program(id).and_then(|program| program.releasing);
         self.close_released(owner, id, at, asked.unwrap_or(Ending::GivenUp));
         self.fleet.change(id, |program| program.placement_failure = None);

@@ -46,8 +46,7 @@ impl Retirements {
     /// The last leader may have died before it could tell anybody. A program that has been removed
     /// leaves only a gap among the ids, so the newest gaps are passed on too.
     pub fn inherit(&mut self, fleet: &Fleet, now: Duration) {
-        let gaps =
-            (1..fleet.next_id().0).rev().map(ProgramId).filter(|id| fleet.program(*id).is_none());
+        let gaps = (1..fleet.next_id().0).rev().map(ProgramId).filter(|id| !fleet.contains(*id));
         let ids = gaps.take(RECENT_MAX / 2).chain(fleet.programs().keys().copied());
         self.handle_ended(&self.among(ids, fleet), now);
     }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use driftwood_protocol::control::millis;
 use driftwood_protocol::{FormatLevel, FormatRange};
 
 use super::unsaved::Unsaved;
@@ -15,18 +16,36 @@ const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
 /// Together these keep the list within one commit.
 const PORTS_MAX: usize = 2_048;
 const PORT_BYTES_MAX: usize = 128;
+/// Long sleepers' timers may be late by this much after a controller has started afresh.
+const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct ClusterSettings {
     record: Settings,
     saved_format: FormatLevel,
     /// When each of the record's ports was last announced, or else when this term began.
     ports_heard: BTreeMap<String, Duration>,
+    /// When the cluster's clock had the value that `record` has.
+    clock_set_at: Duration,
 }
 
 impl ClusterSettings {
     pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
         let ports_heard = record.ports.iter().map(|port| (port.clone(), now)).collect();
-        Self { record, saved_format, ports_heard }
+        Self { record, saved_format, ports_heard, clock_set_at: now }
+    }
+
+    /// The [cluster's clock](Settings::clock_ms), by which long sleepers sleep.
+    pub fn clock(&self, now: Duration) -> Duration {
+        Duration::from_millis(self.record.clock_ms) + now.saturating_sub(self.clock_set_at)
+    }
+
+    pub fn save_clock(&mut self, now: Duration, unsaved: &mut Unsaved) {
+        if now >= self.clock_set_at + SAVE_CLOCK_EVERY {
+            let passed_ms = millis(now - self.clock_set_at);
+            self.record.clock_ms += passed_ms;
+            self.clock_set_at += Duration::from_millis(passed_ms);
+            unsaved.urgently(Key::Settings);
+        }
     }
 
     pub fn record(&self) -> &Settings {

@@ -70,8 +70,10 @@ impl Cluster {
         let mut spec = self.apps.respecify(&program.spec)?;
         if spec == *program.spec {
             return match program.record.outcome {
-                Some(_) => self.check_saved(&Key::Program(id)),
-                None => require(program.is_live(), || self.describe(program)),
+                None if program.long_sleep().is_none() => {
+                    require(program.is_live(), || self.describe(program))
+                }
+                _ => self.check_saved(&Key::Program(id)),
             };
         }
         let Spec { module, edits, args, env, .. } = &*program.spec;
@@ -84,11 +86,18 @@ impl Cluster {
                     Err(cannot("it has failed, so it cannot give its state")
                         .help(format!("upgrade a fork of it: `driftwood fork {name} --name NEW`")))
                 }
-                Some(_) => {
+                None if program.long_sleep().is_none() => {
+                    Err(Pending.because(self.describe(program)))
+                }
+                // Only the old code can give its state.
+                None if !is_in_place => Err(Pending.because(match self.wake(id, None) {
+                    Ok(()) => "it is being woken".to_owned(),
+                    Err(why) => format!("it cannot be woken yet, since {why}"),
+                })),
+                _ => {
                     self.adopt_spec(id, Arc::new(spec));
                     Err(Pending.because("the metadata store has not confirmed it"))
                 }
-                None => Err(Pending.because(self.describe(program))),
             };
         };
         require(program.is_movable(), || self.describe(program))?;

@@ -128,6 +128,9 @@ impl Cluster {
             None => {}
         }
         match (program.activity, ending) {
+            _ if program.record.long_sleep.is_some() || program.is_waking() => {
+                ProgramState::Sleeping
+            }
             _ if program.failover.is_some() || owner.is_none() => ProgramState::Recovering,
             _ if is_moving => ProgramState::Moving,
             (Activity::Running, _) => ProgramState::Running,
@@ -243,7 +246,8 @@ impl Cluster {
         let nodes = self.nodes();
         let up =
             |role| nodes.iter().filter(|it| (it.role, it.state) == (role, NodeState::Up)).count();
-        let mut programs = BTreeMap::new();
+        let packed = (ProgramState::Sleeping, self.fleet.packed_count());
+        let mut programs = BTreeMap::from_iter((packed.1 > 0).then_some(packed));
         for program in self.fleet.programs().values() {
             *programs.entry(self.state(program)).or_default() += 1;
         }

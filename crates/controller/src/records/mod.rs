@@ -19,6 +19,7 @@
 
 mod app;
 mod family;
+mod long_sleep;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::{App, AppRecord};
 pub use self::family::{ChildName, ChildOf, Removal};
+pub use self::long_sleep::LongSleep;
 use self::value::is_under_old_key;
 pub use self::value::{decode, decrypt, encode, encrypt, split_level, to_json};
 use crate::Vault;
@@ -143,6 +145,10 @@ pub struct Settings {
     pub ports: BTreeSet<String>,
     /// The most memory that any executor has ever had for one program.
     pub largest_room_bytes: u64,
+    /// The cluster's clock when this was written. A controller counts on from the last value that it has
+    /// read, by its own monotonic clock. So time may be lost at a change of leader, but is never gained.
+    #[serde(default)]
+    pub clock_ms: u64,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
@@ -194,6 +200,9 @@ pub struct ProgramRecord {
     /// The key of the last removal that has made room among those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forgotten_removal: Option<String>,
+    /// Set while it is a long sleeper, whose history is one checkpoint and nothing else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub long_sleep: Option<LongSleep>,
 }
 
 impl ProgramRecord {

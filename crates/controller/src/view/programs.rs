@@ -173,6 +173,8 @@ pub enum Ending {
     Diverged,
     /// Its restore made no progress, and another executor's did.
     Stalled,
+    /// It had slept for long, and was left to the checkpoint store.
+    PutAway,
 }
 
 impl fmt::Display for Ending {
@@ -184,6 +186,7 @@ impl fmt::Display for Ending {
             Self::Shed => "moved off an executor that was short of memory or CPU",
             Self::Stalled => "moved off an executor where its restore made no progress",
             Self::Upgraded => "upgraded",
+            Self::PutAway => "put away in the store, after a long sleep",
             Self::GivenUp => "given up by its executor",
             Self::Lost(cause) => return write!(f, "lost its executor: {cause}"),
             Self::Exited => "exited",

@@ -61,6 +61,9 @@ pub struct Args {
     /// Put a program to sleep once it has been idle this long
     #[arg(long, env = "DRIFTWOOD_SLEEP_AFTER_MS", default_value_t = millis(CheckpointLimits::default().sleep_after))]
     sleep_after_ms: u64,
+    /// Leave a program to the checkpoint store once it has slept this long with no connection
+    #[arg(long, env = "DRIFTWOOD_STORE_ONLY_AFTER_MS", default_value_t = millis(CheckpointLimits::default().store_only_after))]
+    store_only_after_ms: u64,
     /// While more than this much of its memory is in use, keep the cold pages of programs that are awake
     /// only on disk. With 100 it never does
     #[arg(long, env = "DRIFTWOOD_EVICT_ABOVE_PERCENT", default_value_t = CheckpointLimits::default().evict_above_percent)]
@@ -116,6 +119,7 @@ impl Args {
                 module_dir: Some(dir.join("modules")),
                 limits: CheckpointLimits {
                     sleep_after: Duration::from_millis(self.sleep_after_ms),
+                    store_only_after: Duration::from_millis(self.store_only_after_ms),
                     evict_above_percent: self.evict_above_percent,
                     ..CheckpointLimits::default()
                         .with_checkpoint_after(Duration::from_millis(self.checkpoint_after_ms))

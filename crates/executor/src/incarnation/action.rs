@@ -7,6 +7,7 @@ use bytes::Bytes;
 use driftwood_image as image;
 use driftwood_protocol::control::{Outcome, Report};
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position, Spec};
 use driftwood_runtime::Sleeper;
@@ -131,6 +132,8 @@ pub enum Input {
 pub enum End {
     /// The program goes on elsewhere.
     Released,
+    /// The same, once it is needed.
+    PutAway(Resting),
     /// The same, with new code.
     Upgraded(Successor),
     /// The same, because this machine could not run it.

@@ -15,6 +15,8 @@ pub struct CheckpointLimits {
     pub sole_checkpoint: TailLimit,
     /// Leave memory after being idle for this long, unless a timer is as near.
     pub sleep_after: Duration,
+    /// Leave the executor after sleeping for this long with no stream.
+    pub store_only_after: Duration,
     /// Drop the cold pages of programs that are awake, while more than this much of the executor's memory is in use.
     pub evict_above_percent: u8,
 }
@@ -43,6 +45,7 @@ impl Default for CheckpointLimits {
             checkpoint: limit(1_500, 16 << 20, 40_000, 2_000),
             sole_checkpoint: limit(150, 2 << 20, 15_000, 2_000),
             sleep_after: Duration::from_secs(20),
+            store_only_after: Duration::from_hours(1),
             evict_above_percent: 0,
         }
     }

@@ -234,6 +234,10 @@ impl Restorer {
             }
             replica.cursor = (span.epoch, end);
         }
+        if lineage.checkpoint.layers.last().is_some_and(|top| top.epoch == replica.last_live) {
+            let slept_until = lineage.slept_until_ns.map(Duration::from_nanos);
+            replica.restored.stopped_at = replica.restored.stopped_at.max(slept_until);
+        }
         let spans = u32::try_from(lineage.spans.len()).unwrap_or(u32::MAX);
         let tail = &mut replica.restored.tail;
         tail.time = tail.time.max(SPAN_COST.saturating_mul(spans - spans.min(1)));

@@ -285,6 +285,7 @@ fn limits() -> CheckpointLimits {
         checkpoint: limit(usual.checkpoint, &[300, 2_000, 20_000]),
         sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),
         sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),
+        store_only_after: usual.store_only_after,
         evict_above_percent: chance::pick(&[0, 100]),
     }
 }

@@ -159,7 +159,8 @@ impl Cluster {
     /// Whether a new checkpoint would displace a damaged fallback in favour of a checkpoint that
     /// would still be damaged if the fallback were repaired.
     pub(super) fn may_lose_better_fallback(&self, id: ProgramId) -> bool {
-        let History { latest, fallback } = &self.fleet.programs()[&id].record.history;
+        let History { latest, fallback } =
+            &self.fleet.program(id).expect("it exists").record.history;
         fallback.as_ref().is_some_and(|fallback| {
             let mut own = latest.checkpoint.clone();
             own.layers.retain(|it| !fallback.checkpoint.layers.contains(it));
@@ -170,7 +171,7 @@ impl Cluster {
     /// Whether the program waits for an audit, and all its layers have been read since.
     fn may_restore_again(&self, id: ProgramId) -> bool {
         let subject = Subject::Program(id);
-        self.fleet.programs().contains_key(&id)
+        self.fleet.contains(id)
             && self.is_unrestorable(id)
             && self.audit.tasks[&subject].states.is_read()
             && !self.awaits_parents_layers(&subject)

@@ -204,7 +204,7 @@ impl Cluster {
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
             Subject::Program(id) => {
-                let records = self.fleet.programs().get(id).into_iter().flat_map(Program::records);
+                let records = self.fleet.program(*id).into_iter().flat_map(Program::records);
                 let mut layers = self.forks.inherited_layers(*id, &self.fleet).unwrap_or_default();
                 layers.extend(records.flat_map(|record| record.history.layers()));
                 layers.into_iter().map(|layer| Object::Layer(*id, layer)).collect()
@@ -247,7 +247,7 @@ impl Cluster {
 
     fn program_of(&self, subject: &Subject) -> Option<&Program> {
         let Subject::Program(id) = subject else { return None };
-        self.fleet.programs().get(id)
+        self.fleet.program(*id)
     }
 
     /// Those of a program and its forks whose histories name a layer of it that is damaged.
@@ -290,8 +290,7 @@ impl Cluster {
             let task = self.audit.tasks.get(&subject);
             let is_known = task.is_some_and(|it| it.states.former_holders().contains(&executor));
             // What an unreadable record names is unknown, so it cannot be verified.
-            let may_be_unreadable =
-                !self.unreadable.is_empty() && !self.fleet.programs().contains_key(&id);
+            let may_be_unreadable = !self.unreadable.is_empty() && !self.fleet.contains(id);
             if !(has_duty || is_known || may_be_unreadable) {
                 self.discard_once_verified(executor, subject);
             }
@@ -314,7 +313,7 @@ impl Cluster {
     /// The fallback is dropped once the layers that replace its part of the journal are verified.
     pub(super) fn handle_drop_fallback(&mut self, incarnation: Incarnation) {
         let id = incarnation.program;
-        let history = &self.fleet.programs()[&id].record.history;
+        let history = &self.fleet.program(id).expect("it exists").record.history;
         let shared = history.fallback.as_ref().map(|fallback| &fallback.checkpoint.layers);
         let latest = &history.latest.checkpoint;
         let new = latest.layers.iter().filter(|it| shared.is_some_and(|old| !old.contains(it)));
@@ -325,9 +324,9 @@ impl Cluster {
 
     /// The program waits, without an owner, until its layers are repaired.
     pub(super) fn handle_unrestorable(&mut self, id: ProgramId, at: Position, why: String) {
-        let owner = self.fleet.programs()[&id].record.owner();
+        let owner = self.fleet.program(id).expect("it exists").record.owner();
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        if self.fleet.programs()[&id].record.stopping {
+        if self.fleet.program(id).expect("it exists").record.stopping {
             return self.reassign(id, owner);
         }
         // The audit may find nothing wrong, time after time.

@@ -163,7 +163,7 @@ impl Cluster {
 
     fn is_being_restored(&self, subject: &Subject) -> bool {
         let Subject::Program(id) = subject else { return false };
-        self.fleet.programs().get(id).is_some_and(|it| it.record.owner().is_some() && !it.is_live())
+        self.fleet.program(*id).is_some_and(|it| it.record.owner().is_some() && !it.is_live())
     }
 
     /// Holders go first, since they can repair what they find. But anybody can verify.
@@ -229,7 +229,7 @@ impl Cluster {
 
     /// An operator may have stopped it, and even retried it, since it was found to be unrestorable.
     fn awaits_repair(&self, id: ProgramId) -> bool {
-        let record = &self.fleet.programs()[&id].record;
+        let record = &self.fleet.program(id).expect("it exists").record;
         record.owner().is_none()
             && record.outcome.is_none()
             && !self.fleet.unassigned().contains(&id)

@@ -29,9 +29,9 @@ impl Cluster {
         let modules =
             modules.into_iter().flat_map(|from| self.apps.modules().range((from, Unbounded)));
         let first_with_layers = |from| {
-            let mut programs = self.fleet.programs().range((from, Unbounded));
-            let own = programs.find(|(_, it)| it.record.history.layers().next().is_some());
-            own.map(|(&id, _)| id)
+            let mut ids =
+                successors(self.fleet.first_from(from), |id| self.fleet.first_from(Excluded(*id)));
+            ids.find(|id| self.fleet.program(*id).is_some_and(|it| it.has_layers()))
                 .into_iter()
                 .chain(self.forks.first_parent((from, Unbounded)))
                 .min()

@@ -3,6 +3,7 @@
 //! To give executors a new kind of duty, add it to `Links`, and say in [`Indexes::apply`] what it counts towards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
@@ -21,6 +22,8 @@ pub struct Links {
     is_moving: bool,
     is_preparing: bool,
     is_unassigned: bool,
+    is_waking: bool,
+    wake_at: Option<Duration>,
 }
 
 impl Links {
@@ -36,6 +39,8 @@ impl Links {
             is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
             is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
             is_unassigned: program.needs_owner_at.is_some(),
+            is_waking: program.is_waking(),
+            wake_at: program.long_sleep().and_then(|it| it.wake_at()),
         }
     }
 }
@@ -45,6 +50,7 @@ impl Links {
 pub struct Duties {
     owned: BTreeSet<ProgramId>,
     assigned: BTreeSet<ProgramId>,
+    waking: BTreeSet<ProgramId>,
     replicas: BTreeSet<ProgramId>,
     standing_by: BTreeSet<ProgramId>,
     unready: BTreeSet<ProgramId>,
@@ -61,6 +67,11 @@ impl Executor {
     /// Its programs according to the metadata store. It has been told only of these.
     pub fn assigned(&self) -> &BTreeSet<ProgramId> {
         &self.duties.assigned
+    }
+
+    /// Those of its programs that were long sleepers, and are not live yet.
+    pub fn waking(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.waking
     }
 
     /// Others' programs that it holds a replica of.
@@ -100,6 +111,9 @@ pub struct Indexes {
     pub with_unready_standby: usize,
     /// All programs' holders, added up.
     pub holdings: usize,
+    pub timers: BTreeSet<(Duration, ProgramId)>,
+    /// Long sleepers that have been changed. It may name others too.
+    pub to_pack: BTreeSet<ProgramId>,
     pub zone_loads: BTreeMap<Option<String>, usize>,
     pub rack_loads: BTreeMap<Site, usize>,
 }
@@ -162,10 +176,16 @@ impl Indexes {
         if let Some(short) = self.short_of_standbys.get_mut(holders) {
             edit.mark(short, links.lacks_standby);
         }
+        match (edit, links.wake_at) {
+            (Edit::Add(id), Some(at)) => _ = self.timers.insert((at, id)),
+            (Edit::Remove(id), Some(at)) => _ = self.timers.remove(&(at, id)),
+            (_, None) => {}
+        }
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
             edit.count(&mut self.zone_loads, &owner.site.zone);
             edit.count(&mut self.rack_loads, &owner.site);
             edit.mark(&mut owner.duties.owned, true);
+            edit.mark(&mut owner.duties.waking, links.is_waking);
             edit.mark(&mut owner.duties.moving, links.is_moving);
             links.standbys[0].inspect(|(heir, _)| edit.count(&mut owner.duties.shares, heir));
         }
@@ -190,9 +210,11 @@ impl super::Fleet {
         let indexes = std::mem::take(&mut self.indexes);
         let duties =
             Vec::from_iter(self.executors.values_mut().map(|it| std::mem::take(&mut it.duties)));
-        for (&id, program) in &self.programs {
-            self.indexes.apply(&mut self.executors, Edit::Add(id), Links::of(program));
+        for &id in self.names.values() {
+            let links = Links::of(self.program(id).expect("every name has a program"));
+            self.indexes.apply(&mut self.executors, Edit::Add(id), links);
         }
+        self.indexes.to_pack.clone_from(&indexes.to_pack);
         assert_eq!(self.indexes, indexes);
         self.executors.values().zip(duties).for_each(|(it, before)| assert_eq!(it.duties, before));
     }

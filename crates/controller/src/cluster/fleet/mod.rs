@@ -10,6 +10,7 @@ mod fitness;
 mod give_ups;
 mod heartbeats;
 mod indexes;
+mod packed;
 mod program;
 mod reachability;
 mod refusals;
@@ -19,7 +20,7 @@ mod standbys;
 mod strain;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Deref, DerefMut};
+use std::ops::{Bound, Deref, DerefMut};
 use std::time::Duration;
 
 use driftwood_protocol::control::Incarnation;
@@ -29,6 +30,7 @@ pub use self::executor::{Departure, Executor, is_log_moving};
 pub use self::fitness::Fitness;
 pub use self::give_ups::{BACK_OFF, PlacementFailure};
 use self::indexes::{Indexes, Links};
+use self::packed::Packed;
 pub use self::program::{Activity, Deferred, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
@@ -40,6 +42,8 @@ pub struct Fleet {
     /// An evicted executor stays here until its log is sealed.
     executors: BTreeMap<Boot, Executor>,
     programs: BTreeMap<ProgramId, Program>,
+    /// Most long sleepers are here, and not in `programs`.
+    packed: Packed,
     names: BTreeMap<String, ProgramId>,
     /// The first that was never used.
     next_id: ProgramId,
@@ -52,8 +56,9 @@ pub struct Fleet {
 /// The executors.
 impl Fleet {
     pub fn new(next_id: ProgramId) -> Self {
-        let (executors, programs, names, indexes, extent, store_written_at) = Default::default();
-        Self { executors, programs, names, next_id, indexes, extent, store_written_at }
+        let (executors, programs, packed, names, indexes, extent, store_written_at) =
+            Default::default();
+        Self { executors, programs, packed, names, next_id, indexes, extent, store_written_at }
     }
 
     pub fn executors(&self) -> &BTreeMap<Boot, Executor> {
@@ -137,15 +142,52 @@ impl Fleet {
     /// Forgets those of the programs that have left an executor which are live again, or have ended.
     pub fn forget_settled_departures(&mut self, boot: Boot) {
         let Some(executor) = self.executors.get_mut(&boot) else { return };
-        let is_unsettled = |it: &Program| !it.is_live() && !it.has_ended();
+        let is_unsettled = |it: &Program| !it.is_settled() && !it.has_ended();
         executor.departed.retain(|id| self.programs.get(id).is_some_and(is_unsettled));
     }
 }
 
 /// The programs.
 impl Fleet {
+    /// All but the long sleepers that are [packed](packed). A program that is missing here may well exist.
     pub fn programs(&self) -> &BTreeMap<ProgramId, Program> {
         &self.programs
+    }
+
+    /// How many programs that leaves out.
+    pub fn packed_count(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn contains(&self, id: ProgramId) -> bool {
+        self.programs.contains_key(&id) || self.packed.contains(id)
+    }
+
+    /// The lowest id from there on, of all programs.
+    pub fn first_from(&self, from: Bound<ProgramId>) -> Option<ProgramId> {
+        let unpacked = self.programs.range((from, Bound::Unbounded)).next().map(|(id, _)| *id);
+        unpacked.into_iter().chain(self.packed.first_from(from)).min()
+    }
+
+    pub fn long_sleeper(&self, id: ProgramId) -> Option<&Program> {
+        self.program(id).filter(|it| it.long_sleep().is_some())
+    }
+
+    /// Long sleepers' next timers by the cluster's clock, soonest first.
+    pub fn timers(&self) -> impl Iterator<Item = &(Duration, ProgramId)> {
+        self.indexes.timers.iter()
+    }
+
+    /// Packs the long sleepers whose changes have been saved.
+    pub fn pack(&mut self) {
+        self.packed.forget_decoded();
+        self.indexes.to_pack.retain(|id| match self.programs.get(id) {
+            Some(program) if program.may_be_packed() => {
+                self.programs.remove(id).into_iter().for_each(|it| self.packed.insert(it));
+                false
+            }
+            program => program.is_some_and(|it| it.long_sleep().is_some()),
+        });
     }
 
     pub fn next_id(&self) -> ProgramId {
@@ -157,7 +199,7 @@ impl Fleet {
     }
 
     pub fn program(&self, id: ProgramId) -> Option<&Program> {
-        self.programs.get(&id)
+        self.programs.get(&id).or_else(|| self.packed.get(id))
     }
 
     pub fn named(&self, name: &str) -> Option<&Program> {
@@ -169,7 +211,7 @@ impl Fleet {
         &'a self,
         ids: impl IntoIterator<Item = &'a ProgramId>,
     ) -> impl Iterator<Item = &'a Program> {
-        ids.into_iter().filter_map(|id| self.programs.get(id))
+        ids.into_iter().filter_map(|id| self.program(*id))
     }
 
     /// The programs that wait for an owner.
@@ -198,6 +240,7 @@ impl Fleet {
     }
 
     pub fn program_mut(&mut self, id: ProgramId) -> Option<ProgramMut<'_>> {
+        self.programs.extend(self.packed.remove(id).map(|program| (id, program)));
         let program = self.programs.get_mut(&id)?;
         let (executors, indexes) = (&mut self.executors, &mut self.indexes);
         Some(ProgramMut { before: Links::of(program), program, executors, indexes })
@@ -221,11 +264,14 @@ impl Fleet {
         );
         self.next_id = self.next_id.max(program.id().next());
         self.names.insert(program.spec.name.clone(), program.id());
-        self.programs.insert(program.id(), program);
+        match program.may_be_packed() {
+            true => self.packed.insert(program),
+            false => _ = self.programs.insert(program.id(), program),
+        }
     }
 
     pub fn remove_program(&mut self, id: ProgramId) -> Option<Program> {
-        let program = self.programs.remove(&id)?;
+        let program = self.programs.remove(&id).or_else(|| self.packed.remove(id))?;
         self.names.remove(&program.spec.name);
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
@@ -256,6 +302,7 @@ impl DerefMut for ProgramMut<'_> {
 
 impl Drop for ProgramMut<'_> {
     fn drop(&mut self) {
+        self.indexes.to_pack.extend(self.program.long_sleep().map(|_| self.program.id()));
         self.indexes.relink(
             self.executors,
             self.program.id(),

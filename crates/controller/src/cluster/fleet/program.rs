@@ -14,7 +14,7 @@ use super::refusals::Refusals;
 use super::replica::Replica;
 use super::standbys::Standbys;
 use crate::cluster::upgrades::Upgrade;
-use crate::records::ProgramRecord;
+use crate::records::{LongSleep, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
 
 const PAST_INCARNATIONS_MAX: usize = 8;
@@ -133,6 +133,32 @@ impl Program {
         matches!(self.activity, Activity::Running | Activity::Sleeping)
     }
 
+    /// Its sleep, if it is a long sleeper that is not being stopped.
+    pub fn long_sleep(&self) -> Option<&LongSleep> {
+        self.record.long_sleep.as_ref().filter(|_| !self.record.stopping)
+    }
+
+    /// Whether it is live, or is a long sleeper.
+    pub fn is_settled(&self) -> bool {
+        self.is_live() || self.long_sleep().is_some()
+    }
+
+    /// Whether it was put away, and its next owner is restoring it.
+    pub fn is_waking(&self) -> bool {
+        self.activity == Activity::NotLive
+            && self.record.past.last().is_some_and(|last| last.ending == Ending::PutAway)
+            && self.record.owner().is_some()
+            && self.failover.is_none()
+    }
+
+    /// Whether nothing is under way for which it needs an executor.
+    pub fn is_left_alone(&self) -> bool {
+        self.replica.is_none()
+            && self.releasing.is_none()
+            && self.upgrade_order().is_none()
+            && !self.record.stopping
+    }
+
     pub fn is_movable(&self) -> bool {
         self.is_live()
             && self.replica.is_none()
@@ -211,8 +237,23 @@ impl Program {
         self.replica.iter_mut().for_each(Replica::stop_rounds);
     }
 
+    /// It must have no owner, and no record after its latest checkpoint.
+    pub fn begin_long_sleep(&mut self, long_sleep: LongSleep) {
+        let checkpoint = std::mem::take(&mut self.record.history).latest.checkpoint;
+        self.record.history.latest.checkpoint = checkpoint;
+        self.record.long_sleep = Some(long_sleep);
+        (self.placement_failure, self.give_ups, self.refusals) = (None, None, None);
+    }
+
+    /// `clock` is the cluster's.
+    pub fn end_long_sleep(&mut self, clock: Duration) {
+        let ProgramRecord { long_sleep, history, .. } = &mut self.record;
+        history.latest.slept_until_ns = long_sleep.take().map(|it| it.uptime_ns(clock));
+    }
+
     /// It must have no owner.
     pub fn end(&mut self, outcome: Outcome) {
+        self.record.long_sleep = None;
         (self.record.outcome, self.record.stopping) = (Some(outcome), false);
         (self.failover, self.placement_failure, self.give_ups) = (None, None, None);
         self.needs_owner_at = None;

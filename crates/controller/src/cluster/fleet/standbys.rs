@@ -66,7 +66,9 @@ impl Program {
     pub fn standbys_wanted(&self, now: Duration) -> RangeInclusive<usize> {
         let needed = self.standbys_needed();
         let has_long_slept = self.asleep_since.is_some_and(|it| now >= it + SECOND_KEPT_FOR);
-        let is_at_rest = self.record.outcome.is_some() || (has_long_slept && self.is_movable());
+        let is_at_rest = self.record.outcome.is_some()
+            || self.record.long_sleep.is_some()
+            || (has_long_slept && self.is_movable());
         needed..=if is_at_rest { needed } else { 2 }
     }
 

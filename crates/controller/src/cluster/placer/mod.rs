@@ -29,6 +29,8 @@ const MOVES_PER_SOURCE_MAX: usize = 16;
 const MOVES_PER_DESTINATION_MAX: usize = 4;
 /// An executor that is being sent so many programs takes on none that has a standby already.
 const SEEDS_PER_DESTINATION_MAX: usize = 4;
+/// A wake mostly waits for a commit and for the store. Any number of timers may be due at once.
+const WAKES_PER_EXECUTOR_MAX: usize = 64;
 
 /// A wish, with what it names looked up.
 struct Case<'a> {
@@ -106,7 +108,9 @@ impl<'a> Case<'a> {
 impl Case<'_> {
     fn check_source(&self) -> Result<(), WhyNot> {
         match (self.duty, self.owner) {
-            (Duty::Own | Duty::StandBy { .. } | Duty::Replica(Purpose::Race), _) => Ok(()),
+            (Duty::Own | Duty::Wake | Duty::StandBy { .. } | Duty::Replica(Purpose::Race), _) => {
+                Ok(())
+            }
             _ if !self.program.is_some_and(Program::is_movable) => Err(WhyNot::NotFree),
             (Duty::Replica(Purpose::Move(_)), Some(owner))
                 if owner.moving().len() >= MOVES_PER_SOURCE_MAX =>
@@ -124,6 +128,7 @@ impl Case<'_> {
                 return false;
             }
             Duty::StandBy { .. } => return executor.unready().len() >= SEEDS_PER_DESTINATION_MAX,
+            Duty::Wake => return executor.waking().len() >= WAKES_PER_EXECUTOR_MAX,
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
             Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,

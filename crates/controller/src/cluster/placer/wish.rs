@@ -27,6 +27,8 @@ pub enum Subject {
 pub enum Duty {
     /// To run a program that nobody runs.
     Own,
+    /// To run a long sleeper. Unlike a failover, that takes its turn.
+    Wake,
     /// To restore a program that another executor runs.
     Replica(Purpose),
     /// To keep a copy of a program, perhaps in place of another standby once it has that.

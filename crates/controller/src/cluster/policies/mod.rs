@@ -11,6 +11,7 @@ pub mod requests;
 pub mod shedding;
 pub mod standbys;
 pub mod stranded;
+pub mod wakes;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub struct Policies {
     pub recovery: recovery::Recovery,
     pub races: races::Races,
     pub stranded: stranded::Stranded,
+    pub wakes: wakes::Wakes,
     pub rebalancer: rebalancing::Rebalancer,
     pub standbys: standbys::Standbys,
 }
@@ -31,6 +33,7 @@ impl Policies {
             recovery: recovery::Recovery::default(),
             races: races::Races::default(),
             stranded: stranded::Stranded::default(),
+            wakes: wakes::Wakes::default(),
             rebalancer: rebalancing::Rebalancer::new(now),
             standbys: standbys::Standbys::default(),
         }

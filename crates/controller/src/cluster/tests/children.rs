@@ -133,3 +133,16 @@ fn a_removal_from_two_upgrades_ago_spares_a_child_from_one_ago() {
     ask_about(&mut world, "k", "first-9".into(), ChildAction::Remove);
     assert_eq!(ask(&mut world, 1, ChildAction::Find), child);
 }
+
+#[test]
+fn long_sleepers_stay_each_others_parent_and_child() {
+    let mut world = with_parent();
+    ask(&mut world, 1, start());
+    ["p0", "p0.k"].into_iter().for_each(|name| world.put_away(name, None));
+    world.elect();
+    world.pass(secs(1));
+    assert_eq!(ask(&mut world, 2, ChildAction::Find), ChildAnswer::Is(ProgramId(2)));
+    assert_eq!(ask(&mut world, 3, start()), ChildAnswer::Is(ProgramId(2)));
+    assert_eq!(ask(&mut world, 4, ChildAction::Remove), ChildAnswer::Removed);
+    assert!(world.cluster.inspect("p0.k").is_err());
+}

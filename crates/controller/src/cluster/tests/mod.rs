@@ -17,6 +17,7 @@ mod holds;
 mod housekeeping;
 mod keys;
 mod leadership;
+mod long_sleep;
 mod memory;
 mod moves;
 mod node;

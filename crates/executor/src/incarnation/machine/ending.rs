@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
+use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Offset, Position};
 use driftwood_worker::Command;
 
@@ -101,6 +102,10 @@ impl Incarnation {
         self.announce_absence();
         let status = match end {
             End::Released => Status::Released(at),
+            End::PutAway(resting) => {
+                StopPoint::PutAway.reach("");
+                Status::PutAway(at, resting)
+            }
             End::Upgraded(successor) => Status::Upgraded(at, successor),
             End::GivenUp(why) => Status::GivenUp(at, why),
             End::Unrestorable(why) => Status::Unrestorable(at, why),

@@ -13,6 +13,7 @@
 
 mod ending;
 mod events;
+mod long_sleep;
 mod permit;
 mod restoring;
 mod upgrading;
@@ -286,6 +287,8 @@ impl Incarnation {
             }
             Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, now.saturating_add(wait)),
             Mail::Release => self.end(now, End::Released),
+            Mail::Offer => self.handle_offer(),
+            Mail::PutAway(chunks) => self.handle_put_away(now, chunks),
             Mail::Stop => {
                 // A stop would delete the state that a failure keeps.
                 let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };

@@ -203,6 +203,7 @@ impl Incarnation {
         asleep.attach(sender, anchors, &mut self.actions);
         self.state = State::Asleep(asleep);
         self.tell(News::Status(self.id, Status::Sleeping));
+        self.tell_if_idle();
         self.repeat_queries();
     }
 

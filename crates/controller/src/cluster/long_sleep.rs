@@ -1,0 +1,157 @@
+//! Puts sleepers [away](driftwood_protocol::long_sleep), and finds them an executor again.
+//!
+//! A wake only gives the program an owner, which takes it over as it would any sleeper. Whether the guest
+//! then runs is the owner's decision, so a wake that comes too soon fires no timer.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::long_sleep::Resting;
+use driftwood_protocol::stop_point::StopPoint;
+use driftwood_protocol::timeouts::STALLED_AFTER;
+use driftwood_protocol::{Boot, Offset, Position, ProgramId};
+
+use super::fleet::{Activity, Program};
+use super::placer::WhyNot;
+use super::policies::{recovery, wakes};
+use super::{Cluster, RequestId};
+use crate::records::{Key, LongSleep};
+use crate::view::Ending;
+
+/// How long a stop waits for an executor to save the program's stdout and stderr.
+const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Putting away.
+impl Cluster {
+    pub(super) fn handle_storable(&mut self, owner: Boot, incarnation: Incarnation) {
+        StopPoint::Storable.reach("");
+        let program = self.fleet.program(incarnation.program);
+        let Some(program) = program.filter(|_| self.fleet.is_current(owner, incarnation)) else {
+            return;
+        };
+        match program.record.history.fallback {
+            Some(_) => self.handle_drop_fallback(incarnation),
+            None => self.order_put_away(incarnation.program),
+        }
+    }
+
+    /// Call it once the store's copy of a storable program's checkpoint has been read.
+    pub(super) fn order_put_away(&mut self, id: ProgramId) {
+        let is_ready = |it: &&Program| it.activity == Activity::Sleeping && it.is_left_alone();
+        // It could not be woken while no commit goes through.
+        if let Some(program) = self.fleet.program(id).filter(is_ready)
+            && let Some(owner) = program.record.owner()
+            && !self.unsaved.is_stuck(self.now)
+        {
+            let chunks = program.record.history.latest.checkpoint.chunks;
+            self.order(owner, Order::PutAway(program.incarnation(), chunks));
+        }
+    }
+
+    /// The order may have been an earlier leader's. If the program is wanted by now, this is a release.
+    pub(super) fn handle_put_away(
+        &mut self,
+        owner: Boot,
+        id: ProgramId,
+        at: Position,
+        resting: Resting,
+    ) {
+        StopPoint::PutAway.reach("");
+        let is_whole = |it: &Program| {
+            it.has_layers() && it.record.history.latest.checkpoint.chunks == resting.chunks
+        };
+        if !self.fleet.program(id).is_some_and(|it| is_whole(it) && it.is_left_alone()) {
+            return self.handle_released(owner, id, at);
+        }
+        self.end_incarnation(id, Position(0)..at, Ending::PutAway);
+        if self.policies.wakes.was_asked_for(id) {
+            return self.reassign(id, None);
+        }
+        self.settings.save_clock(self.now, &mut self.unsaved);
+        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now));
+        self.fleet.change(id, |program| program.begin_long_sleep(long_sleep));
+        self.review_standbys(id);
+    }
+}
+
+/// Waking.
+impl Cluster {
+    /// Peers wait for these programs at some anchor.
+    pub(super) fn handle_demand(&mut self, programs: &[ProgramId]) {
+        for program in self.fleet.each(programs) {
+            self.policies.wakes.handle_demand(program, self.now);
+        }
+        self.wake_those_due();
+    }
+
+    /// Call it whenever an executor may have room for another.
+    pub(super) fn wake_those_due(&mut self) {
+        let clock = self.settings.clock(self.now);
+        while !self.awaits_more_executors() {
+            self.policies.wakes.forget_woken(&self.fleet);
+            let next = self.policies.wakes.next(&self.fleet, self.now, clock);
+            // All ask the same of an executor, so the rest would fare no better.
+            if next.map(|(it, _)| it.id()).is_none_or(|id| self.wake(id, None).is_err()) {
+                break;
+            }
+        }
+    }
+
+    /// Gives a long sleeper an owner, which may have to be this one.
+    pub(super) fn wake(&mut self, id: ProgramId, only: Option<Boot>) -> Result<(), WhyNot> {
+        let program = self.fleet.long_sleeper(id).ok_or(WhyNot::NotFree)?;
+        let owner = self.place(&wakes::wish(program, only))?;
+        StopPoint::Waking.reach("");
+        let clock = self.settings.clock(self.now);
+        self.fleet.change(id, |program| program.end_long_sleep(clock));
+        self.begin_incarnation(id, owner);
+        Ok(())
+    }
+
+    pub(super) fn wake_problem(&self) -> Option<String> {
+        let clock = self.settings.clock(self.now);
+        let next = self.policies.wakes.next(&self.fleet, self.now, clock);
+        let (program, waited) = next.filter(|(_, waited)| *waited >= STALLED_AFTER)?;
+        let why = self.place(&wakes::wish(program, None)).err()?;
+        Some(format!(
+            "long sleepers wait to be woken, {} for {} s, since {why}: add or undrain executors",
+            program.spec.name,
+            waited.as_secs()
+        ))
+    }
+}
+
+/// Their stdout and stderr are in their checkpoints, which any executor can read without running them.
+impl Cluster {
+    pub(super) fn read_stored_console(&mut self, id: ProgramId, request: RequestId, from: Offset) {
+        let has_more =
+            |it: &&Program| it.long_sleep().is_some_and(|it| from < it.resting.console_end);
+        if let Some(past) = self.fleet.program(id).filter(has_more).map(|it| self.durable_past(it))
+        {
+            self.ask_any_executor(id, Order::ReadStoredConsole(request.0, past, from));
+        }
+    }
+
+    fn ask_any_executor(&mut self, id: ProgramId, order: Order) -> bool {
+        let reader = self.fleet.program(id).and_then(|it| self.place(&recovery::rescuer(it)).ok());
+        reader.map(|reader| self.order(reader, order)).is_some()
+    }
+
+    /// The stop deletes the checkpoint, and `logs` must go on working.
+    pub(super) fn stop_long_sleeper(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.long_sleeper(id) else { return };
+        let has_printed = program.long_sleep().is_some_and(|it| it.resting.console_end.0 > 0);
+        let order = Order::SaveConsole(self.durable_past(program));
+        let is_saving = has_printed && self.ask_any_executor(id, order);
+        self.fleet.change(id, |program| program.record.stopping = true);
+        self.unsaved.urgently(Key::Program(id));
+        if is_saving { self.reassign_after(id, CONSOLE_TIMEOUT) } else { self.reassign(id, None) }
+    }
+
+    pub(super) fn handle_console_saved(&mut self, id: ProgramId) {
+        let record = self.fleet.program(id).map(|program| &program.record);
+        if record.is_some_and(|it| it.stopping && it.long_sleep.is_some()) {
+            self.reassign(id, None);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Programs that are only a record and a checkpoint.
+
+use driftwood_protocol::control::{AnchorReport, Memory, Order, Report, Status};
+use driftwood_protocol::long_sleep::Resting;
+use driftwood_protocol::{Offset, ProgramId};
+
+use super::world::*;
+use crate::cluster::{Answer, Command, Input, Job, Layers};
+use crate::view::{Drain, Fork, ProgramState, RefusalKind, Upgrade};
+
+const SECOND_NS: u64 = 1_000_000_000;
+const RESTING: Resting =
+    Resting { chunks: 1, uptime_ns: 100 * SECOND_NS, timer_ns: None, console_end: Offset(2) };
+
+impl World {
+    fn fall_asleep(&mut self, name: &str) {
+        self.checkpoint(name, &[1]);
+        self.report(&self.owner(name), Report::Status(self.incarnation(name), Status::Sleeping));
+    }
+
+    /// Its owner ends it, as if it had been told to.
+    fn conclude_sleep(&mut self, name: &str, resting: Resting) {
+        let (incarnation, owner) = (self.incarnation(name), self.owner(name));
+        let status = Status::PutAway(self.nodes[&owner].vitals.durable, resting);
+        for report in self.node(&owner).conclude(incarnation, status) {
+            self.report(&owner, report);
+        }
+    }
+
+    pub fn put_away(&mut self, name: &str, timer_in_s: Option<u64>) {
+        self.fall_asleep(name);
+        let timer_ns = timer_in_s.map(|it| RESTING.uptime_ns + it * SECOND_NS);
+        self.conclude_sleep(name, Resting { timer_ns, ..RESTING });
+        assert!(self.is_away(name));
+    }
+
+    pub fn is_away(&self, name: &str) -> bool {
+        let program = self.inspect(name).program;
+        (program.state, program.executor) == (ProgramState::Sleeping, None)
+    }
+
+    fn ask_for(&mut self, name: &str) {
+        let (session, id) = (self.node("a0").session.unwrap(), self.incarnation(name).program);
+        self.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![id])));
+    }
+
+    fn was_ordered(&self, is_it: fn(&Order) -> bool) -> bool {
+        self.nodes.values().flat_map(|node| &node.received).any(is_it)
+    }
+}
+
+fn with_long_sleeper() -> World {
+    let mut world = World::with_programs(3, 3, 1);
+    world.put_away("p0", None);
+    world.pass(secs(1));
+    assert_eq!(world.cluster.fleet.packed_count(), 1);
+    world
+}
+
+#[test]
+fn a_long_sleeper_has_no_holder_pins_no_log_and_outlives_every_node() {
+    let mut world = World::with_programs(3, 3, 1);
+    let (spec, log) =
+        (world.cluster.past("p0").unwrap().spec, world.inspect("p0").history.latest.spans[0].log);
+    world.put_away("p0", None);
+    world.deploy("two");
+    world.pass(secs(1));
+    assert!(world.cluster.nodes().iter().all(|it| it.programs + it.standby_for == 0));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+
+    world.kill(&["e0", "e1", "e2"]);
+    world.elect();
+    world.boot("e3", "r0");
+    world.pass(secs(1_000));
+    assert!(world.is_away("p0") && world.jobs.contains(&Job::DeleteLog(log)));
+    assert_eq!(world.cluster.status().programs, [(ProgramState::Sleeping, 1)].into());
+    assert_eq!(world.cluster.past("p0").unwrap().spec, spec);
+    let harms = |job: &Job| {
+        matches!(job, Job::Purge(_) | Job::Collect(_, Layers::All) | Job::DeleteMachineCode(_))
+    };
+    assert!(!world.jobs.iter().any(harms));
+
+    world.ask_for("p0");
+    assert_eq!((world.state("p0"), &*world.owner("p0")), (ProgramState::Running, "e3"));
+}
+
+#[test]
+fn a_program_with_records_after_its_checkpoint_is_not_left_to_the_store() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.fall_asleep("p0");
+    world.conclude_sleep("p0", Resting { chunks: 2, ..RESTING });
+    assert_eq!(world.inspect("p0").history.latest.spans.len(), 2);
+}
+
+#[test]
+fn a_user_whose_anchor_asks_just_before_the_program_is_put_away_need_not_ask_again() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.fall_asleep("p0");
+    world.ask_for("p0");
+    world.conclude_sleep("p0", RESTING);
+    assert_eq!(world.state("p0"), ProgramState::Running);
+}
+
+#[test]
+fn a_timer_wakes_it_on_time_and_its_clock_gains_nothing_from_a_leader_whose_date_is_wrong() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.pass(secs(50));
+    world.put_away("p0", Some(60));
+    world.pass(secs(30));
+    world.now += secs(86_400);
+    world.elect();
+    world.pass(ms(29_900));
+    assert!(world.is_away("p0"));
+    world.pass(secs(2));
+    assert_eq!(world.state("p0"), ProgramState::Running);
+    let slept_until_ns = world.inspect("p0").history.latest.slept_until_ns.unwrap();
+    assert!((160 * SECOND_NS..161 * SECOND_NS).contains(&slept_until_ns));
+}
+
+#[test]
+fn timers_take_turns_and_a_user_goes_ahead_of_them() {
+    let mut world = World::with_programs(1, 1, 100);
+    (0..100).for_each(|index| world.put_away(&format!("p{index}"), Some(1)));
+    world.node("e0").restores_slowly = true;
+    world.pass(secs(2));
+    assert_eq!(world.nodes["e0"].programs.len(), 64);
+    world.ask_for("p99");
+    world.report("e0", Report::Status(world.incarnation("p0"), Status::Sleeping));
+    assert!(world.is_away("p64") && !world.is_away("p99"));
+}
+
+#[test]
+fn wakes_come_before_starts_when_there_is_no_room() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.put_away("p0", Some(2));
+    let fill = |world: &mut World, used_bytes| {
+        world.node("e0").vitals.memory = Memory { capacity_bytes: 100, used_bytes };
+        world.pass(secs(30));
+    };
+    fill(&mut world, 90);
+    assert!(world.is_away("p0") && world.has_problem("long sleepers wait to be woken, p0"));
+    fill(&mut world, 82);
+    assert_eq!(world.start("new").unwrap_err().kind, RefusalKind::Overloaded);
+    assert_eq!(world.state("p0"), ProgramState::Running);
+}
+
+#[test]
+fn commands_that_need_no_executor_leave_it_asleep() {
+    let mut world = with_long_sleeper();
+    let name = || "p0".to_owned();
+    for command in [
+        Command::Upgrade(name(), Upgrade::default()),
+        Command::Fork(name(), Fork { name: "fork".into(), ..Fork::default() }),
+        Command::RotateUrl(name()),
+        Command::Drain("e0".into(), Drain::default()),
+    ] {
+        assert_eq!(world.command(command), Ok(Answer::Done));
+    }
+    assert_eq!(world.command(Command::ListStreams(name())), Ok(Answer::Streams(Vec::new())));
+    for (from, text) in [(0, "stored"), (2, "")] {
+        let answer = world.command(Command::ReadConsole(name(), Offset(from)));
+        assert_eq!(answer, Ok(Answer::Console(Offset(from), text.into())));
+    }
+    world.pass(secs(1));
+    assert!(world.is_away("p0") && world.cluster.fleet.packed_count() == 1);
+    assert!(world.inspect("fork").history.parent().unwrap().slept_until_ns.is_some());
+}
+
+#[test]
+fn a_migration_and_new_code_wake_it() {
+    let mut world = with_long_sleeper();
+    world.command(migrate("p0", "e2")).unwrap();
+    assert_eq!(world.owner("p0"), "e2");
+
+    world.put_away("p0", None);
+    world.deploy("two");
+    world.command(Command::Upgrade("p0".into(), Upgrade::default())).unwrap();
+    assert_eq!(world.inspect("p0").module.0, "two");
+}
+
+#[test]
+fn a_stop_saves_its_output_if_any_executor_can_and_its_data_is_deleted_either_way() {
+    for is_stuck in [false, true] {
+        let mut world = with_long_sleeper();
+        world.nodes.values_mut().for_each(|node| node.defers_orders = is_stuck);
+        world.command(Command::Stop("p0".into())).unwrap();
+        assert_eq!(world.was_ordered(|it| matches!(it, Order::SaveConsole(_))), !is_stuck);
+        world.ask_for("p0");
+        world.pass(secs(6));
+        assert_eq!(world.state("p0"), ProgramState::Exited);
+        assert!(world.jobs.contains(&Job::Collect(ProgramId(1), Layers::All)));
+        world.command(Command::Remove("p0".into())).unwrap();
+        world.pass(secs(1));
+        assert!(world.jobs.contains(&Job::Purge(ProgramId(1))));
+    }
+}

@@ -1,0 +1,27 @@
+//! How a sleeper becomes a *long sleeper*, which is only a record and a checkpoint in the store.
+//!
+//! ```text
+//!   owner:   Storable ─┐                                ┌─▶ still asleep? ─▶ Status::PutAway ─┐
+//!   leader:            └─▶ the store's copy is read ─▶ PutAway                                └─▶ commit
+//! ```
+//!
+//! The owner waits for the leader's word, since it could not take the program back by itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Offset;
+
+/// What the leader must know of a program that is put away. It is part of a stored format.
+///
+/// Its times are uptimes of the incarnation that took the checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resting {
+    /// How many chunks of records it has journaled.
+    pub chunks: u64,
+    /// When it was put away.
+    pub uptime_ns: u64,
+    /// When its next timer is due.
+    pub timer_ns: Option<u64>,
+    /// How much it has written to stdout and stderr.
+    pub console_end: Offset,
+}
