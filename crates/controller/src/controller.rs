@@ -10,19 +10,19 @@ use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
-use driftwood_protocol::control::millis;
-use driftwood_protocol::{ClusterId, FormatRange};
+use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, Leader};
+use crate::cluster::{Follower, Leader};
 use crate::custody::{self, MetadataDisks, SecondCluster};
-use crate::election::Candidate;
-use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm};
-use crate::metadata_writer::Deposed;
-use crate::records::{Contact, Records};
+use crate::election::{Candidate, Following, Won};
+use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm, Lobby};
+use crate::metadata_writer::{Deposed, MetadataWriter};
+use crate::mirror::{Mirror, Target};
+use crate::records::Contact;
 use crate::{Handle, Leadership, Policy, Unreadable, Vault};
 
 /// Who a controller is.
@@ -116,7 +116,15 @@ impl Controller {
             api_url: self.config.api_url.clone(),
         };
         let (metadata, network) = (self.stores.metadata.clone(), self.config.network.clone());
-        let mut candidate = Candidate::new(id, contact, metadata, network, self.leadership.clone());
+        let mut candidate = Candidate::new(
+            id,
+            contact,
+            metadata,
+            network,
+            self.leadership.clone(),
+            self.config.policy.evict_after,
+            StdRng::from_rng(&mut self.config.rng),
+        );
         self.stores.store.set_custody(false);
         let began_in_doubt = tokio::select! {
             biased;
@@ -124,54 +132,32 @@ impl Controller {
             never = hang_up_on_all(&mut *self.listener) => match never {},
         };
         loop {
-            let (mut writer, mut predecessor) = tokio::select! {
+            let mut lobby = Lobby::new(id, StdRng::from_rng(&mut self.config.rng));
+            let (level, levels) = watch::channel(None);
+            let succession = Succession {
+                config: &mut self.config,
+                stores: &self.stores,
+                clock: self.clock,
+                began_in_doubt,
+            };
+            let prepared = tokio::select! {
                 biased;
-                won = candidate.campaign(&mut self.config.rng) => won?,
-                never = hang_up_on_all(&mut *self.listener) => match never {},
+                prepared = succession.prepare(&mut candidate, &level) => prepared?,
+                never = lobby.run(&mut *self.listener, &mut self.heartbeats, levels) => match never {},
             };
-            self.leadership.send_replace(Leadership::Unknown);
-            let Ok(values) = writer.load().await else { continue };
-            let mut records = Records::decode(&values, &self.config.vault)?;
-            if self.config.policy.trust_metadata {
-                writer.trust_records();
-            }
-            // An unreadable record explains a difference, and itself stops all deletion.
-            if !writer.has_all_records() && records.unreadable.is_empty() {
-                tracing::error!(
-                    "not leading: the metadata store shows other records than the last leader left \
-                     there. Restart the metadata nodes one at a time, so that each checks its disk. \
-                     If records were changed on purpose, start a controller once with \
-                     --trust-metadata; it deletes whatever they do not name"
-                );
-                continue;
-            }
-            if began_in_doubt {
-                let (stores, now_ms) = (&self.stores, millis(self.clock.now()));
-                let disowned =
-                    custody::disown_anchors(stores, &mut writer, &values, &mut records, now_ms);
-                let Ok(is_copy) = disowned.await else { continue };
-                // That would be the original's leader.
-                predecessor.take_if(|_| is_copy);
-            }
-            drop(values);
-            let leader = Leader {
-                name: self.config.name.clone(),
-                term: writer.term(),
-                format: writer.format(),
-                formats: FormatRange::SUPPORTED,
-                policy: self.config.policy,
-                vault: self.config.vault.clone(),
-                rng: StdRng::from_rng(&mut self.config.rng),
-            };
-            let cluster = Cluster::new(leader, records, self.clock.now());
+            let Some((Won { writer, predecessor }, follower)) = prepared else { continue };
+            let (heard, callers) = lobby.open(&mut self.heartbeats);
+            let cluster =
+                follower.take_over(writer.term(), writer.format(), heard, self.clock.now());
             let network = self.config.network.clone();
             let mut leader_term =
                 LeaderTerm::new(id, cluster, writer, self.stores.clone(), network, self.clock);
             if let Some(predecessor) = predecessor {
                 leader_term.depose(predecessor.control_address);
             }
-            let Err(why) =
-                leader_term.run(&mut *self.listener, &mut self.heartbeats, &self.leadership).await;
+            let Err(why) = leader_term
+                .run(callers, &mut *self.listener, &mut self.heartbeats, &self.leadership)
+                .await;
             self.leadership.send_replace(Leadership::Unknown);
             self.stores.store.set_custody(false);
             if let Deposed::SecondCluster(why) = why {
@@ -179,6 +165,110 @@ impl Controller {
             }
             tracing::warn!("no longer leading: {why}");
         }
+    }
+}
+
+/// What it takes to become the next leader.
+struct Succession<'a> {
+    config: &'a mut Config,
+    stores: &'a Stores,
+    clock: Clock,
+    began_in_doubt: bool,
+}
+
+impl Succession<'_> {
+    /// Follows until this controller has the lease and every record. `None` if it must then start over.
+    async fn prepare(
+        mut self,
+        candidate: &mut Candidate,
+        level: &watch::Sender<Option<FormatLevel>>,
+    ) -> Result<Option<(Won, Follower)>, Unreadable> {
+        let ((target, targets), (is_warm, warmth)) =
+            (watch::channel(Target::Unknown), watch::channel(false));
+        let (mut won, mirror) = {
+            let mut mirror = std::pin::pin!(self.mirror(targets, &is_warm));
+            let mut won = tokio::select! {
+                biased;
+                won = candidate.campaign(Following { target: &target, level, is_warm: warmth }) => won?,
+                _ = &mut mirror => unreachable!("it has not been given its last target"),
+            };
+            target.send_replace(Target::Last(won.writer.changes()));
+            let Ok(mirror) = won.writer.keep_lease_during(mirror).await else { return Ok(None) };
+            (won, mirror)
+        };
+        let Some(mut follower) = self.verify(&mut won.writer, mirror).await? else {
+            return Ok(None);
+        };
+        if self.began_in_doubt {
+            let disowned = custody::disown_anchors(
+                self.stores,
+                &mut won.writer,
+                &mut follower,
+                self.clock.now(),
+            );
+            let Ok(is_copy) = disowned.await else { return Ok(None) };
+            // That would be the original's leader.
+            won.predecessor.take_if(|_| is_copy);
+        }
+        Ok(Some((won, follower)))
+    }
+
+    /// A mirror that has the lease's checksum is right. Any other is replaced by a reading of every record
+    /// under the lease, before anything is concluded from it.
+    async fn verify(
+        &mut self,
+        writer: &mut MetadataWriter,
+        mirror: Mirror,
+    ) -> Result<Option<Follower>, Unreadable> {
+        let Mirror { follower, inventory, .. } = mirror;
+        writer.adopt(inventory);
+        if writer.has_all_records() == Some(true) {
+            return follower.check().map(|()| Some(follower));
+        }
+        drop(follower);
+        let (last, is_warm) =
+            (watch::Sender::new(Target::Last(writer.changes())), watch::Sender::new(false));
+        let read = writer.keep_lease_during(self.mirror(last.subscribe(), &is_warm)).await;
+        let Ok(Mirror { follower, inventory, .. }) = read else { return Ok(None) };
+        // This confirms that nobody else has written meanwhile.
+        let Ok(()) = writer.commit(writer.format(), Vec::new()).await else { return Ok(None) };
+        follower.check()?;
+        writer.adopt(inventory);
+        if self.config.policy.trust_metadata || writer.has_all_records().is_none() {
+            writer.trust_records();
+        }
+        // An unreadable record explains a difference, and itself stops all deletion.
+        if writer.has_all_records() == Some(false) && follower.can_read_all() {
+            tracing::error!(
+                "not leading: the metadata store shows other records than the last leader left \
+                 there. Restart the metadata nodes one at a time, so that each checks its disk. \
+                 If records were changed on purpose, start a controller once with \
+                 --trust-metadata; it deletes whatever they do not name"
+            );
+            return Ok(None);
+        }
+        Ok(Some(follower))
+    }
+
+    async fn mirror(
+        &mut self,
+        target: watch::Receiver<Target>,
+        is_warm: &watch::Sender<bool>,
+    ) -> Mirror {
+        let (config, clock) = (&mut *self.config, self.clock);
+        let new_follower = || {
+            let leader = Leader {
+                name: config.name.clone(),
+                term: Term::default(),
+                format: FormatLevel::default(),
+                formats: FormatRange::SUPPORTED,
+                policy: config.policy,
+                vault: config.vault.clone(),
+                rng: StdRng::from_rng(&mut config.rng),
+            };
+            Follower::new(leader, clock.now())
+        };
+        Mirror::follow(&self.stores.metadata, clock, new_follower, target, is_warm).await
     }
 }
 

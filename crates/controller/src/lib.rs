@@ -4,7 +4,7 @@
 //!   CLI ─▶ api ─▶ Handle ─▶ leader_term ◀─▶ cluster     every decision, free of I/O
 //!                             ├─ session                executors and anchors
 //!          election ─▶        ├─ metadata_writer        the metadata store, under a lease
-//!                             ├─ custody                whether it may delete
+//!            mirror ─▶        ├─ custody                whether it may delete
 //!                             └─ tasks                  the journal and the checkpoint store
 //! ```
 //!
@@ -20,9 +20,11 @@ mod custody;
 mod detector;
 mod election;
 mod handle;
+mod inventory;
 mod leader_term;
 mod manifest;
 mod metadata_writer;
+mod mirror;
 mod older_cluster;
 mod records;
 mod vault;

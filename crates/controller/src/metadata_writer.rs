@@ -7,25 +7,22 @@
 //! The lease also has a checksum of all the records. A leader deletes whatever they do not name, so
 //! it must know that the server from which it loaded them has not lost any.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
+use driftwood_metadata::{Error, Expect, Metadata, Op, Version};
 use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
 use driftwood_protocol::{FormatLevel, Term};
-use futures::future::join_all;
-use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use crate::records::{DIRECTORIES, Key, LEASE_KEY, Lease, Write, checksum, encode, split_level};
+use crate::inventory::Inventory;
+use crate::records::{
+    Changes, Key, LEASE_KEY, Lease, Write, encode, encode_compactly, split_level,
+};
 use crate::{SecondCluster, Unreadable};
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-const READS_AT_ONCE: usize = 64;
 
 /// Why this leader may write no more.
 #[derive(Debug, thiserror::Error)]
@@ -45,9 +42,8 @@ pub struct MetadataWriter {
     lease: Lease,
     /// The cluster's format level, as stored in the lease.
     format: FormatLevel,
-    versions: BTreeMap<String, Version>,
-    /// Of each record, as it was loaded or last written.
-    checksums: BTreeMap<String, u64>,
+    lease_version: Version,
+    inventory: Inventory,
 }
 
 impl MetadataWriter {
@@ -57,8 +53,7 @@ impl MetadataWriter {
         format: FormatLevel,
         version: Version,
     ) -> Self {
-        let versions = [(LEASE_KEY.to_owned(), version)].into();
-        Self { metadata, lease, format, versions, checksums: BTreeMap::new() }
+        Self { metadata, lease, format, lease_version: version, inventory: Inventory::default() }
     }
 
     pub fn term(&self) -> Term {
@@ -69,79 +64,74 @@ impl MetadataWriter {
         self.format
     }
 
-    /// Reads every record, and confirms that nobody else has written meanwhile.
-    pub async fn load(&mut self) -> Result<BTreeMap<String, Bytes>, Deposed> {
-        let metadata = &self.metadata.clone();
-        let lists = DIRECTORIES.map(|directory| list(&**metadata, directory));
-        let mut lists = std::pin::pin!(join_all(lists));
-        let lists = loop {
-            // A large fleet takes a while, which followers must not mistake for a pause.
-            let lists = timeout(LEASE_RENEW_EVERY, &mut lists).await;
-            self.commit(self.format, Vec::new()).await?;
-            if let Ok(lists) = lists {
-                break lists;
+    /// The number of the latest list of changes.
+    pub fn changes(&self) -> u64 {
+        self.lease.changes
+    }
+
+    /// Renews the lease until `work` is done, so that followers do not mistake it for a pause.
+    pub async fn keep_lease_during<T>(
+        &mut self,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Deposed> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            match timeout(LEASE_RENEW_EVERY, &mut work).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(_) => self.commit(self.format, Vec::new()).await?,
             }
-        };
-        let mut values = BTreeMap::new();
-        for (path, found) in lists.into_iter().flatten() {
-            self.versions.entry(path.clone()).or_insert(found.version);
-            self.checksums.insert(path.clone(), checksum(&path, &found.value));
-            values.insert(path, found.value);
         }
-        if self.lease.checksum.is_none() {
-            self.trust_records();
-        }
-        Ok(values)
     }
 
-    /// Whether the records that were loaded are all those that earlier leaders left, and no others.
-    pub fn has_all_records(&self) -> bool {
-        self.lease.checksum == Some(self.sum())
+    /// Takes over what is known of the records. None may be written before.
+    pub fn adopt(&mut self, inventory: Inventory) {
+        self.inventory = inventory;
     }
 
-    /// Takes the records that were loaded for the right ones, from the next commit on.
+    /// Whether those are all the records that earlier leaders left, and no others, if any has left its sum.
+    pub fn has_all_records(&self) -> Option<bool> {
+        self.lease.checksum.map(|sum| sum == self.inventory.sum())
+    }
+
+    /// Takes them for the right ones, from the next commit on.
     pub fn trust_records(&mut self) {
-        self.lease.checksum = Some(self.sum());
-    }
-
-    fn sum(&self) -> u64 {
-        self.checksums.values().fold(0, |sum, it| sum.wrapping_add(*it))
+        self.lease.checksum = Some(self.inventory.sum());
     }
 
     /// Applies `writes`, waiting out any outage. `format` becomes the cluster's level with them.
+    /// If it fails, this writer must not be used again.
     pub async fn commit(
         &mut self,
         format: FormatLevel,
         mut writes: Vec<Write>,
     ) -> Result<(), Deposed> {
         let mut lease = Lease { serial: self.lease.serial + 1, ..self.lease.clone() };
-        writes.retain(|write| write.value.is_some() || self.versions.contains_key(&write.path));
-        // If the commit fails, this writer is not used again.
-        for Write { path, value } in &writes {
-            let new = value.as_ref().map(|value| checksum(path, value));
-            let old = match new {
-                Some(new) => self.checksums.insert(path.clone(), new),
-                None => self.checksums.remove(path),
-            };
-            let change = new.unwrap_or(0).wrapping_sub(old.unwrap_or(0));
-            lease.checksum = lease.checksum.map(|sum| sum.wrapping_add(change));
+        writes.retain(|it| it.value.is_some() || self.inventory.expect(&it.path) != Expect::Absent);
+        if !writes.is_empty() {
+            lease.changes += 1;
+            let paths = writes.iter().map(|it| &it.path).filter(|it| !it.starts_with("specs/"));
+            let changes = Changes { number: lease.changes, paths: paths.cloned().collect() };
+            let value = Some(encode_compactly(format, &changes));
+            writes.push(Write { path: Changes::path(lease.changes), value });
         }
-        writes.push(Write { path: LEASE_KEY.to_owned(), value: Some(encode(format, &lease)) });
-        let ops: Vec<_> = writes.iter().map(|write| self.op(write)).collect();
+        let sum_before = self.inventory.sum();
+        let mut ops = Vec::from_iter(writes.into_iter().map(|write| self.plan(write)));
+        let change = self.inventory.sum().wrapping_sub(sum_before);
+        lease.checksum = lease.checksum.map(|sum| sum.wrapping_add(change));
+        let (value, expect) = (encode(format, &lease), Expect::Version(self.lease_version));
+        ops.push(Op::Put { key: LEASE_KEY.to_owned(), value: value.clone(), expect });
 
-        let versions = loop {
+        self.lease_version = loop {
             let error = match within(CALL_TIMEOUT, self.metadata.commit(ops.clone())).await {
-                Ok(versions) => break versions,
+                Ok(versions) => break versions[ops.len() - 1],
                 Err(error) => error,
             };
             // Even a conflict may be with our own earlier attempt.
             let found = retry(CALL_TIMEOUT, || self.metadata.get(LEASE_KEY)).await;
             let found = found.ok_or(Deposed::Replaced)?;
-            if found.value == encode(format, &lease) {
-                let mut versions = self.read_versions(&writes[..writes.len() - 1]).await;
-                versions.push(found.version);
-                break versions;
-            } else if found.version != self.versions[LEASE_KEY] {
+            if found.value == value {
+                break found.version;
+            } else if found.version != self.lease_version {
                 return Err(Deposed::Replaced);
             } else if !matches!(error, Error::Unavailable(_)) {
                 return Err(Deposed::Refused(error));
@@ -149,31 +139,18 @@ impl MetadataWriter {
             tracing::warn!(%error, "a commit has not been applied; trying again");
             sleep(RETRY_AFTER).await;
         };
-        for (Write { path, value }, version) in writes.into_iter().zip(versions) {
-            match value {
-                Some(_) => self.versions.insert(path, version),
-                None => self.versions.remove(&path),
-            };
-        }
         (self.lease, self.format) = (lease, format);
         Ok(())
     }
 
-    fn op(&self, write: &Write) -> Op {
-        let (key, expect) = (write.path.clone(), self.versions.get(&write.path).copied().into());
-        match write.value.clone() {
-            Some(value) => Op::Put { key, value, expect },
+    /// The lease's version guards every other key.
+    fn plan(&mut self, Write { path: key, value }: Write) -> Op {
+        let expect = self.inventory.expect(&key);
+        self.inventory.note(&key, value.as_deref().map(|value| (value, Version::GUARDED)));
+        match value {
+            Some(value) => Op::PutGuarded { key, value, expect },
             None => Op::Delete { key, expect },
         }
-    }
-
-    async fn read_versions(&self, writes: &[Write]) -> Vec<Version> {
-        let read = async |write: &Write| {
-            let found = retry(CALL_TIMEOUT, || self.metadata.get(&write.path)).await;
-            found.map_or(Version::NONE, |found| found.version)
-        };
-        let reads: Vec<_> = writes.iter().map(read).collect();
-        stream::iter(reads).buffered(READS_AT_ONCE).collect().await
     }
 }
 
@@ -190,13 +167,16 @@ pub async fn cluster_format(metadata: &dyn Metadata) -> Result<Option<FormatLeve
     Ok(None)
 }
 
-/// Lists a directory, doubling the timeout whenever it expires. Any fixed timeout would be too
-/// short for some number of programs, and then no controller could ever lead.
-async fn list(metadata: &dyn Metadata, directory: &str) -> Vec<(String, Versioned)> {
-    let mut limit = FIRST_LIST_TIMEOUT;
+/// Like [`retry`], doubling the limit whenever it expires. Any fixed one would be too short for some
+/// number of programs, and then no controller could ever lead.
+pub async fn retry_patiently<T, F>(call: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let mut limit = CALL_TIMEOUT;
     loop {
-        match timeout(limit, metadata.list(directory)).await {
-            Ok(Ok(listing)) => return listing,
+        match timeout(limit, call()).await {
+            Ok(Ok(answer)) => return answer,
             Ok(Err(error)) => tracing::debug!(%error, "waiting for the metadata store"),
             Err(_) => limit = limit.saturating_mul(2),
         }
@@ -227,7 +207,7 @@ where
 
 #[cfg(test)]
 mod tests {
-    use driftwood_metadata::{Expect, Memory};
+    use driftwood_metadata::Memory;
 
     use super::*;
     use crate::records::Contact;
@@ -239,7 +219,8 @@ mod tests {
         let (metadata, format) = (Arc::new(Memory::new()), FormatLevel::V1);
         let [name, control_address, api_url] = Default::default();
         let holder = Contact { name, control_address, api_url };
-        let lease = Lease { term: Term(1), holder, nonce: 1, serial: 0, checksum: None };
+        let lease =
+            Lease { term: Term(1), holder, nonce: 1, serial: 0, checksum: None, changes: 0 };
         let claim = Op::Put {
             key: LEASE_KEY.into(),
             value: encode(format, &lease),

@@ -38,6 +38,12 @@ impl Vault {
         &self.code_key
     }
 
+    /// Tells vaults apart.
+    #[cfg(test)]
+    pub(crate) fn fingerprint(&self) -> (&CodeKey, bool) {
+        (&self.code_key, self.old_key.is_some())
+    }
+
     /// The nonce, then the ciphertext, then the tag.
     pub(crate) fn encrypt(&self, nonce: [u8; NONCE_LEN], mut text: Vec<u8>) -> Vec<u8> {
         let unique = Nonce::assume_unique_for_key(nonce);

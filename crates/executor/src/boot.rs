@@ -257,7 +257,10 @@ impl Node {
                     }
                 }
                 event = orders.recv() => match event {
-                    Some(UplinkEvent::Connected) => has_said_leaving = false,
+                    Some(UplinkEvent::Connected) => {
+                        has_said_leaving = false;
+                        supervisor.handle_connected();
+                    }
                     Some(UplinkEvent::Refused(mismatch)) => return BootEnd::Refused(mismatch),
                     Some(UplinkEvent::Joined(_) | UplinkEvent::Disconnected) => {}
                     Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,

@@ -90,6 +90,18 @@ impl Roster {
             .collect()
     }
 
+    /// The statuses of the programs that are not live here, whose users may be waiting for the controller to act.
+    pub fn urgent_reports(&self) -> impl Iterator<Item = Report> {
+        let waiting = self
+            .entries
+            .iter()
+            .filter(|(_, it)| !matches!(it.status, Status::Running(_) | Status::Sleeping));
+        waiting.flat_map(|(&id, entry)| {
+            let wrote_nothing = entry.wrote_nothing.then_some(Report::WroteNothing(id));
+            wrote_nothing.into_iter().chain([Report::Status(id, entry.status.clone())])
+        })
+    }
+
     pub fn handle_saved(&mut self, now: Duration, id: Incarnation, history: History) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);

@@ -157,6 +157,12 @@ impl Supervisor {
         }
     }
 
+    /// A new leader may not ask about every program for some seconds.
+    pub fn handle_connected(&self) {
+        self.report_modules();
+        self.report(self.roster.urgent_reports());
+    }
+
     /// Whether it has lost track of what an incarnation has written, as when it is assigned one that it
     /// had forgotten. The boot must then end, so that its log is sealed and replayed.
     pub fn needs_seal(&self) -> bool {

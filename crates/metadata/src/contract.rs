@@ -15,6 +15,7 @@ pub async fn check(connect: impl Fn() -> Arc<dyn Metadata>) {
     checks_change_nothing(one).await;
     a_recreated_key_refuses_versions_from_before_its_deletion(one).await;
     list_gives_direct_children_in_order(one, other).await;
+    keys_become_guarded_and_go_in_the_largest_commits(one, other).await;
     the_largest_commits_go_through(one, other).await;
     bad_requests_are_refused(one).await;
     racing_transfers_neither_lose_nor_repeat_a_write(&connect).await;
@@ -114,6 +115,41 @@ async fn the_largest_commits_go_through(one: &dyn Metadata, other: &dyn Metadata
     let value = vec![7; MAX_COMMIT_BYTES - put("large", "", Expect::Absent).size()];
     one.commit(vec![put("large", value.clone(), Expect::Absent)]).await.unwrap();
     assert!(other.get("large").await.unwrap().unwrap().value == value);
+}
+
+async fn keys_become_guarded_and_go_in_the_largest_commits(
+    one: &dyn Metadata,
+    other: &dyn Metadata,
+) {
+    let count = MAX_COMMIT_BYTES / Op::guarded_size("guarded/00000", 1);
+    let keys = Vec::from_iter((0..count).map(|index| format!("guarded/{index:05}")));
+    let guard = |key: &String, value: &'static str, expect| Op::PutGuarded {
+        key: key.clone(),
+        value: value.into(),
+        expect,
+    };
+    let exists = Expect::Version(Version::GUARDED);
+    assert_eq!(one.commit(vec![guard(&keys[0], "0", exists)]).await, Err(Error::Conflict));
+
+    let mut expects = vec![Expect::Absent];
+    for some in keys[1..].chunks(count / 2) {
+        let puts = some.iter().map(|key| put(key, "0", Expect::Absent)).collect();
+        expects.extend(one.commit(puts).await.unwrap().into_iter().map(Expect::Version));
+    }
+    let puts = keys.iter().zip(&expects).map(|(key, expect)| guard(key, "1", *expect));
+    assert_eq!(one.commit(puts.collect()).await, Ok(vec![Version::GUARDED; count]));
+    for wrong in [Expect::Absent, expects[1]] {
+        assert_eq!(one.commit(vec![guard(&keys[1], "2", wrong)]).await, Err(Error::Conflict));
+    }
+    let (_, as_read) = read_number(other, &keys[1]).await.unwrap();
+    one.commit(vec![guard(&keys[0], "2", exists), guard(&keys[1], "3", as_read)]).await.unwrap();
+    let asked = [keys[1].clone(), "guarded/none".into(), keys[0].clone(), keys[2].clone()];
+    let found = other.get_many(&asked).await.unwrap().into_iter().map(|it| it.map(|it| it.value));
+    assert!(found.eq([Some("3".into()), None, Some("2".into()), Some("1".into())]));
+    assert_eq!(other.list_keys("guarded").await.as_ref(), Ok(&keys));
+
+    one.commit(keys.iter().map(|key| delete(key, exists)).collect()).await.unwrap();
+    assert_eq!(other.list("guarded").await, Ok(Vec::new()));
 }
 
 async fn bad_requests_are_refused(store: &dyn Metadata) {

@@ -46,6 +46,16 @@ pub trait Metadata: Send + Sync + 'static {
     /// that runs meanwhile, it may show a part.
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error>;
 
+    /// Like [`Self::list`], without the values.
+    async fn list_keys(&self, dir: &str) -> Result<Vec<String>, Error> {
+        Ok(self.list(dir).await?.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// The value of each key, in order, each at some moment during the call.
+    async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
+        futures::future::try_join_all(keys.iter().map(|key| self.get(key))).await
+    }
+
     /// Applies all of `ops` or none. A key may appear once, and the sum of [`Op::size`] is at most
     /// [`MAX_COMMIT_BYTES`].
     ///

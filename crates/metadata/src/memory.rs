@@ -32,6 +32,11 @@ impl Metadata for Memory {
         Ok(self.0.lock().list(dir))
     }
 
+    async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
+        let table = self.0.lock();
+        keys.iter().map(|key| validate_key(key).map(|()| table.get(key))).collect()
+    }
+
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
         validate_commit(&ops)?;
         let mut table = self.0.lock();

@@ -22,6 +22,8 @@ pub struct Version(pub u64);
 impl Version {
     /// The version that no key ever has.
     pub const NONE: Self = Self(0);
+    /// What to expect of a key that was last written by [`Op::PutGuarded`]. It says only that the key exists.
+    pub const GUARDED: Self = Self(u64::MAX);
 }
 
 /// A value, and the version to expect when replacing it.
@@ -56,6 +58,9 @@ pub enum Op {
     Check { key: String, expect: Expect },
     /// Creates or replaces `key`.
     Put { key: String, value: Bytes, expect: Expect },
+    /// The same, for a key that is only ever written in one commit with another, whose version guards both.
+    /// It has no version of its own from then on, and takes about half of the memory on ZooKeeper.
+    PutGuarded { key: String, value: Bytes, expect: Expect },
     /// Removes `key`.
     Delete { key: String, expect: Expect },
 }
@@ -63,22 +68,36 @@ pub enum Op {
 impl Op {
     /// The key that this touches.
     pub fn key(&self) -> &str {
-        let (Self::Check { key, .. } | Self::Put { key, .. } | Self::Delete { key, .. }) = self;
+        let (Self::Check { key, .. }
+        | Self::Put { key, .. }
+        | Self::PutGuarded { key, .. }
+        | Self::Delete { key, .. }) = self;
         key
     }
 
     /// The state that the key must be in.
     pub fn expect(&self) -> Expect {
-        let (Self::Check { expect, .. } | Self::Put { expect, .. } | Self::Delete { expect, .. }) =
-            self;
+        let (Self::Check { expect, .. }
+        | Self::Put { expect, .. }
+        | Self::PutGuarded { expect, .. }
+        | Self::Delete { expect, .. }) = self;
         *expect
     }
 
     /// How much of [`MAX_COMMIT_BYTES`] this uses: the most that any backend sends for it.
     pub fn size(&self) -> usize {
-        const FRAMING_BYTES: usize = 144;
-        let value_bytes = if let Self::Put { value, .. } = self { value.len() } else { 0 };
-        FRAMING_BYTES + 2 * self.key().len() + value_bytes
+        const VERSION_BYTES: usize = 48;
+        match self {
+            Self::Put { key, value, .. } => Self::guarded_size(key, value.len()) + VERSION_BYTES,
+            Self::PutGuarded { key, value, .. } => Self::guarded_size(key, value.len()),
+            Self::Check { key, .. } | Self::Delete { key, .. } => Self::guarded_size(key, 0),
+        }
+    }
+
+    /// The size of an [`Op::PutGuarded`], or with no bytes that of an [`Op::Delete`].
+    pub fn guarded_size(key: &str, value_bytes: usize) -> usize {
+        const FRAMING_BYTES: usize = 100;
+        FRAMING_BYTES + 2 * key.len() + value_bytes
     }
 }
 

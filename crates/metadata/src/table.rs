@@ -42,16 +42,22 @@ impl Table {
         let mut writes = Vec::new();
         let mut versions = Vec::new();
         for op in ops {
-            if op.expect() != Expect::from(self.keys.get(op.key()).map(|found| found.version)) {
+            let found = self.keys.get(op.key()).map(|found| found.version);
+            let holds = match op.expect() {
+                Expect::Version(Version::GUARDED) => found.is_some(),
+                expect => expect == Expect::from(found),
+            };
+            if !holds {
                 return Err(Error::Conflict);
             }
-            match op {
-                Op::Check { .. } => {}
-                Op::Put { key, value, .. } => writes.push((key.clone(), Some(value.clone()))),
-                Op::Delete { key, .. } => writes.push((key.clone(), None)),
-            }
-            let is_put = matches!(op, Op::Put { .. });
-            versions.push(if is_put { Version(self.commits + 1) } else { Version::NONE });
+            let (write, version) = match op {
+                Op::Check { .. } => (None, Version::NONE),
+                Op::Put { value, .. } => (Some(Some(value.clone())), Version(self.commits + 1)),
+                Op::PutGuarded { value, .. } => (Some(Some(value.clone())), Version::GUARDED),
+                Op::Delete { .. } => (Some(None), Version::NONE),
+            };
+            writes.extend(write.map(|value| (op.key().to_owned(), value)));
+            versions.push(version);
         }
         Ok((Change(writes), versions))
     }

@@ -3,6 +3,7 @@
 //! They go on whatever the control connection is doing, and even while there is none. An executor
 //! that has to connect again is not evicted for the time that this takes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -15,25 +16,29 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::DatagramSender;
 
-/// The latest leader to have given us a key.
+/// A controller that has given us a key.
 pub struct Recipient {
     pub sender: Box<dyn DatagramSender>,
     pub key: Secret,
 }
 
+/// By their places in the list of controllers.
+pub type Recipients = BTreeMap<usize, Recipient>;
+
 pub async fn send_heartbeats(
     boot: Boot,
     origin: Instant,
     log_progress: impl Fn() -> LogProgress,
-    recipient: watch::Receiver<Option<Recipient>>,
+    recipients: watch::Receiver<Recipients>,
 ) -> Infallible {
     let mut ticks = aligned_ticks(origin, HEARTBEAT_EVERY);
     let mut serial = 0;
     loop {
         ticks.tick().await;
         serial += 1;
-        if let Some(Recipient { sender, key }) = &*recipient.borrow() {
-            sender.send(Heartbeat::sign(key, boot, serial, log_progress()).as_bytes());
+        let progress = log_progress();
+        for Recipient { sender, key } in recipients.borrow().values() {
+            sender.send(Heartbeat::sign(key, boot, serial, progress).as_bytes());
         }
     }
 }

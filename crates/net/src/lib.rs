@@ -4,6 +4,7 @@
 //! This crate agrees on a format level, frames messages and finds the leading controller. It must
 //! not know what any message means.
 
+mod calling;
 mod channel;
 mod datagram;
 mod deadline;

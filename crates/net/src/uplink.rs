@@ -5,21 +5,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Down, Greeting, Hello, Secret, Up};
+use driftwood_protocol::control::{Down, Hello, Up};
 use driftwood_protocol::heartbeat::{HeartbeatPath, LogProgress};
 use driftwood_protocol::timeouts::{
-    ANCHOR_VITALS_EVERY, CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, HEARTBEAT_EVERY, LEADER_SILENCE_MAX,
-    VITALS_EVERY,
+    ANCHOR_VITALS_EVERY, HEARTBEAT_EVERY, LEADER_SILENCE_MAX, VITALS_EVERY,
 };
 use driftwood_protocol::{ClusterId, Term, UnsupportedFormat};
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::heartbeat::{Recipient, aligned_ticks, send_heartbeats};
-use crate::{Encoding, Inbound, Network, Outbound, format_mismatch, handshake};
+use crate::Network;
+use crate::calling::{Caller, Leader, Standing};
+use crate::heartbeat::{Recipients, aligned_ticks, send_heartbeats};
 
 /// Reports wait their turn, so only vitals that the leader does not read can add up to this.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -52,28 +53,11 @@ pub struct Uplink {
     pub log_progress: Option<Box<dyn Fn() -> LogProgress + Send + Sync>>,
 }
 
-/// A connection to a controller that has said that it leads.
-struct Leader {
-    cluster: ClusterId,
-    term: Term,
-    address: String,
-    inbound: Inbound,
-    outbound: Outbound,
-}
-
-/// What came of calling a controller.
-enum Answer {
-    Leads(Leader),
-    /// It leads this cluster, which is not ours.
-    Foreign(ClusterId),
-}
-
 /// What lasts from one connection to the next.
 struct Node<R, M, V> {
     vitals: V,
     reports: mpsc::UnboundedReceiver<R>,
     events: mpsc::Sender<UplinkEvent<M>>,
-    recipient: watch::Sender<Option<Recipient>>,
     started_at: Instant,
 }
 
@@ -87,29 +71,47 @@ impl Uplink {
         reports: mpsc::UnboundedReceiver<R>,
         events: mpsc::Sender<UplinkEvent<M>>,
     ) {
-        let ((recipient, latest), started_at) = (watch::channel(None), Instant::now());
+        let ((recipients, latest), started_at) =
+            (watch::channel(Recipients::new()), Instant::now());
         let heartbeats = async {
             let Some(log_progress) = &self.log_progress else { return pending().await };
             send_heartbeats(self.hello.boot, started_at, log_progress, latest).await
         };
+        let (found, leaders) = mpsc::channel(1);
+        let standing = watch::Sender::new(Standing {
+            cluster: self.hello.cluster,
+            highest: Term::default(),
+            has_leader: false,
+        });
+        let caller =
+            Caller { network: &*self.network, hello: &self.hello, standing, recipients, found };
+        let mut calls = FuturesUnordered::new();
+        for (index, address) in self.controllers.iter().enumerate() {
+            calls.push(caller.keep_calling(index, address));
+        }
         tokio::select! {
             biased;
             never = heartbeats => match never {},
-            () = self.stay_connected(Node { vitals, reports, events, recipient, started_at }) => {}
+            Some(never) = calls.next() => match never {},
+            () = self.stay_connected(&caller, leaders, Node { vitals, reports, events, started_at }) => {}
         }
     }
 
     async fn stay_connected<R: Serialize, M: DeserializeOwned>(
         &self,
+        caller: &Caller<'_>,
+        mut leaders: Leaders,
         mut node: Node<R, M, impl FnMut() -> R>,
     ) {
-        let (mut hello, mut highest) = (self.hello.clone(), Term::default());
+        let mut successor = None;
         loop {
-            let discard = async { while node.reports.recv().await.is_some() {} };
-            let found = tokio::select! {
-                biased;
-                () = discard => return,
-                found = self.find_leader::<M>(&hello, highest) => found,
+            let found = match successor.take() {
+                Some(found) => found,
+                None => tokio::select! {
+                    biased;
+                    () = async { while node.reports.recv().await.is_some() {} } => return,
+                    found = next_leader(caller, &mut leaders) => found,
+                },
             };
             let mut leader = match found {
                 Ok(leader) => leader,
@@ -118,86 +120,40 @@ impl Uplink {
                     return;
                 }
             };
-            highest = leader.term;
-            if hello.cluster.replace(leader.cluster).is_none() {
+            // They were meant for the last leader.
+            while node.reports.try_recv().is_ok() {}
+            let standing =
+                Standing { cluster: Some(leader.cluster), highest: leader.term, has_leader: true };
+            if caller.standing.send_replace(standing).cluster.is_none() {
                 _ = node.events.send(UplinkEvent::Joined(leader.cluster)).await;
             }
             tracing::info!(term = %leader.term, "connected to the leading controller");
             if node.events.send(UplinkEvent::Connected).await.is_err() {
                 return;
             }
-            let Err(error) = self.run_session(&mut leader, &mut node).await else { return };
-            tracing::warn!(%error, "lost the leading controller");
-            _ = timeout(VITALS_EVERY, leader.outbound.send(&Up::<R>::Goodbye)).await;
+            tokio::select! {
+                biased;
+                found = next_leader(caller, &mut leaders) => successor = Some(found),
+                ended = self.run_session(caller, &mut leader, &mut node) => match ended {
+                    Ok(()) => return,
+                    Err(error) => tracing::warn!(%error, "lost the leading controller"),
+                },
+            }
+            caller.standing.send_modify(|it| it.has_leader = successor.is_some());
+            // A leader that has been replaced may well read nothing, and must not hold us up.
+            let patience = if successor.is_some() { Duration::ZERO } else { VITALS_EVERY };
+            _ = timeout(patience, leader.outbound.send(&Up::<R>::Goodbye)).await;
             if node.events.send(UplinkEvent::Disconnected).await.is_err() {
                 return;
             }
         }
     }
 
-    /// Calls every controller at once, so that one that is paused hides no other.
-    ///
-    /// A leader of another cluster is passed over. The mistake may be that controller's, and what
-    /// this node holds must then last until it is undone.
-    async fn find_leader<M: DeserializeOwned>(
-        &self,
-        hello: &Hello,
-        at_least: Term,
-    ) -> Result<Leader, UnsupportedFormat> {
-        let calls = self.controllers.iter().map(|address| {
-            Box::pin(async move {
-                let mut complained_of = None;
-                loop {
-                    match timeout(CONTROL_DIAL_TIMEOUT, self.connect::<M>(hello, address)).await {
-                        Ok(Ok(Answer::Leads(leader))) if leader.term >= at_least => {
-                            return Ok(leader);
-                        }
-                        Ok(Ok(Answer::Foreign(theirs))) if complained_of != Some(theirs) => {
-                            complained_of = Some(theirs);
-                            let ours = hello.cluster.unwrap_or_default();
-                            tracing::error!(
-                                "this node belongs to cluster {ours}, but the controller at \
-                                 {address} leads cluster {theirs}; check --controllers, and the \
-                                 stores that both were given"
-                            );
-                        }
-                        Ok(Err(error)) if let Some(it) = format_mismatch(&error) => return Err(it),
-                        _ => sleep(CONTROL_REDIAL).await,
-                    }
-                }
-            })
-        });
-        futures::future::select_all(calls).await.0
-    }
-
-    async fn connect<M: DeserializeOwned>(
-        &self,
-        hello: &Hello,
-        address: &str,
-    ) -> io::Result<Answer> {
-        let socket = self.network.connect(address).await?;
-        let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
-        let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, hello.formats).await?;
-        outbound.pad_next();
-        outbound.send(&Greeting::Node(hello.clone())).await?;
-        let Down::Cluster(cluster) = inbound.recv::<Down<M>>().await? else {
-            return Err(io::Error::other("the controller did not name its cluster"));
-        };
-        if hello.cluster.is_some_and(|ours| ours != cluster) {
-            return Ok(Answer::Foreign(cluster));
-        }
-        match inbound.recv::<Down<M>>().await? {
-            Down::Leading(term) => {
-                Ok(Answer::Leads(Leader { cluster, term, address, inbound, outbound }))
-            }
-            _ => Err(io::Error::other("the controller did not state its term")),
-        }
-    }
-
     /// Returns an error when the connection is lost, and `Ok` when the node is done with it.
     async fn run_session<R: Serialize, M: DeserializeOwned>(
         &self,
-        Leader { address, inbound, outbound, .. }: &mut Leader,
+        caller: &Caller<'_>,
+        Leader { controller, inbound, outbound, .. }: &mut Leader,
         node: &mut Node<R, M, impl FnMut() -> R>,
     ) -> io::Result<()> {
         outbound.push(&Up::Message((node.vitals)()));
@@ -225,10 +181,10 @@ impl Uplink {
                 down = inbound.recv::<Down<M>>(), if undelivered.is_none() => {
                     silence = Duration::ZERO;
                     match down? {
-                        Down::Leading(_) | Down::Cluster(_) => {}
+                        Down::Leading(_) | Down::Cluster(_) | Down::Following(_) => {}
                         Down::Message(message) => undelivered = Some(message),
                         Down::Heartbeats(HeartbeatPath { key, are_arriving }) => {
-                            node.recipient.send_replace(self.recipient(address, key));
+                            caller.send_heartbeats_to(controller, key);
                             ticks = aligned_ticks(node.started_at, self.vitals_period(are_arriving));
                             outbound.push(&Up::Message((node.vitals)()));
                         }
@@ -251,11 +207,20 @@ impl Uplink {
             Some(_) => HEARTBEAT_EVERY,
         }
     }
+}
 
-    fn recipient(&self, address: &str, key: Secret) -> Option<Recipient> {
-        let sender = self.network.datagram_sender(address);
-        let sender =
-            sender.inspect_err(|error| tracing::warn!(%error, "cannot send heartbeats over UDP"));
-        Some(Recipient { sender: sender.ok()?, key })
+type Leaders = mpsc::Receiver<Result<Leader, UnsupportedFormat>>;
+
+/// Waits for a leader that is better than the one that the node has, if it has one.
+async fn next_leader(
+    caller: &Caller<'_>,
+    leaders: &mut Leaders,
+) -> Result<Leader, UnsupportedFormat> {
+    loop {
+        let found = leaders.recv().await.expect("the caller has the other end");
+        let standing = *caller.standing.borrow();
+        if found.as_ref().map_or(!standing.has_leader, |leader| standing.prefers(leader)) {
+            return found;
+        }
     }
 }

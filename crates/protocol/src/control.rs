@@ -55,14 +55,14 @@ pub fn micros(duration: Duration) -> u64 {
 }
 
 /// The first message on a control connection, after a handshake in which the leader names only the
-/// cluster's format level. A controller that does not lead just hangs up, and one of another cluster
+/// cluster's format level. A controller that does not lead hangs up on all but nodes, and one of another cluster
 /// does so once it has [named its own](Down::Cluster).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     /// From an executor or an anchor.
     Node(Hello),
     /// From a controller that waits for its turn, with its name. It answers every `Leading`, and the
-    /// leader answers that with an empty message if its commits are going through.
+    /// leader answers that with the number of its latest change, if its commits are going through.
     Follower(ClusterId, String, FormatRange),
     /// From the controller that has taken over.
     Successor(ClusterId, Term),
@@ -143,7 +143,7 @@ pub enum Up<M> {
     Goodbye,
 }
 
-/// What the leading controller sends.
+/// What a controller sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down<M> {
     /// It leads in this term. Sent after `Cluster`, then every [`VITALS_EVERY`](crate::timeouts::VITALS_EVERY). Nodes reject lower terms.
@@ -152,15 +152,19 @@ pub enum Down<M> {
     Message(M),
     /// To an executor, once it is admitted and whenever this changes.
     Heartbeats(HeartbeatPath),
-    /// It leads this cluster. Sent first. A node of another hangs up, and is told nothing more.
+    /// It belongs to this cluster. Sent first. A node of another hangs up, and is told nothing more.
     Cluster(ClusterId),
+    /// It does not lead. The node keeps the connection and says nothing, until `Leading` comes on it. An executor
+    /// signs its heartbeats with this key meanwhile. Sent every [`FOLLOWING_EVERY`](crate::timeouts::FOLLOWING_EVERY).
+    Following(Option<Secret>),
 }
 
 /// From the controller to an executor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// Once per connection, after the first `ClusterInfo`: every program that it owns. It forgets
-    /// all others, every replica and every `Warm`, and reports on these afresh.
+    /// all others, every replica and every `Warm`, and reports on these afresh. A new leader of a large
+    /// cluster gives other orders for some seconds first.
     Sync(Page<Assignment>),
     /// Sent whenever they change.
     ClusterInfo(ClusterInfo),

@@ -1,4 +1,4 @@
-//! An executor's heartbeat: one UDP datagram to the leader's control port.
+//! An executor's heartbeat: one UDP datagram to each controller's control port.
 //!
 //! On TCP, one lost packet holds up all that follow it, and the wait for a retransmission is as long
 //! as our timeout. A lost datagram delays no other.
@@ -11,7 +11,7 @@
 //!   all big-endian
 //! ```
 //!
-//! Each leader makes a key for each boot, and sends it over the control connection, so a heartbeat is
+//! Each controller makes a key for each boot, and sends it over the control connection, so a heartbeat is
 //! as hard to forge as that connection is. The serial only rises, so none counts twice. Nothing here
 //! is secret, and nothing is sent back.
 

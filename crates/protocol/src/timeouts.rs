@@ -80,6 +80,9 @@ pub const LEADER_SILENCE_MAX: Duration = ms(1_000);
 pub const CONTROL_DIAL_TIMEOUT: Duration = ms(2_000);
 /// How long it waits before it dials that controller again.
 pub const CONTROL_REDIAL: Duration = ms(50);
+/// How often a follower tells each node that it is still there. A node that has a leader dials a controller
+/// that is down just as often.
+pub const FOLLOWING_EVERY: Duration = ms(1_000);
 /// Heartbeats stop counting for an executor that has said nothing on a control connection for
 /// longer, since it cannot be given orders.
 pub const CONTROL_SILENCE_MAX: Duration = ms(3_000);
@@ -135,16 +138,20 @@ pub const RETIREMENT_RELAYED_FOR: Duration = ms(40_000);
 
 // The leader's lease.
 
+/// How often the leader says something to each follower.
+pub const FOLLOWER_PING_EVERY: Duration = ms(100);
 /// While the leader and another controller have heard each other within this time, the lease is
 /// neither renewed nor read for that one's sake. Each of those is a quorum write.
-pub const FOLLOWER_CONTACT_MAX: Duration = ms(500);
+pub const FOLLOWER_CONTACT_MAX: Duration = ms(200);
 /// How often the leader renews it even so, to learn that it has been deposed or cut off.
 pub const LEASE_CONFIRM_EVERY: Duration = ms(5_000);
 /// How often it does otherwise.
 pub const LEASE_RENEW_EVERY: Duration = ms(250);
 /// How often a controller that is not in contact reads it.
-pub const LEASE_POLL_EVERY: Duration = ms(250);
-/// It claims the lease once the leader has shown no sign of life, in either way, for this long.
+pub const LEASE_POLL_EVERY: Duration = ms(100);
+/// It claims the lease once the leader has neither renewed it nor said anything at all for this long.
+pub const SILENT_LEASE_EXPIRES_AFTER: Duration = ms(500);
+/// The same for a leader that speaks without saying that all is well, or that it has never heard.
 pub const LEASE_EXPIRES_AFTER: Duration = ms(1_500);
 /// A leader that can do no good for this long makes way for another.
 pub const RESIGN_AFTER: Duration = ms(5_000);
@@ -263,16 +270,25 @@ const _: () = {
     );
     fits(&[ANCHOR_SILENCE_MAX], SESSION_SILENCE_MAX, "the verdict must come before the hang-up");
 
-    fits(&[VITALS_EVERY; 2], FOLLOWER_CONTACT_MAX, "one late message must not end the contact");
+    fits(
+        &[FOLLOWER_PING_EVERY; 2],
+        FOLLOWER_CONTACT_MAX,
+        "one late message must not end the contact",
+    );
     fits(
         &[FOLLOWER_CONTACT_MAX, LEASE_RENEW_EVERY.saturating_mul(4)],
         LEASE_EXPIRES_AFTER,
         "a slow commit must not cost the lease",
     );
     fits(
-        &[LEADER_SILENCE_MAX, VITALS_EVERY],
-        LEASE_EXPIRES_AFTER,
-        "nodes must be looking for a paused leader's successor by the time that there is one",
+        &[LEASE_RENEW_EVERY, TICK, FOLLOWER_CONTACT_MAX],
+        SILENT_LEASE_EXPIRES_AFTER,
+        "a leader that has only lost a follower must keep the lease",
+    );
+    fits(
+        &[FOLLOWING_EVERY; 2],
+        CONTROL_DIAL_TIMEOUT,
+        "one late message must not cost a follower its nodes",
     );
     fits(
         &[

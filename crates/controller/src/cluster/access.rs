@@ -132,17 +132,10 @@ impl Cluster {
         changed.into_iter().for_each(|id| self.unsaved.urgently(Key::Access(id)));
     }
 
-    /// A family's accesses and programs are saved in several commits, between which the last leader may
-    /// have died. Level 1 also stored children without their parents' secrets.
-    pub(super) fn complete_accesses(&mut self) {
-        for id in Vec::from_iter(self.accesses.wanted().keys().copied()) {
-            if self.fleet.contains(id) {
-                self.pass_secrets_down(id);
-            } else if self.unreadable.is_empty() {
-                let changed = self.accesses.handle_removal(id);
-                self.save_accesses(changed);
-            }
-        }
+    pub(super) fn has_secrets_to_pass_down(&self, id: ProgramId) -> bool {
+        let mut line = std::iter::once(id).chain(self.families.parent(id));
+        line.any(|it| self.accesses.wanted().contains_key(&it))
+            && !self.accesses.is_in_line(&self.heirs(id))
     }
 
     pub(super) fn handle_access_known(

@@ -25,6 +25,7 @@ pub struct Heir {
 }
 
 /// The methods that change anything return the programs whose records must be saved.
+#[derive(Default)]
 pub struct Accesses {
     wanted: BTreeMap<ProgramId, Access>,
     saved: BTreeMap<ProgramId, Access>,
@@ -35,8 +36,13 @@ pub struct Accesses {
 type Changes = BTreeMap<ProgramId, Access>;
 
 impl Accesses {
-    pub fn new(saved: BTreeMap<ProgramId, Access>) -> Self {
-        Self { wanted: saved.clone(), saved, in_force: BTreeMap::new() }
+    /// A follower has read this.
+    pub fn handle_stored(&mut self, id: ProgramId, access: Option<Access>) {
+        self.handle_saved(id, access.clone());
+        match access {
+            Some(access) => self.wanted.insert(id, access),
+            None => self.wanted.remove(&id),
+        };
     }
 
     pub fn wanted(&self) -> &BTreeMap<ProgramId, Access> {
@@ -84,6 +90,12 @@ impl Accesses {
     /// Brings each of `heirs`, which come after their parents, into line with its parent.
     pub fn pass_down(&mut self, heirs: &[Heir]) -> Vec<ProgramId> {
         self.apply(self.with_inheritance(Changes::new(), heirs))
+    }
+
+    /// Whether [`Self::pass_down`] would change nothing.
+    pub fn is_in_line(&self, heirs: &[Heir]) -> bool {
+        let (changes, none) = (self.with_inheritance(Changes::new(), heirs), Access::default());
+        changes.iter().all(|(id, new)| new == self.wanted.get(id).unwrap_or(&none))
     }
 
     /// Gives a fork a blank secret for each of its parent's.

@@ -10,6 +10,7 @@ use crate::view::{Refusal, Start};
 
 const SPEC_BYTES_MAX: usize = 128 << 10;
 
+#[derive(Default)]
 pub struct Apps {
     deployed: BTreeMap<String, App>,
     /// How many apps and programs use each module. None has no user.
@@ -17,10 +18,15 @@ pub struct Apps {
 }
 
 impl Apps {
-    pub fn new(deployed: BTreeMap<String, App>) -> Self {
-        let mut modules = BTreeMap::new();
-        deployed.values().for_each(|app| *modules.entry(app.module.clone()).or_default() += 1);
-        Self { deployed, modules }
+    /// A follower has read this.
+    pub fn handle_stored(&mut self, name: &str, app: Option<App>) {
+        if let Some(old) = self.deployed.remove(name) {
+            self.remove_user(&old.module);
+        }
+        if let Some(app) = app {
+            self.add_user(&app.module);
+            self.deployed.insert(name.to_owned(), app);
+        }
     }
 
     pub fn deployed(&self) -> &BTreeMap<String, App> {

@@ -198,15 +198,6 @@ impl Cluster {
         }
     }
 
-    /// Called once a new leader has every program.
-    pub(super) fn find_orphans(&mut self) {
-        for parent in self.families.parents() {
-            if !self.fleet.contains(parent) {
-                self.families.handle_removal(parent);
-            }
-        }
-    }
-
     fn remembered(&self, parent: ProgramId) -> impl Iterator<Item = &(ChildName, ProgramId)> {
         self.fleet.program(parent).into_iter().flat_map(|it| &it.record.remembered)
     }

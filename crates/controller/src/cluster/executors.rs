@@ -10,13 +10,15 @@ use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, Page};
 
 use super::fleet::{Deferred, Departure, Executor, Holding, is_log_moving};
+use super::restatements::Restate;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 
 impl Cluster {
     /// An order to an executor that is not connected is dropped, because `Sync` will restate it.
     pub(super) fn order(&mut self, boot: Boot, order: Order) {
-        if let Some(session) = self.fleet.executor(boot).and_then(|it| it.presence.session) {
-            self.outputs.push_back(Output::Order(session, order));
+        match self.fleet.executor(boot).and_then(|it| it.presence.session) {
+            Some(session) => self.outputs.push_back(Output::Order(session, order)),
+            None => self.restatements.handle_missed_order(boot),
         }
     }
 
@@ -62,7 +64,7 @@ impl Cluster {
                 && let Some(boot) = self.admit(session, is_log_moving(&vitals))
             {
                 self.handle_vitals(boot, vitals);
-                self.sync(boot);
+                self.welcome(boot);
             }
             return;
         };
@@ -160,12 +162,31 @@ impl Cluster {
         }
     }
 
-    /// States all that a newly connected executor should be doing.
+    /// Tells a newly connected executor what it needs in order to take orders.
+    fn welcome(&mut self, boot: Boot) {
+        let Some(executor) = self.fleet.executor(boot) else { return };
+        let (path, restate) =
+            (executor.heartbeats.path(), self.restatements.handle_connected(executor));
+        self.outputs.extend(executor.presence.session.map(|it| Output::HeartbeatPath(it, path)));
+        self.order(boot, Order::ClusterInfo(self.cluster_info()));
+        self.module_list().into_iter().for_each(|order| self.order(boot, order));
+        let Restate::Only(recent) = restate else { return self.sync(boot) };
+        let assignments = self.fleet.each(&recent).filter_map(|program| {
+            let saved = program.saved.as_ref().filter(|it| it.owner() == Some(boot))?;
+            Some(self.assignment(program, saved))
+        });
+        Vec::from_iter(assignments).into_iter().for_each(|it| self.order(boot, Order::Assign(it)));
+    }
+
+    pub(super) fn restate_some(&mut self) {
+        self.restatements.poll_tick(&self.fleet, self.now).into_iter().for_each(|it| self.sync(it));
+    }
+
+    /// States all that an executor should be doing.
     fn sync(&mut self, boot: Boot) {
         let Some(executor) = self.fleet.executor(boot) else { return };
-        let (path, departure) = (executor.heartbeats.path(), executor.departure);
+        let departure = executor.departure;
         let (assigned, standing_by) = (executor.assigned().clone(), executor.standing_by().clone());
-        self.outputs.extend(executor.presence.session.map(|it| Output::HeartbeatPath(it, path)));
         self.audit.handle_hang_up(boot, self.now);
         for id in self.fleet.duties(boot, Executor::replicas) {
             self.abandon_replica(id);
@@ -183,8 +204,6 @@ impl Cluster {
                 orders.extend(program.upgrade_order());
             }
         }
-        self.order(boot, Order::ClusterInfo(self.cluster_info()));
-        self.module_list().into_iter().for_each(|order| self.order(boot, order));
         for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
             self.order(boot, Order::Sync(page));
         }

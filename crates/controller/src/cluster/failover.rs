@@ -38,6 +38,7 @@ impl Cluster {
         let Some(presence) = self.presence(boot) else { return };
         presence.session = None;
         self.detector.handle_disconnected(boot);
+        self.restatements.handle_missed_order(boot);
         if reason == DisconnectReason::Deliberate || !self.detector.trusts_connection(boot) {
             return;
         }
@@ -75,7 +76,9 @@ impl Cluster {
             let reached =
                 self.anchors.all().iter().map(|(&boot, it)| (boot, TICK * it.reached_ticks));
             self.fleet.find_the_cut_off(self.unsaved.committed_at(), &reached.collect());
-            self.check_executors();
+            if !self.awaits_heirs() {
+                self.check_executors();
+            }
         }
         let standing = Standing {
             hears_nobody,

@@ -32,8 +32,7 @@ impl Families {
 
     /// The program is gone. Returns the orphans that it leaves.
     pub fn handle_removal(&mut self, id: ProgramId) -> Vec<ProgramId> {
-        self.detach(id);
-        self.dismissed.remove(&id);
+        self.forget_record(id);
         let orphans = Vec::from_iter(self.children.remove(&id).unwrap_or_default().into_values());
         for orphan in &orphans {
             self.parents.remove(orphan);
@@ -41,9 +40,10 @@ impl Families {
         orphans
     }
 
-    /// Every program that some child names as its parent.
-    pub fn parents(&self) -> Vec<ProgramId> {
-        self.children.keys().copied().collect()
+    /// Forgets what the program's own record has said. Its children stay its own.
+    pub fn forget_record(&mut self, id: ProgramId) {
+        self.detach(id);
+        self.dismissed.remove(&id);
     }
 
     pub fn parent(&self, child: ProgramId) -> Option<ProgramId> {
@@ -84,7 +84,10 @@ impl Families {
     fn detach(&mut self, child: ProgramId) {
         let Some(ChildOf { parent, name }) = self.parents.remove(&child) else { return };
         let siblings = self.children.entry(parent).or_default();
-        siblings.remove(&name);
+        // A follower may have read the next child of that name first.
+        if siblings.get(&name) == Some(&child) {
+            siblings.remove(&name);
+        }
         if siblings.is_empty() {
             self.children.remove(&parent);
         }

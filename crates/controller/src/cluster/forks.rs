@@ -50,7 +50,7 @@ impl Forks {
     }
 
     /// The fork names no other program's layers any more. Returns whose it did.
-    fn remove(&mut self, fork: ProgramId) -> Vec<ProgramId> {
+    pub fn remove(&mut self, fork: ProgramId) -> Vec<ProgramId> {
         let mut released = Vec::new();
         self.0.retain(|&parent, forks| {
             released.extend(forks.remove(&fork).then_some(parent));

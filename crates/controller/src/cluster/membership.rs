@@ -45,6 +45,7 @@ fn link_host(hello: &Hello) -> Option<&str> {
     link_address.rsplit_once(':').map(|(host, _)| host)
 }
 
+#[derive(Default)]
 pub struct Membership {
     boots: BTreeMap<Boot, BootRecord>,
     saved_boots: BTreeMap<Boot, BootRecord>,
@@ -73,8 +74,13 @@ pub enum Admission {
 
 /// The boots.
 impl Membership {
-    pub fn new(boots: BTreeMap<Boot, BootRecord>) -> Self {
-        Self { saved_boots: boots.clone(), boots, sessions: BTreeMap::new() }
+    /// A follower has read this.
+    pub fn handle_stored(&mut self, boot: Boot, record: Option<BootRecord>) {
+        self.handle_saved(boot, record.clone());
+        match record {
+            Some(record) => self.boots.insert(boot, record),
+            None => self.boots.remove(&boot),
+        };
     }
 
     pub fn boots(&self) -> &BTreeMap<Boot, BootRecord> {

@@ -26,6 +26,7 @@ mod failed_deletions;
 mod failover;
 mod families;
 mod fleet;
+mod follower;
 mod forks;
 mod goals;
 mod holds;
@@ -42,6 +43,7 @@ mod presence;
 mod problems;
 mod program;
 mod replicas;
+mod restatements;
 mod retirements;
 mod saving;
 mod secrets;
@@ -54,13 +56,13 @@ mod unsaved;
 mod upgrades;
 mod views;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report, Role};
+use driftwood_protocol::audit::Object;
+use driftwood_protocol::control::{AnchorOrder, AnchorReport, Hello, Order, Report};
 use driftwood_protocol::control::{Secret, UrlKey, millis};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath};
 use driftwood_protocol::timeouts::EVICT_AFTER;
@@ -68,7 +70,6 @@ pub use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use self::anchor_states::AnchorStates;
@@ -77,7 +78,8 @@ use self::audit::Audit;
 pub use self::commands::{Answer, Command};
 use self::controllers::Controllers;
 use self::events::Events;
-use self::fleet::{Fleet, Program};
+use self::fleet::Fleet;
+pub use self::follower::{Follower, Heard};
 use self::goals::Waiter;
 use self::housekeeping::{Decision, Facts, Housekeeping};
 pub use self::jobs::{Finding, Job, Layers};
@@ -85,13 +87,14 @@ use self::keys::Keys;
 pub use self::keys::{Census, Expected};
 use self::membership::Membership;
 use self::policies::Policies;
+use self::restatements::Restatements;
 use self::retirements::Retirements;
 use self::settings::ClusterSettings;
-use self::unsaved::Unsaved;
+use self::unsaved::{Outdated, Unsaved};
 use crate::Vault;
 use crate::detector::Detector;
-use crate::records::{Key, Records, Secrets, Write, encrypt};
-use crate::view::{Cause, Refusal};
+use crate::records::{Secrets, Settings, Write, encrypt, encrypt_compactly};
+use crate::view::Refusal;
 
 /// What an operator may tune.
 #[derive(Clone, Copy, Debug)]
@@ -102,11 +105,18 @@ pub struct Policy {
     pub rebalance: bool,
     /// Whether to lead even if the records are not those that the last leader left.
     pub trust_metadata: bool,
+    /// How many programs a new leader states again in each tick, to their owners and standbys.
+    pub restated_per_tick: usize,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { evict_after: EVICT_AFTER, rebalance: true, trust_metadata: false }
+        Self {
+            evict_after: EVICT_AFTER,
+            rebalance: true,
+            trust_metadata: false,
+            restated_per_tick: 2_000,
+        }
     }
 }
 
@@ -209,6 +219,10 @@ impl Leader {
         encrypt(self.format, record, &self.vault, self.rng.random())
     }
 
+    fn encrypt_compactly(&mut self, record: &impl Serialize) -> Bytes {
+        encrypt_compactly(self.format, record, &self.vault, self.rng.random())
+    }
+
     fn random_uid(&mut self) -> String {
         hex::encode(self.rng.random::<[u8; 16]>())
     }
@@ -244,6 +258,7 @@ pub struct Cluster {
     controllers: Controllers,
     anchors: AnchorStates,
     retirements: Retirements,
+    restatements: Restatements,
 
     fleet: Fleet,
     policies: Policies,
@@ -256,43 +271,27 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Takes over from whichever leader left `records`.
-    pub fn new(mut leader: Leader, records: Records, now: Duration) -> Self {
-        let Records {
-            keys,
-            secrets,
-            next_id,
-            settings,
-            boots,
-            apps,
-            programs,
-            accesses,
-            damage,
-            unreadable,
-            under_old_key,
-        } = records;
-        let secrets = secrets.unwrap_or_else(|| Secrets {
-            url_key: UrlKey(leader.random_key()),
-            ..Secrets::default()
-        });
-        let scrubbed = programs.choose(&mut leader.rng).map(|(spec, _)| Subject::Program(spec.id));
+    /// One without any record. A [`Follower`] fills it.
+    fn new(mut leader: Leader, now: Duration) -> Self {
+        let secrets = Secrets { url_key: UrlKey(leader.random_key()), ..Secrets::default() };
         let tag = driftwood_protocol::Tag(leader.rng.random());
-        let mut cluster = Self {
-            settings: ClusterSettings::new(settings, leader.format, now),
-            keys: Keys::new(keys, &mut leader),
+        Self {
+            settings: ClusterSettings::new(Settings::default(), leader.format, now),
+            keys: Keys::new(None, &mut leader),
+            restatements: Restatements::new(leader.policy.restated_per_tick),
             detector: Detector::new(leader.policy.evict_after, now),
             leader,
             now,
             elected_at: now,
             outputs: VecDeque::new(),
             secrets: secrets::ClusterSecrets::new(secrets),
-            accesses: accesses::Accesses::new(accesses),
-            membership: Membership::new(boots),
-            apps: Apps::new(apps),
-            retirements: Retirements::new(unreadable.is_empty()),
-            unreadable,
-            unsaved: Unsaved::new(now),
-            fleet: Fleet::new(next_id.unwrap_or(ProgramId(1))),
+            accesses: accesses::Accesses::default(),
+            membership: Membership::default(),
+            apps: Apps::default(),
+            retirements: Retirements::default(),
+            unreadable: Vec::new(),
+            unsaved: Unsaved::new(Outdated::default(), now),
+            fleet: Fleet::new(ProgramId(1)),
             anchors: AnchorStates::default(),
             controllers: Controllers::default(),
             families: families::Families::default(),
@@ -301,66 +300,8 @@ impl Cluster {
             progressed: false,
             policies: Policies::new(now),
             housekeeping: Housekeeping::new(now, tag),
-            audit: Audit::new(now, scrubbed),
+            audit: Audit::new(now, None),
             events: Events::default(),
-        };
-        cluster.take_over(programs.into_iter().map(|(spec, saved)| Program::found(spec, saved)));
-        for key in &under_old_key {
-            if let &Key::Program(id) = key {
-                cluster.fleet.change(id, |program| program.is_spec_dirty = true);
-            }
-        }
-        cluster.unsaved.encrypt_again(under_old_key);
-        cluster.find_orphans();
-        cluster.complete_accesses();
-        damage.into_iter().for_each(|objects| cluster.inherit_damage(objects));
-        cluster
-    }
-
-    fn take_over(&mut self, programs: impl Iterator<Item = Program>) {
-        self.record_event(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
-        self.use_keys();
-        self.unsaved.urgently(Key::DataKeys);
-        self.unsaved.urgently(Key::Secrets);
-        self.unsaved.urgently(Key::Settings);
-        self.settings.handle_controller(
-            self.leader.name.clone(),
-            self.leader.formats,
-            &mut self.unsaved,
-        );
-
-        let live =
-            self.membership.saved_boots().values().filter(|record| record.ended_at_ms.is_none());
-        for hello in live.filter_map(|record| record.hello.clone()).collect::<Vec<_>>() {
-            self.add_node(&hello);
-        }
-        let mut half_evicted = BTreeSet::new();
-        for program in programs {
-            if let Some(owner) = program.record.owner()
-                && !self.fleet.executors().contains_key(&owner)
-            {
-                let (name, rack) = self
-                    .membership
-                    .hello(owner)
-                    .cloned()
-                    .map_or((owner.to_string(), String::new()), |hello| (hello.name, hello.rack));
-                let formats = FormatRange::only(self.leader.format);
-                self.add_node(&Hello {
-                    cluster: None,
-                    name,
-                    rack,
-                    zone: None,
-                    boot: owner,
-                    role: Role::Executor,
-                    formats,
-                });
-                half_evicted.insert(owner);
-            }
-            self.add_program(program);
-        }
-        self.retirements.inherit(&self.fleet, self.now);
-        for boot in half_evicted {
-            self.evict(boot, Cause::Inherited);
         }
     }
 
@@ -416,6 +357,7 @@ impl Cluster {
     fn tick(&mut self) {
         self.detect_failures();
         self.review_executors();
+        self.restate_some();
         self.relay_retirements();
         self.remove_dismissed();
         self.run_policies();

@@ -116,7 +116,7 @@ impl Cluster {
 
     /// Whether executors are still arriving, so that the first would get more than its share.
     pub(super) fn awaits_more_executors(&self) -> bool {
-        self.policies.recovery.awaits_executors(self.now) || !self.knows_node_states()
+        self.policies.recovery.awaits_executors(self.now) || !self.knows_executors()
     }
 
     fn evacuate(&mut self, boot: Boot) {

@@ -38,6 +38,18 @@ impl Cluster {
         self.fleet.add_program(program);
     }
 
+    /// Undoes [`Self::add_program`], for a follower that has found the record changed.
+    pub(super) fn unload_program(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.remove_program(id) else { return };
+        if program.needs_module() {
+            self.apps.remove_user(&program.spec.module);
+        }
+        if program.record.history.parent().is_some() {
+            self.forks.remove(id);
+        }
+        self.families.forget_record(id);
+    }
+
     /// Opens the next epoch on `owner`.
     pub(super) fn begin_incarnation(&mut self, id: ProgramId, owner: Boot) {
         self.hand_over(id, owner);

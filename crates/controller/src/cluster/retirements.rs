@@ -3,7 +3,7 @@
 //! A program's executor does that itself, but it may be dead or cut off. So the leader does it too,
 //! and if it cannot reach an anchor either, it relays the message through an executor that can.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_protocol::link::Retirement;
@@ -18,12 +18,15 @@ const RECENT_MAX: usize = 10_000;
 /// A relayed message is not acknowledged, so it is repeated.
 const RELAY_EVERY: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct Retirements {
     /// Whether every record could be read, so that an id without one is that of a removed program.
     knows_all: bool,
     /// Oldest first.
     recent: VecDeque<(Duration, Retirement)>,
     relay_at: Duration,
+    /// While following: the latest programs that seem to have ended, oldest first.
+    followed: VecDeque<ProgramId>,
 }
 
 /// Retirements for an executor to pass on.
@@ -34,20 +37,30 @@ pub struct Relay {
 }
 
 impl Retirements {
-    pub fn new(knows_all: bool) -> Self {
-        Self { knows_all, recent: VecDeque::new(), relay_at: Duration::ZERO }
-    }
-
     pub fn handle_ended(&mut self, ended: &[Retirement], now: Duration) {
         self.recent.extend(ended.iter().map(|&retirement| (now, retirement)));
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_MAX));
     }
 
-    /// The last leader may have died before it could tell anybody. A program that has been removed
-    /// leaves only a gap among the ids, so the newest gaps are passed on too.
-    pub fn inherit(&mut self, fleet: &Fleet, now: Duration) {
+    /// A follower has read every record. A program that has been removed leaves only a gap among the ids.
+    pub fn handle_first_reading(&mut self, fleet: &Fleet) {
         let gaps = (1..fleet.next_id().0).rev().map(ProgramId).filter(|id| !fleet.contains(*id));
         let ids = gaps.take(RECENT_MAX / 2).chain(fleet.programs().keys().copied());
+        ids.for_each(|id| self.handle_change(id, fleet));
+    }
+
+    /// A follower has read this program's record again.
+    pub fn handle_change(&mut self, id: ProgramId, fleet: &Fleet) {
+        if fleet.program(id).is_none_or(|it| it.record.outcome.is_some()) {
+            self.followed.push_back(id);
+            self.followed.drain(..self.followed.len().saturating_sub(RECENT_MAX));
+        }
+    }
+
+    /// The last leader may have died before it could tell anybody.
+    pub fn inherit(&mut self, fleet: &Fleet, knows_all: bool, now: Duration) {
+        self.knows_all = knows_all;
+        let ids = BTreeSet::from_iter(std::mem::take(&mut self.followed));
         self.handle_ended(&self.among(ids, fleet), now);
     }
 

@@ -10,7 +10,9 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
-use crate::records::{AppRecord, BootRecord, Key, ProgramRecord, Write, encode, spec_path};
+use crate::records::{
+    AppRecord, BootRecord, Key, ProgramRecord, Write, encode, encode_compactly, spec_path,
+};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Unavailable;
 
@@ -100,12 +102,15 @@ impl Cluster {
                 let Some(mut program) = self.fleet.program_mut(id) else { return Copy::Unneeded };
                 let program = &mut *program;
                 let record = (!program.removed).then_some(&program.record);
-                if std::mem::take(&mut program.is_spec_dirty) || program.removed {
-                    let value = record.map(|_| self.leader.encrypt(&program.spec));
+                if std::mem::take(&mut program.is_spec_dirty)
+                    || program.removed
+                    || self.unsaved.is_outdated(key)
+                {
+                    let value = record.map(|_| self.leader.encrypt_compactly(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }
                 program.saving = record.cloned();
-                (record.map(|it| encode(format, it)), Copy::Program(id))
+                (record.map(|it| encode_compactly(format, it)), Copy::Program(id))
             }
             &Key::Access(id) => {
                 let access = self.accesses.wanted().get(&id);

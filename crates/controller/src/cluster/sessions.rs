@@ -63,7 +63,10 @@ impl Cluster {
         *presence = Presence { session: Some(session), is_on_time: true };
         self.detector.handle_connected(boot);
         self.membership.admit(session);
-        other.into_iter().for_each(|older| self.hang_up(older));
+        if let Some(older) = other {
+            self.restatements.handle_missed_order(boot);
+            self.hang_up(older);
+        }
     }
 
     fn register_boot(&mut self, hello: &Hello) {

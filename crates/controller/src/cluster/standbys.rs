@@ -69,7 +69,9 @@ impl Cluster {
         // Enough to dismiss them all.
         const STEPS_MAX: usize = 3;
         let has_appointed = self.appoint_missing_standbys(id);
-        (0..STEPS_MAX).map_while(|_| self.take_standby_step(id)).count() > 0 || has_appointed
+        // Standbys are compared only once all have reported to this leader.
+        let steps = if self.restatements.is_under_way(&self.fleet) { 0 } else { STEPS_MAX };
+        (0..steps).map_while(|_| self.take_standby_step(id)).count() > 0 || has_appointed
     }
 
     fn take_standby_step(&mut self, id: ProgramId) -> Option<()> {

@@ -1,12 +1,12 @@
 //! Which records have changed, and the commits in which they are saved.
 //!
-//! One commit is in flight at a time. Checkpoints' pointers travel in small commits of their own,
-//! and only when nothing is urgent, so a failover waits for at most one of those.
+//! One commit is in flight at a time. Checkpoints' pointers travel only in small commits, behind
+//! all that is urgent, so a failover waits for at most one of those.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use driftwood_metadata::MAX_COMMIT_BYTES;
+use driftwood_metadata::{MAX_COMMIT_BYTES, Op};
 use driftwood_protocol::control::Access;
 use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
 use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
@@ -16,13 +16,12 @@ use crate::records::{BootRecord, Key, Write};
 
 /// Leaves room for the lease.
 const COMMIT_BYTES_MAX: usize = MAX_COMMIT_BYTES - (16 << 10);
-/// A commit takes no further record once it has so many bytes.
-const URGENT_BYTES: usize = MAX_COMMIT_BYTES / 2;
-const ROUTINE_BYTES: usize = 64 << 10;
+/// A routine commit takes no further record once it has so many bytes.
+const ROUTINE_BYTES: usize = 20 << 10;
 /// A commit costs the metadata nodes about the same whether it has one record or twenty.
 const ROUTINE_EVERY: Duration = Duration::from_millis(500);
-/// With the longest key.
-const WRITE_OVERHEAD_BYTES: usize = 544;
+/// Outdated records are queued only up to this length, so that checkpoints do not wait behind them.
+const OUTDATED_QUEUE_MAX: usize = 2_048;
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Unsaved {
@@ -35,15 +34,36 @@ pub struct Unsaved {
     routine_turn_at: Duration,
     /// Records that no commit has room for. Each is tried again when it next changes.
     oversized: BTreeSet<Key>,
-    /// Records whose saved copy is encrypted with the key file that is being replaced.
-    under_old_key: BTreeSet<Key>,
+    outdated: Outdated,
     lease_is_due: bool,
-    in_flight: Option<Vec<(Key, Copy)>>,
+    in_flight: Option<BTreeMap<Key, Copy>>,
     last_begun_at: Duration,
     committed_at: Duration,
     /// How many commits have begun, and how many a command is waiting for.
     begun: u64,
     awaited: u64,
+}
+
+/// Records that are to be written again though they have not changed. Each is readable as it is, so a leader that
+/// dies half-way leaves the rest to the next.
+#[derive(Default)]
+pub struct Outdated {
+    all: BTreeSet<Key>,
+    /// Those of them that are encrypted with the key file that is being replaced.
+    under_old_key: BTreeSet<Key>,
+}
+
+impl Outdated {
+    pub fn note(&mut self, key: Key, is_under_old_key: bool, is_bulky: bool) {
+        self.remove(&key);
+        self.under_old_key.extend(is_under_old_key.then(|| key.clone()));
+        self.all.extend((is_under_old_key || is_bulky).then_some(key));
+    }
+
+    fn remove(&mut self, key: &Key) {
+        self.all.remove(key);
+        self.under_old_key.remove(key);
+    }
 }
 
 /// What was written, for the records whose saved form matters.
@@ -58,7 +78,7 @@ pub enum Copy {
 }
 
 impl Unsaved {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(outdated: Outdated, now: Duration) -> Self {
         Self {
             urgent: BTreeSet::new(),
             routine: BTreeSet::new(),
@@ -66,7 +86,7 @@ impl Unsaved {
             routine_is_due: false,
             routine_turn_at: now,
             oversized: BTreeSet::new(),
-            under_old_key: BTreeSet::new(),
+            outdated,
             lease_is_due: false,
             in_flight: None,
             last_begun_at: now,
@@ -88,17 +108,27 @@ impl Unsaved {
     }
 
     pub fn tick(&mut self, now: Duration, renew_every: Duration) {
+        if now >= self.routine_turn_at {
+            let room = OUTDATED_QUEUE_MAX.saturating_sub(self.routine.len());
+            Vec::from_iter(self.outdated.all.iter().take(room).cloned())
+                .into_iter()
+                .for_each(|key| self.routinely(key));
+        }
         if now >= self.routine_turn_at && !self.routine_order.is_empty() {
             (self.routine_is_due, self.routine_turn_at) = (true, now + ROUTINE_EVERY);
         }
         self.lease_is_due = now >= self.last_begun_at + renew_every;
     }
 
+    pub fn is_outdated(&self, key: &Key) -> bool {
+        self.outdated.all.contains(key)
+    }
+
     pub fn contains(&self, key: &Key) -> bool {
         self.urgent.contains(key)
             || self.routine.contains(key)
             || self.oversized.contains(key)
-            || self.in_flight.iter().flatten().any(|(flying, _)| flying == key)
+            || self.in_flight.as_ref().is_some_and(|it| it.contains_key(key))
     }
 
     /// Asks for a commit that has not begun yet, and returns its number. If that one succeeds, no
@@ -125,7 +155,7 @@ pub struct Batch {
     is_urgent: bool,
     bytes: usize,
     writes: Vec<Write>,
-    copies: Vec<(Key, Copy)>,
+    copies: BTreeMap<Key, Copy>,
 }
 
 /// One commit after another.
@@ -135,29 +165,33 @@ impl Unsaved {
         let is_urgent = !self.urgent.is_empty();
         let is_due =
             is_urgent || self.lease_is_due || self.begun < self.awaited || self.routine_is_due;
-        let batch = Batch { is_urgent, bytes: 0, writes: Vec::new(), copies: Vec::new() };
+        let batch = Batch { is_urgent, bytes: 0, writes: Vec::new(), copies: BTreeMap::new() };
         (is_due && self.in_flight.is_none()).then_some(batch)
     }
 
     pub fn next_key(&mut self, batch: &Batch) -> Option<Key> {
-        match batch.is_urgent {
-            true if batch.bytes < URGENT_BYTES => self.urgent.pop_first(),
-            false if batch.bytes < ROUTINE_BYTES => self.pop_routine(),
-            _ => None,
-        }
+        // A steady flow of urgent records must not keep the others waiting for ever.
+        let takes_routine =
+            batch.bytes < ROUTINE_BYTES && (self.routine_is_due || !batch.is_urgent);
+        self.urgent.pop_first().or_else(|| takes_routine.then(|| self.pop_routine())?)
     }
 
     /// Returns false, and leaves the record out, if it does not fit. The store would refuse the whole
     /// commit, and so depose one leader after another.
     pub fn add(&mut self, batch: &mut Batch, key: Key, writes: Vec<Write>, copy: Copy) -> bool {
-        let sizes = writes.iter().map(|it| it.value.as_ref().map_or(0, |it| it.len()));
-        let bytes = sizes.map(|size| size + WRITE_OVERHEAD_BYTES).sum::<usize>();
+        // Each path is also in the list of changes, in quotes and with a comma.
+        let size = |it: &Write| {
+            Op::guarded_size(&it.path, it.value.as_ref().map_or(0, |it| it.len()))
+                + it.path.len()
+                + 3
+        };
+        let bytes = writes.iter().map(size).sum::<usize>();
         self.oversized.remove(&key);
         let fits = batch.bytes + bytes <= COMMIT_BYTES_MAX;
         if fits {
             batch.bytes += bytes;
             batch.writes.extend(writes);
-            batch.copies.push((key, copy));
+            batch.copies.insert(key, copy);
         } else if bytes > COMMIT_BYTES_MAX {
             tracing::error!(
                 path = key.path(),
@@ -181,8 +215,8 @@ impl Unsaved {
     pub fn handle_committed(&mut self) -> Vec<Copy> {
         let copies = self.in_flight.take().expect("a commit ended that had not begun");
         self.committed_at = self.last_begun_at;
-        copies.iter().for_each(|(key, _)| _ = self.under_old_key.remove(key));
-        copies.into_iter().map(|(_, copy)| copy).collect()
+        copies.keys().for_each(|key| self.outdated.remove(key));
+        copies.into_values().collect()
     }
 
     /// When the last commit that succeeded began.
@@ -204,17 +238,11 @@ impl Unsaved {
         self.in_flight.as_ref().map(|_| now.saturating_sub(self.last_begun_at))
     }
 
-    /// Saves again these records, which are under the key file that is being replaced.
-    pub fn encrypt_again(&mut self, keys: BTreeSet<Key>) {
-        keys.iter().for_each(|key| self.routinely(key.clone()));
-        self.under_old_key = keys;
-    }
-
     pub fn problems(&self) -> impl Iterator<Item = String> {
-        let old_key = (!self.under_old_key.is_empty()).then(|| {
+        let old_key = (!self.outdated.under_old_key.is_empty()).then(|| {
             format!(
                 "{} records are still being moved to the new --secrets-key-file: keep the old one",
-                self.under_old_key.len()
+                self.outdated.under_old_key.len()
             )
         });
         let paths = Vec::from_iter(self.oversized.iter().map(Key::path));

@@ -12,6 +12,7 @@ use super::Cluster;
 use super::fleet::Executor;
 use super::fleet::Purpose;
 use super::fleet::{Activity, Program};
+use super::presence::Presence;
 use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
 use crate::view::{Event, FormatView, KeysView, StreamKind, StreamView};
 use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
@@ -36,10 +37,23 @@ impl UrlBuilder {
 impl Cluster {
     /// Whether the nodes have had their chance to tell a new leader how they are.
     pub fn knows_node_states(&self) -> bool {
+        self.knows_executors() && !self.awaits(self.anchors.all().values().map(|it| &it.presence))
+    }
+
+    /// The same for executors alone. An anchor that was lost with the last leader must delay no failover.
+    pub(super) fn knows_executors(&self) -> bool {
         let executors = self.fleet.executors().values().filter(|it| it.eviction.is_none());
-        let executors = executors.map(|executor| &executor.presence);
-        let mut all = executors.chain(self.anchors.all().values().map(|anchor| &anchor.presence));
-        self.since(self.elected_at) >= NODES_RECONNECT_WITHIN || all.all(|it| it.session.is_some())
+        !self.awaits(executors.map(|it| &it.presence))
+    }
+
+    /// Whether executors are about to connect, which would be passed over as heirs just now.
+    pub(super) fn awaits_heirs(&self) -> bool {
+        let heard = self.fleet.executors().values().filter(|it| self.detector.is_heard(it.boot));
+        self.awaits(heard.map(|it| &it.presence))
+    }
+
+    fn awaits<'a>(&self, mut nodes: impl Iterator<Item = &'a Presence>) -> bool {
+        self.since(self.elected_at) < NODES_RECONNECT_WITHIN && nodes.any(|it| it.session.is_none())
     }
 
     pub fn url_builder(&self) -> UrlBuilder {

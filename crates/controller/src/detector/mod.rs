@@ -58,6 +58,18 @@ impl Detector {
         self.nodes.insert(boot, Node::new(kind, self.now, self.now + DOUBT_LASTS));
     }
 
+    /// This controller heard the executor's heartbeats while it followed, the last of them so long ago. There
+    /// is then no doubt about it, though it still gets two ticks in which to connect.
+    pub fn inherit(&mut self, boot: Boot, silence: Duration) {
+        let counted = silence.min(self.evict_after.saturating_sub(2 * TICK));
+        self.update(boot, |node, now| node.inherit(silence, counted, now));
+    }
+
+    /// Anchors send no heartbeats. That they have yet to connect must not pass for a silence that most share.
+    pub fn expect_anchors(&mut self) {
+        self.nodes.values_mut().filter(|it| it.rack().is_none()).for_each(Node::expect);
+    }
+
     pub fn forget(&mut self, boot: Boot) {
         self.nodes.remove(&boot);
     }
@@ -102,7 +114,7 @@ impl Detector {
             self.nodes.values_mut().for_each(Node::count_silence);
         }
         if self.is_silence_shared() {
-            let silent = self.nodes.values_mut().filter(|node| !node.is_responsive());
+            let silent = self.nodes.values_mut().filter(|node| !node.is_heard());
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
         self.watch_logs();
@@ -138,6 +150,11 @@ impl Detector {
         self.nodes.get(&boot).is_some_and(Node::is_responsive)
     }
 
+    /// Whether it is on time, though it may be yet to connect to a new leader.
+    pub fn is_heard(&self, boot: Boot) -> bool {
+        self.nodes.get(&boot).is_some_and(Node::is_heard)
+    }
+
     /// Whether a connection that drops means that the node's process is gone. One that has given up
     /// on the leader says goodbye, but a reset can overtake that.
     pub fn trusts_connection(&self, boot: Boot) -> bool {
@@ -150,17 +167,17 @@ impl Detector {
     }
 
     pub fn hears_nobody(&self) -> bool {
-        !self.nodes.is_empty() && !self.nodes.values().any(Node::is_responsive)
+        !self.nodes.is_empty() && !self.nodes.values().any(Node::is_heard)
     }
 
     /// Most nodes are silent, and the loss of one rack does not explain it.
     fn is_silence_shared(&self) -> bool {
         let racks = |responsive: bool| -> BTreeSet<&str> {
-            let nodes = self.nodes.values().filter(|it| it.is_responsive() == responsive);
+            let nodes = self.nodes.values().filter(|it| it.is_heard() == responsive);
             nodes.filter_map(Node::rack).collect()
         };
         let is_one_rack = || racks(false).len() == 1 && !racks(true).is_subset(&racks(false));
-        let responsive = self.nodes.values().filter(|it| it.is_responsive()).count();
+        let responsive = self.nodes.values().filter(|it| it.is_heard()).count();
         responsive * 2 < self.nodes.len() && !is_one_rack()
     }
 

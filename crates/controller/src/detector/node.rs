@@ -15,6 +15,8 @@ use crate::view::Cause;
 pub struct Node {
     kind: Kind,
     is_connected: bool,
+    /// Whether it is yet to connect to this leader, which heard from most nodes before it led.
+    is_expected: bool,
     heard_at: Duration,
     silence: Duration,
     /// The same, leaving out heartbeats that came as datagrams.
@@ -37,6 +39,7 @@ impl Node {
         Self {
             kind,
             is_connected: false,
+            is_expected: false,
             heard_at: now,
             silence: Duration::ZERO,
             control_silence: Duration::ZERO,
@@ -48,6 +51,17 @@ impl Node {
             watched: LOG_EVICT_AFTER.saturating_sub(LOG_SLOW_AFTER),
             orders_stall: Duration::ZERO,
         }
+    }
+
+    pub fn expect(&mut self) {
+        self.is_expected = true;
+    }
+
+    /// Its heartbeats reached us until so long ago, so the way from it is open.
+    pub fn inherit(&mut self, silence: Duration, counted: Duration, now: Duration) {
+        (self.heard_at, self.silence, self.doubted_until) =
+            (now.saturating_sub(silence), counted, now);
+        self.expect();
     }
 
     pub fn doubt_until(&mut self, until: Duration) {
@@ -65,7 +79,7 @@ impl Node {
     }
 
     pub fn handle_disconnected(&mut self) {
-        self.is_connected = false;
+        (self.is_connected, self.is_expected) = (false, false);
     }
 
     pub fn handle_report(&mut self, now: Duration) {
@@ -135,8 +149,12 @@ impl Node {
     }
 
     pub fn is_responsive(&self) -> bool {
+        self.is_connected && self.is_heard()
+    }
+
+    pub fn is_heard(&self) -> bool {
         let limit = if self.rack().is_some() { SUSPECT_AFTER } else { ANCHOR_SUSPECT_AFTER };
-        self.is_connected && self.silence <= limit
+        (self.is_connected || self.is_expected) && self.silence <= limit
     }
 
     pub fn lacks_commit(&self) -> bool {

@@ -3,6 +3,7 @@
 mod census;
 mod heartbeat_port;
 mod inbox;
+mod lobby;
 mod quota;
 mod session;
 mod tasks;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_checkpoint::Loss;
-use driftwood_net::{Listener, Network, Socket};
+use driftwood_net::{Listener, Network};
 use driftwood_protocol::control::Down;
 use driftwood_protocol::{Boot, ClusterId, Term};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,11 +23,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub use self::heartbeat_port::HeartbeatPort;
 use self::inbox::Inbox;
-use self::quota::Quotas;
+pub use self::lobby::{Callers, Lobby};
 pub use self::session::announce;
-use self::session::{AnyOrder, Caller, Incoming, Outgoing};
+use self::session::{AnyOrder, Caller, Greeted, Incoming, Outgoing};
 pub use self::tasks::Failure;
-use crate::cluster::{Cluster, Input, Output, RequestId, SessionId, TICK};
+use crate::cluster::{Cluster, DisconnectReason, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::view::Refusal;
@@ -65,6 +66,8 @@ pub struct LeaderTerm {
     term: Term,
     /// Moved into the commit's task while one is in flight.
     writer: Option<MetadataWriter>,
+    /// The number of the latest list of changes that is saved.
+    changes: u64,
     stores: Stores,
     network: Arc<dyn Network>,
     clock: Clock,
@@ -72,7 +75,6 @@ pub struct LeaderTerm {
     urgent: JoinSet<Done>,
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
-    quotas: Quotas,
     /// Each caller, and the commit that will show that we led when it called.
     replies: BTreeMap<RequestId, (u64, oneshot::Sender<Result<Answer, Refusal>>)>,
     /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
@@ -94,6 +96,7 @@ impl LeaderTerm {
             cluster_id,
             cluster,
             term,
+            changes: writer.changes(),
             writer: Some(writer),
             stores,
             network,
@@ -101,7 +104,6 @@ impl LeaderTerm {
             urgent: JoinSet::new(),
             background: JoinSet::new(),
             sessions: BTreeMap::new(),
-            quotas: Quotas::default(),
             replies: BTreeMap::new(),
             unconfirmed: Vec::new(),
             // An executor's late answer to an earlier leader must match no request of ours.
@@ -122,6 +124,7 @@ impl LeaderTerm {
     /// Leads for as long as it can.
     pub async fn run(
         mut self,
+        Callers { mut quotas, mut waiting }: Callers,
         listener: &mut dyn Listener,
         heartbeats: &mut HeartbeatPort,
         leadership: &watch::Sender<Leadership>,
@@ -145,6 +148,11 @@ impl LeaderTerm {
             let done = tokio::select! {
                 biased;
                 Some(done) = self.urgent.join_next() => done,
+                Some(waited) = waiting.join_next() => {
+                    let (_, greeted) = waited.expect("a waiting connection panicked");
+                    self.serve(std::future::ready(greeted), inbox.clone());
+                    continue;
+                }
                 _ = queues.messages.recv_many(&mut received, BATCH_MAX) => Ok(Done::Nothing),
                 Some(done) = self.background.join_next() => done,
                 _ = ticks.tick() => {
@@ -152,7 +160,11 @@ impl LeaderTerm {
                     Ok(Done::Input(Input::Tick))
                 }
                 socket = listener.accept(), if may_accept => {
-                    may_accept = socket.map(|socket| self.serve(socket, inbox.clone())).is_ok();
+                    may_accept = socket.is_ok();
+                    let socket = socket.ok().filter(|_| self.sessions.len() < SESSIONS_MAX);
+                    if let Some(caller) = socket.and_then(|it| quotas.admit_caller(it)) {
+                        self.greet(caller, inbox.clone());
+                    }
                     continue;
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
@@ -182,7 +194,7 @@ impl LeaderTerm {
                 Incoming::Follower(session, name, formats) => {
                     self.cluster.handle(self.clock.now(), Input::Follower(name.clone(), formats));
                     if self.cluster.may_reassure(&name) {
-                        self.send(session, Down::Message(AnyOrder::Reassurance));
+                        self.send(session, Down::Message(AnyOrder::Reassurance(self.changes)));
                     }
                 }
                 Incoming::Successor(term) if term > self.term => return Err(Deposed::Replaced),
@@ -208,6 +220,7 @@ impl LeaderTerm {
             }
             Done::Committed(writer) => {
                 self.stores.journal.set_format_level(writer.format());
+                self.changes = writer.changes();
                 self.writer = Some(writer);
                 Input::Committed
             }
@@ -238,25 +251,23 @@ impl LeaderTerm {
         self.last_id
     }
 
-    fn serve(&mut self, socket: Socket, inbox: Inbox) {
-        if self.sessions.len() >= SESSIONS_MAX {
-            return;
-        }
-        let is_anchor = socket.roles == driftwood_tls::Role::Anchor.into();
-        let permit = match socket.certificate.as_ref().filter(|_| is_anchor) {
-            Some(certificate) => match self.quotas.admit(certificate) {
-                None => return,
-                permit => permit,
-            },
-            None => None,
-        };
-        let caller = Caller { socket, permit };
-        let (id, term) = (SessionId(self.next_id()), self.term);
-        let (cluster, format) = (self.cluster_id, self.cluster.format_level());
+    fn greet(&mut self, caller: Caller, inbox: Inbox) {
+        self.serve(session::greet(self.cluster_id, self.cluster.format_level(), caller), inbox);
+    }
+
+    fn serve(
+        &mut self,
+        greeted: impl Future<Output = Option<Greeted>> + Send + 'static,
+        inbox: Inbox,
+    ) {
+        let (id, cluster, term) = (SessionId(self.next_id()), self.cluster_id, self.term);
         let (sender, outgoing) = mpsc::unbounded_channel();
         self.sessions.insert(id, sender);
         self.background.spawn(async move {
-            let reason = session::run(id, cluster, term, format, caller, outgoing, &inbox).await;
+            let reason = match greeted.await {
+                Some(greeted) => session::run(id, cluster, term, greeted, outgoing, &inbox).await,
+                None => DisconnectReason::Deliberate,
+            };
             inbox.send(Incoming::End(id, reason)).await;
             Done::Nothing
         });

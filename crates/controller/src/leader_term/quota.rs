@@ -7,11 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_net::Socket;
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_tls::Certificate;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
+
+use super::session::Caller;
 
 /// An anchor needs one name, three connections and a few ports. Several may share a key.
 const NAMES_MAX: usize = 16;
@@ -44,8 +47,17 @@ pub struct Permit {
 }
 
 impl Quotas {
-    /// `None` if this key has too many connections, or makes them too fast.
-    pub fn admit(&mut self, certificate: &Certificate) -> Option<Permit> {
+    /// `None` if the caller's key has too many connections, or makes them too fast.
+    pub fn admit_caller(&mut self, socket: Socket) -> Option<Caller> {
+        let is_anchor = socket.roles == driftwood_tls::Role::Anchor.into();
+        let permit = match socket.certificate.as_ref().filter(|_| is_anchor) {
+            Some(certificate) => Some(self.admit(certificate)?),
+            None => None,
+        };
+        Some(Caller { socket, permit })
+    }
+
+    fn admit(&mut self, certificate: &Certificate) -> Option<Permit> {
         let quota = self.0.entry(certificate.public_key()).or_insert_with(|| {
             Arc::new(Quota {
                 connections: Arc::new(Semaphore::new(CONNECTIONS_MAX)),

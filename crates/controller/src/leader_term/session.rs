@@ -8,7 +8,7 @@ use driftwood_net::{Encoding, Inbound, Network, Outbound, Socket, handshake};
 use driftwood_protocol::control::{
     AnchorOrder, Down, Greeting, Hello, Order, Role, SHORT_MESSAGE_BYTES_MAX, Up,
 };
-use driftwood_protocol::timeouts::{SESSION_SILENCE_MAX, VITALS_EVERY};
+use driftwood_protocol::timeouts::{FOLLOWER_PING_EVERY, SESSION_SILENCE_MAX, VITALS_EVERY};
 use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,8 +60,8 @@ pub type Outgoing = Down<AnyOrder>;
 pub enum AnyOrder {
     Executor(Order),
     Anchor(AnchorOrder),
-    /// To a follower: all is well with the leader.
-    Reassurance,
+    /// To a follower: all is well with the leader, whose latest list of changes has this number.
+    Reassurance(u64),
 }
 
 pub struct Caller {
@@ -70,52 +70,70 @@ pub struct Caller {
     pub permit: Option<Permit>,
 }
 
-/// Returns when either end hangs up. Ours does so by closing `outgoing`.
-pub async fn run(
-    id: SessionId,
+/// A caller of our cluster that has said who it is, and may be that.
+pub struct Greeted {
+    pub greeting: Greeting,
+    pub inbound: Inbound,
+    pub outbound: Outbound,
+    permit: Option<Permit>,
+}
+
+/// The start of a connection, which is the same whether or not this controller leads.
+pub async fn greet(
     cluster: ClusterId,
-    term: Term,
     format: FormatLevel,
     Caller { socket, permit }: Caller,
-    outgoing: mpsc::UnboundedReceiver<Outgoing>,
-    inbox: &Inbox,
-) -> DisconnectReason {
-    let (roles, permit) = (socket.roles, permit.as_ref());
+) -> Option<Greeted> {
+    let roles = socket.roles;
     let greeted = async {
         let (mut inbound, outbound) =
             handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
         inbound.set_limit(Some(SHORT_MESSAGE_BYTES_MAX));
         io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
     };
-    let Ok(Ok((greeting, mut inbound, mut outbound))) = timeout(GREETING_TIMEOUT, greeted).await
-    else {
-        return DisconnectReason::Deliberate;
+    let Ok(Ok((greeting, inbound, mut outbound))) = timeout(GREETING_TIMEOUT, greeted).await else {
+        return None;
     };
     if let Some(role) = role(&greeting).filter(|role| !roles.contains(*role)) {
         tracing::warn!("refusing a caller that acts as {role}: its certificate is for {roles}");
-        return DisconnectReason::Deliberate;
+        return None;
     }
     if !greeting.is_bounded() {
         tracing::warn!(
             "refusing a caller whose name, rack or address is empty, too long or no text"
         );
-        return DisconnectReason::Deliberate;
+        return None;
     }
-    if let (Some(permit), Greeting::Node(hello)) = (permit, &greeting)
+    if let (Some(permit), Greeting::Node(hello)) = (&permit, &greeting)
         && let Err(why) = permit.check(hello)
     {
         tracing::warn!("refusing the anchor {}: {why}", hello.name);
-        return DisconnectReason::Deliberate;
+        return None;
     }
     outbound.push(&Outgoing::Cluster(cluster));
     // The caller complains, with both ids. It calls many times a second, so we do not.
     if greeting.cluster().is_some_and(|theirs| theirs != cluster) {
         _ = timeout(GREETING_TIMEOUT, outbound.flush()).await;
-        return DisconnectReason::Deliberate;
+        return None;
     }
     if matches!(greeting, Greeting::Node(_)) {
         outbound.pad_next();
     }
+    Some(Greeted { greeting, inbound, outbound, permit })
+}
+
+/// Returns when either end hangs up. Ours does so by closing `outgoing`.
+pub async fn run(
+    id: SessionId,
+    cluster: ClusterId,
+    term: Term,
+    Greeted { greeting, mut inbound, outbound, permit }: Greeted,
+    outgoing: mpsc::UnboundedReceiver<Outgoing>,
+    inbox: &Inbox,
+) -> DisconnectReason {
+    let permit = permit.as_ref();
+    let period =
+        if matches!(greeting, Greeting::Follower(..)) { FOLLOWER_PING_EVERY } else { VITALS_EVERY };
     let (is_backed_up, backlog) = watch::channel(false);
     let listen = async {
         match greeting {
@@ -156,7 +174,7 @@ pub async fn run(
     tokio::select! {
         biased;
         reason = listen => reason,
-        () = send_messages(outbound, term, outgoing, is_backed_up) => DisconnectReason::Deliberate,
+        () = send_messages(outbound, term, period, outgoing, is_backed_up) => DisconnectReason::Deliberate,
     }
 }
 
@@ -194,10 +212,11 @@ async fn listen<R: DeserializeOwned>(
 async fn send_messages(
     mut outbound: Outbound,
     term: Term,
+    period: Duration,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
     is_backed_up: watch::Sender<bool>,
 ) {
-    let mut heartbeats = interval(VITALS_EVERY);
+    let mut heartbeats = interval(period);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     outbound.push(&Outgoing::Leading(term));
     let mut last_read_at = Instant::now();

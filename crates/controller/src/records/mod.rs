@@ -11,6 +11,7 @@
 //!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
+//!   changes/N           Changes, by which followers keep up
 //! ```
 //!
 //! Apps and specs are encrypted because the store's own logs keep them after they are deleted.
@@ -18,6 +19,9 @@
 //! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
 
 mod app;
+mod changes;
+mod compression;
+mod decoding;
 mod family;
 mod long_sleep;
 mod value;
@@ -25,22 +29,23 @@ mod value;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::{Access, BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::audit::Subject;
+use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
-    Boot, EgressRule, Epoch, FormatLevel, FormatRange, History, KeyRing, ProgramId, Retry, Spec,
-    Term, Watermarks,
+    Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Term, Watermarks,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::{App, AppRecord};
+pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
+pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::LongSleep;
-use self::value::is_under_old_key;
-pub use self::value::{decode, decrypt, encode, encrypt, split_level, to_json};
-use crate::Vault;
+pub use self::value::{
+    decode, decrypt, encode, encode_compactly, encrypt, encrypt_compactly, split_level, to_json,
+};
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
@@ -78,15 +83,33 @@ impl Key {
             Self::Damage(Subject::Module(hash)) => format!("damage/module-{}", hash.0),
         }
     }
-}
 
-/// Level 1 stored `idempotent` for a rule that said nothing, too. `value` is what held the rules.
-fn migrate_rules(rules: &mut [EgressRule], value: &[u8]) -> Result<(), String> {
-    if split_level(value)?.0 == FormatLevel::V1 {
-        let idempotent = rules.iter_mut().filter(|rule| rule.retry == Retry::Idempotent);
-        idempotent.for_each(|rule| rule.retry = Retry::Default);
+    /// The record that `path` holds, or holds a part of.
+    pub fn of_path(path: &str) -> Option<Self> {
+        let id = |text: &str| text.parse().ok().map(ProgramId);
+        let key = match path.split_once('/')? {
+            ("cluster", "keys") => Self::DataKeys,
+            ("cluster", "secrets") => Self::Secrets,
+            ("cluster", "next-id") => Self::NextId,
+            ("cluster", "settings") => Self::Settings,
+            ("boots", boot) => Self::Boot(Boot(u64::from_str_radix(boot, 16).ok()?)),
+            ("apps", name) => Self::App(name.to_owned()),
+            ("programs" | "specs", program) => Self::Program(id(program)?),
+            ("access", program) => Self::Access(id(program)?),
+            ("damage", subject) => Self::Damage(match subject.split_once('-')? {
+                ("program", program) => Subject::Program(id(program)?),
+                (_, hash) => Subject::Module(ModuleHash(hash.to_owned())),
+            }),
+            _ => return None,
+        };
+        key.paths().any(|it| it == path).then_some(key)
     }
-    Ok(())
+
+    /// The record's own path, and then that of its spec.
+    pub fn paths(&self) -> impl Iterator<Item = String> + use<> {
+        let spec = if let Self::Program(id) = self { Some(spec_path(*id)) } else { None };
+        std::iter::once(self.path()).chain(spec)
+    }
 }
 
 pub fn spec_path(id: ProgramId) -> String {
@@ -95,8 +118,11 @@ pub fn spec_path(id: ProgramId) -> String {
 
 /// What a record adds to the lease's checksum. Only those that a leader's commits write count.
 pub fn checksum(path: &str, value: &[u8]) -> u64 {
-    let singles = [Key::DataKeys, Key::Secrets, Key::NextId, Key::Settings];
-    let counts = !path.starts_with("cluster/") || singles.iter().any(|key| key.path() == path);
+    let counts = match path.split_once('/') {
+        Some(("cluster", _)) => Key::of_path(path).is_some(),
+        Some((CHANGES_DIRECTORY, _)) => false,
+        _ => true,
+    };
     if counts { xxh3_64_with_seed(value, xxh3_64(path.as_bytes())) } else { 0 }
 }
 
@@ -125,6 +151,9 @@ pub struct Lease {
     pub serial: u64,
     /// The sum of every record's [`checksum`], once a leader has loaded them.
     pub checksum: Option<u64>,
+    /// The number of the latest [`Changes`].
+    #[serde(default)]
+    pub changes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,24 +249,6 @@ impl ProgramRecord {
     }
 }
 
-/// Everything in the store, as a new leader finds it.
-#[derive(Clone, Debug, Default)]
-pub struct Records {
-    pub keys: Option<KeyRing>,
-    pub secrets: Option<Secrets>,
-    pub next_id: Option<ProgramId>,
-    pub settings: Settings,
-    pub boots: BTreeMap<Boot, BootRecord>,
-    pub apps: BTreeMap<String, App>,
-    pub programs: Vec<(Spec, ProgramRecord)>,
-    pub accesses: BTreeMap<ProgramId, Access>,
-    pub damage: Vec<Vec<Object>>,
-    /// Records that cannot be decoded. The rest of the cluster can do without them.
-    pub unreadable: Vec<String>,
-    /// Records that are encrypted with the key file that is being replaced.
-    pub under_old_key: BTreeSet<Key>,
-}
-
 /// A record without which no controller can lead cannot be decoded.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read `{path}` in the metadata store: {problem}")]
@@ -246,92 +257,21 @@ pub struct Unreadable {
     pub(crate) problem: String,
 }
 
-impl Records {
-    pub fn decode(values: &BTreeMap<String, Bytes>, vault: &Vault) -> Result<Self, Unreadable> {
-        let mut records = Self::default();
-        for (path, value) in values {
-            match records.add(path, value, values, vault) {
-                Ok(()) => {}
-                Err(problem) if path.starts_with("cluster/") => {
-                    return Err(Unreadable { path: path.clone(), problem });
-                }
-                Err(problem) => records.unreadable.push(format!("`{path}` ({problem})")),
-            }
-        }
-        // Both are in a cluster's first commit. With new keys, every checkpoint would look corrupt.
-        if records.secrets.is_some() && records.keys.is_none() {
-            let problem = "it is missing, and no checkpoint can be decrypted without it\n\
-                           help: restore it from a backup of the metadata store";
-            return Err(Unreadable { path: Key::DataKeys.path(), problem: problem.into() });
-        }
-        Ok(records)
-    }
-
-    fn add(
-        &mut self,
-        path: &str,
-        value: &[u8],
-        all: &BTreeMap<String, Bytes>,
-        vault: &Vault,
-    ) -> Result<(), String> {
-        match path.split_once('/').unwrap_or_default() {
-            ("cluster", "keys") => {
-                self.keys = Some(decrypt(value, vault)?);
-                self.note_key(Key::DataKeys, value, vault);
-            }
-            ("cluster", "secrets") => {
-                self.secrets = Some(decrypt(value, vault)?);
-                self.note_key(Key::Secrets, value, vault);
-            }
-            ("cluster", "next-id") => self.next_id = Some(decode(value)?),
-            ("cluster", "settings") => self.settings = decode(value)?,
-            ("boots", boot) => {
-                let boot = u64::from_str_radix(boot, 16).map_err(|error| error.to_string())?;
-                self.boots.insert(Boot(boot), decode(value)?);
-            }
-            ("apps", name) => {
-                let mut app = App::from(decrypt::<AppRecord>(value, vault)?);
-                migrate_rules(&mut app.manifest.egress, value)?;
-                self.apps.insert(name.to_owned(), app);
-                self.note_key(Key::App(name.to_owned()), value, vault);
-            }
-            ("programs", id) => {
-                let stored = all.get(&format!("specs/{id}")).ok_or("it has no spec")?;
-                let mut spec: Spec = decrypt(stored, vault)?;
-                migrate_rules(&mut spec.egress, stored)?;
-                let mut record: ProgramRecord = decode(value)?;
-                record.recover_parent(&spec.name, &spec.app);
-                self.note_key(Key::Program(spec.id), stored, vault);
-                self.programs.push((spec, record));
-            }
-            ("access", id) => {
-                let id = ProgramId(id.parse().map_err(|_| "its name is no number")?);
-                self.accesses.insert(id, decrypt(value, vault)?);
-                self.note_key(Key::Access(id), value, vault);
-            }
-            ("damage", _) => self.damage.push(decode(value)?),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn note_key(&mut self, record: Key, value: &[u8], vault: &Vault) {
-        self.under_old_key.extend(is_under_old_key(value, vault).then_some(record));
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::FormatLevel;
-    use driftwood_protocol::control::{Binding, Secret};
+    use driftwood_protocol::audit::Object;
+    use driftwood_protocol::control::{Access, Binding, Secret};
     use driftwood_protocol::fixtures::check_json;
+    use driftwood_protocol::{FormatLevel, KeyRing, Spec};
     use proptest::prelude::*;
 
     use super::*;
+    use crate::Vault;
 
     #[test]
     fn records_are_as_in_their_fixtures() {
         check_json::<Lease>("lease");
+        check_json::<Changes>("changes");
         check_json::<KeyRing>("keys");
         check_json::<Secrets>("secrets");
         check_json::<Settings>("settings");
@@ -359,24 +299,6 @@ mod tests {
         assert!(decrypt::<Secrets>(&stored, &Vault::new(b"two")).is_err());
     }
 
-    #[test]
-    fn a_rule_of_level_1_has_not_said_that_it_is_idempotent() {
-        let rule = |retry| EgressRule { retry, ..EgressRule::new("http://a".parse().unwrap()) };
-        let spec =
-            Spec { egress: [Retry::Idempotent, Retry::Never].map(rule).into(), ..Spec::default() };
-        let vault = Vault::new(b"one");
-        for (level, said) in
-            [(FormatLevel::V1, Retry::Default), (FormatLevel::V2, Retry::Idempotent)]
-        {
-            let values = BTreeMap::from([
-                ("specs/1".into(), encrypt(level, &spec, &vault, [7; 12])),
-                ("programs/1".into(), encode(level, &ProgramRecord::default())),
-            ]);
-            let (read, _) = &Records::decode(&values, &vault).unwrap().programs[0];
-            assert_eq!(read.egress, [said, Retry::Never].map(rule));
-        }
-    }
-
     proptest! {
         #[test]
         fn changed_or_shortened_secrets_are_refused(at in 0..60usize, flip in 1..=u8::MAX) {
@@ -387,19 +309,6 @@ mod tests {
             prop_assert!(decrypt::<Secrets>(&stored[..at], &vault).is_err());
             stored[at] ^= flip;
             prop_assert!(decrypt::<Secrets>(&stored, &vault).is_err());
-        }
-
-        #[test]
-        fn a_damaged_record_is_read_or_named(at: prop::sample::Index, byte: u8) {
-            let mut value = encode(FormatLevel::V1, &BootRecord::default()).to_vec();
-            let at = at.index(value.len());
-            value[at] = byte;
-            let paths = ["boots/1", "boots/x", "apps/a", "programs/1"];
-            let values = paths.iter().chain(&["specs/1"]);
-            let values = values.map(|path| (path.to_string(), value.clone().into())).collect();
-            let Records { boots, apps, programs, unreadable, .. } =
-                Records::decode(&values, &Vault::new(b"one")).unwrap();
-            prop_assert_eq!(boots.len() + apps.len() + programs.len() + unreadable.len(), paths.len());
         }
     }
 }

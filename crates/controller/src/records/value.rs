@@ -3,6 +3,7 @@
 //! ```text
 //!   v1 {"epoch":3,…}                   the format level that wrote it, a space, and JSON
 //!   v1 nonce │ ciphertext │ tag        the same JSON, encrypted
+//!   v2 zstd frame                      in place of the JSON in either, for a program's records
 //! ```
 //!
 //! The part up to the space is the same at every level, so any version can tell a value that is too
@@ -13,6 +14,7 @@ use driftwood_protocol::FormatLevel;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::compression::{compress, decompress};
 use crate::Vault;
 
 pub fn encode(level: FormatLevel, record: &impl Serialize) -> Bytes {
@@ -28,6 +30,19 @@ pub fn encrypt(
     with_level(level, &vault.encrypt(nonce, to_json(record).into()))
 }
 
+pub fn encode_compactly(level: FormatLevel, record: &impl Serialize) -> Bytes {
+    with_level(level, &compress(&to_json(record)))
+}
+
+pub fn encrypt_compactly(
+    level: FormatLevel,
+    record: &impl Serialize,
+    vault: &Vault,
+    nonce: [u8; 12],
+) -> Bytes {
+    with_level(level, &vault.encrypt(nonce, compress(&to_json(record))))
+}
+
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
     from_json(split_level(value)?.1)
 }
@@ -38,10 +53,6 @@ pub fn decrypt<T: DeserializeOwned>(value: &[u8], vault: &Vault) -> Result<T, St
          help: give every controller the same --secrets-key-file, and while that is being \
          replaced, the one before as --old-secrets-key-file",
     )?)
-}
-
-pub fn is_under_old_key(value: &[u8], vault: &Vault) -> bool {
-    split_level(value).is_ok_and(|(_, body)| vault.decrypt_old(body).is_some())
 }
 
 /// The level that wrote `value`, if this build reads it, and the rest of the value.
@@ -68,6 +79,6 @@ fn with_level(level: FormatLevel, body: &[u8]) -> Bytes {
     [format!("v{level} ").as_bytes(), body].concat().into()
 }
 
-fn from_json<T: DeserializeOwned>(json: &[u8]) -> Result<T, String> {
-    serde_json::from_slice(json).map_err(|error| error.to_string())
+fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    serde_json::from_slice(&decompress(body)?).map_err(|error| error.to_string())
 }

@@ -56,11 +56,18 @@ pub struct FaultyMetadata {
     store: Memory,
     pub fault: Mutex<Fault>,
     late: Mutex<Option<Vec<Op>>>,
+    /// Every key and directory that has been read.
+    pub reads: Mutex<Vec<String>>,
 }
 
 impl FaultyMetadata {
     pub fn new(store: Memory) -> Arc<Self> {
-        Arc::new(Self { store, fault: Mutex::new(Fault::None), late: Mutex::default() })
+        Arc::new(Self {
+            store,
+            fault: Mutex::new(Fault::None),
+            late: Mutex::default(),
+            reads: Mutex::default(),
+        })
     }
 
     fn reach(&self) -> Result<Fault, Error> {
@@ -76,11 +83,13 @@ fn lost() -> Error {
 impl Metadata for FaultyMetadata {
     async fn get(&self, key: &str) -> Result<Option<Versioned>, Error> {
         self.reach()?;
+        self.reads.lock().push(key.to_owned());
         self.store.get(key).await
     }
 
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
         self.reach()?;
+        self.reads.lock().push(dir.to_owned());
         self.store.list(dir).await
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::fakes::Fault;
 use crate::rig::{Rig, until};
 
-fn start(name: &str) -> Command {
+pub fn start(name: &str) -> Command {
     Command::Start(Start { app: "chat".into(), name: name.into(), ..Start::default() })
 }
 
@@ -21,7 +21,7 @@ fn deploy(module: &str) -> Command {
     Command::Deploy(App { manifest, module: ModuleHash(module.into()) })
 }
 
-async fn prepare(handle: &Handle, executors: usize) {
+pub async fn prepare(handle: &Handle, executors: usize) {
     until("executors join", async || handle.status().await.unwrap().executors_up == executors)
         .await;
     handle.command(deploy("m")).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod api;
 mod fakes;
+mod followers;
 mod formats;
 mod heartbeats;
 mod leadership;

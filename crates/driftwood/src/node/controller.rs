@@ -201,6 +201,7 @@ impl Args {
                 evict_after: Duration::from_millis(self.evict_after_ms),
                 rebalance: !self.no_rebalance,
                 trust_metadata: self.trust_metadata,
+                ..Policy::default()
             },
             vault: self.vault()?,
             network: security.network(),

@@ -99,6 +99,16 @@ impl Metadata for Files {
         self.with_replica(move |replica| Ok(replica.catch_up()?.list(&dir))).await
     }
 
+    async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
+        keys.iter().try_for_each(|key| validate_key(key))?;
+        let keys = keys.to_vec();
+        self.with_replica(move |replica| {
+            let table = replica.catch_up()?;
+            Ok(keys.iter().map(|key| table.get(key)).collect())
+        })
+        .await
+    }
+
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
         validate_commit(&ops)?;
         self.with_replica(move |replica| replica.commit(&ops)).await?

@@ -12,6 +12,8 @@
 //! value. Each creation therefore draws a random *generation*. A [`Version`] is the generation and
 //! the count, and every conditional write checks both, the generation by requiring its child znode
 //! to exist.
+//!
+//! A [guarded](Op::PutGuarded) key needs none of that. Its generation is zero, and it has no child.
 
 use std::num::NonZeroU32;
 
@@ -45,61 +47,101 @@ pub(super) fn decode(data: Vec<u8>, stat: &Stat) -> Result<Versioned, Error> {
     let Some(generation) = data.first_chunk().copied().map(u32::from_be_bytes) else {
         return Err(Error::UnexpectedError(format!("a znode under {ROOT} is not Driftwood's")));
     };
-    Ok(Versioned { value: Bytes::from(data).slice(4..), version: pack(generation, stat.version) })
+    let version = if generation == 0 { Version::GUARDED } else { pack(generation, stat.version) };
+    Ok(Versioned { value: Bytes::from(data).slice(4..), version })
 }
 
 fn pack(generation: u32, count: i32) -> Version {
     Version(u64::from(generation) << 32 | u64::from(count.cast_unsigned()))
 }
 
-#[expect(clippy::cast_possible_truncation, reason = "takes the two halves")]
-fn unpack(version: Version) -> (u32, i32) {
-    ((version.0 >> 32) as u32, (version.0 as u32).cast_signed())
+/// What a key's znodes are expected to be.
+#[derive(Clone, Copy)]
+enum Existing {
+    Guarded,
+    Versioned { generation: u32, count: i32 },
 }
 
-/// Adds `op` to `multi`, and returns the version to answer with if that succeeds.
-///
-/// Every op becomes exactly two steps. Only when it expects an absent key can the first fail
-/// with `NoNode` for want of a directory.
-pub(super) fn add(multi: &mut MultiWriter<'_>, op: &Op) -> Result<Version, Error> {
+#[expect(clippy::cast_possible_truncation, reason = "takes the two halves")]
+fn unpack(version: Version) -> Existing {
+    Existing::Versioned {
+        generation: (version.0 >> 32) as u32,
+        count: (version.0 as u32).cast_signed(),
+    }
+}
+
+/// What an op has become.
+pub(super) struct Added {
+    pub steps: usize,
+    /// What to answer with if they succeed.
+    pub version: Version,
+}
+
+/// Adds `op` to `multi`. Only when it expects an absent key can its first step fail with `NoNode` for
+/// want of a directory.
+pub(super) fn add(multi: &mut MultiWriter<'_>, op: &Op) -> Result<Added, Error> {
     let path = key_path(op.key());
     let generation_path = |generation: u32| format!("{path}/{generation:08x}");
     let data = |generation: u32, value: &[u8]| [&generation.to_be_bytes(), value].concat();
     let persistent = CreateMode::Persistent.with_acls(Acls::anyone_all());
     let existing = match op.expect() {
         Expect::Absent => None,
+        Expect::Version(Version::GUARDED) => Some(Existing::Guarded),
         Expect::Version(version) => Some(unpack(version)),
     };
-    match (op, existing) {
-        (Op::Put { value, .. }, None) => {
-            let generation = rand::random::<NonZeroU32>().get();
+    let new_generation = || rand::random::<NonZeroU32>().get();
+    let (steps, version) = match (op, existing) {
+        (Op::Put { value, .. }, None | Some(Existing::Guarded)) => {
+            if existing.is_some() {
+                multi.add_delete(&path, None)?;
+            }
+            let generation = new_generation();
             multi.add_create(&path, &data(generation, value), &persistent)?;
             multi.add_create(&generation_path(generation), &[], &persistent)?;
-            return Ok(pack(generation, 0));
+            (2 + usize::from(existing.is_some()), pack(generation, 0))
         }
-        (Op::Put { value, .. }, Some((generation, count))) => {
+        (Op::Put { value, .. }, Some(Existing::Versioned { generation, count })) => {
             multi.add_check_version(&generation_path(generation), 0)?;
             multi.add_set_data(&path, &data(generation, value), Some(count))?;
-            return Ok(pack(generation, count.wrapping_add(1)));
+            (2, pack(generation, count.wrapping_add(1)))
+        }
+        (Op::PutGuarded { value, .. }, None) => {
+            multi.add_create(&path, &data(0, value), &persistent)?;
+            (1, Version::GUARDED)
+        }
+        (Op::PutGuarded { value, .. }, Some(Existing::Guarded)) => {
+            multi.add_set_data(&path, &data(0, value), None)?;
+            (1, Version::GUARDED)
+        }
+        (Op::PutGuarded { value, .. }, Some(Existing::Versioned { generation, count })) => {
+            multi.add_delete(&generation_path(generation), None)?;
+            multi.add_set_data(&path, &data(0, value), Some(count))?;
+            (2, Version::GUARDED)
         }
         // ZooKeeper has no test for absence but to create.
         (Op::Check { .. } | Op::Delete { .. }, None) => {
             multi.add_create(&path, &[], &persistent)?;
             multi.add_delete(&path, None)?;
+            (2, Version::NONE)
         }
-        (Op::Check { .. }, Some((generation, count))) => {
+        (Op::Check { .. }, Some(Existing::Guarded)) => {
+            multi.add_check_version(&path, -1)?;
+            (1, Version::NONE)
+        }
+        (Op::Check { .. }, Some(Existing::Versioned { generation, count })) => {
             multi.add_check_version(&generation_path(generation), 0)?;
             multi.add_check_version(&path, count)?;
+            (2, Version::NONE)
         }
-        (Op::Delete { .. }, Some((generation, count))) => {
+        (Op::Delete { .. }, Some(Existing::Guarded)) => {
+            multi.add_delete(&path, None)?;
+            (1, Version::NONE)
+        }
+        (Op::Delete { .. }, Some(Existing::Versioned { generation, count })) => {
             multi.add_delete(&generation_path(generation), None)?;
             multi.add_delete(&path, Some(count))?;
+            (2, Version::NONE)
         }
-    }
-    Ok(Version::NONE)
-}
-
-/// The op that a step of the multi came from.
-pub(super) fn op_of_step(ops: &[Op], step: usize) -> Option<&Op> {
-    ops.get(step / 2)
+    };
+    Ok(Added { steps, version })
 }

@@ -61,6 +61,19 @@ impl ZooKeeper {
         })
     }
 
+    /// Each request has a time limit of its own, since there may be any number of keys. They all go
+    /// to the server of `client`, which has passed a barrier.
+    async fn read_values(
+        &self,
+        client: &Client,
+        keys: &[String],
+    ) -> Result<Vec<Option<Versioned>>, Error> {
+        let read = |keys| self.session.supervise(client, get_many(client, keys));
+        let reads: Vec<_> = keys.chunks(KEYS_PER_READ).map(read).collect();
+        let found = stream::iter(reads).buffered(READS_IN_FLIGHT).try_concat().await;
+        found.map_err(|error| unavailable(&error))
+    }
+
     /// Runs `read` behind a barrier, again and again until it succeeds or the timeout passes.
     async fn read<T, F>(&self, read: impl Fn(Client) -> F) -> Result<T, Error>
     where
@@ -92,12 +105,19 @@ impl Metadata for ZooKeeper {
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
         validate_key(dir)?;
         let (client, keys) = self.read(|client| list_keys(client, dir)).await?;
-        // Each request has a time limit of its own, since a listing may be of any size. They all go
-        // to the server that has passed the barrier.
-        let read = |keys| self.session.supervise(&client, get_many(&client, keys));
-        let reads: Vec<_> = keys.chunks(KEYS_PER_READ).map(read).collect();
-        let found = stream::iter(reads).buffered(READS_IN_FLIGHT).try_concat().await;
-        found.map_err(|error| unavailable(&error))
+        let found = self.read_values(&client, &keys).await?;
+        Ok(keys.into_iter().zip(found).filter_map(|(key, found)| Some((key, found?))).collect())
+    }
+
+    async fn list_keys(&self, dir: &str) -> Result<Vec<String>, Error> {
+        validate_key(dir)?;
+        Ok(self.read(|client| list_keys(client, dir)).await?.1)
+    }
+
+    async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
+        keys.iter().try_for_each(|key| validate_key(key))?;
+        let client = self.read(|client| std::future::ready(Ok(client))).await?;
+        self.read_values(&client, keys).await
     }
 
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
@@ -140,16 +160,16 @@ async fn list_keys(client: Client, dir: &str) -> Result<(Client, Vec<String>), Z
     Ok((client, names.iter().map(|name| format!("{dir}/{name}")).collect()))
 }
 
-async fn get_many(client: &Client, keys: &[String]) -> Result<Vec<(String, Versioned)>, ZkError> {
+async fn get_many(client: &Client, keys: &[String]) -> Result<Vec<Option<Versioned>>, ZkError> {
     let mut multi = client.new_multi_reader();
     keys.iter().try_for_each(|key| multi.add_get_data(&layout::key_path(key)))?;
     let mut found = Vec::with_capacity(keys.len());
     for (key, result) in keys.iter().zip(multi.commit().await?) {
         match result {
             MultiReadResult::Data { data, stat } => {
-                found.push((key.clone(), layout::decode(data, &stat)?));
+                found.push(Some(layout::decode(data, &stat)?));
             }
-            MultiReadResult::Error { err: ZkError::NoNode } => {}
+            MultiReadResult::Error { err: ZkError::NoNode } => found.push(None),
             other => return Err(ZkError::UnexpectedError(format!("{key} read as {other:?}"))),
         }
     }
@@ -160,14 +180,21 @@ async fn get_many(client: &Client, keys: &[String]) -> Result<Vec<(String, Versi
 async fn commit(client: &Client, ops: &[Op]) -> Result<Option<Vec<Version>>, ZkError> {
     loop {
         let mut multi = client.new_multi_writer();
-        let versions =
-            ops.iter().map(|op| layout::add(&mut multi, op)).collect::<Result<_, _>>()?;
+        // Each op's first step.
+        let (mut versions, mut first_steps, mut steps) = (Vec::new(), Vec::new(), 0);
+        for op in ops {
+            let added = layout::add(&mut multi, op)?;
+            versions.push(added.version);
+            first_steps.push(steps);
+            steps += added.steps;
+        }
         let (step, error) = match multi.commit().await {
             Ok(_) => return Ok(Some(versions)),
             Err(MultiWriteError::RequestFailed { source }) => return Err(source),
             Err(MultiWriteError::OperationFailed { index, source }) => (index, source),
         };
-        let expected_absent = layout::op_of_step(ops, step).map(Op::expect) == Some(Expect::Absent);
+        let failed = first_steps.iter().rposition(|first| *first <= step).map(|index| &ops[index]);
+        let expected_absent = failed.map(Op::expect) == Some(Expect::Absent);
         match error {
             ZkError::NoNode if expected_absent => create_dirs(client, ops).await?,
             ZkError::NoNode | ZkError::NodeExists | ZkError::BadVersion => return Ok(None),

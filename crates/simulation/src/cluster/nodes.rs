@@ -98,7 +98,11 @@ impl Cluster {
             control_listen: format!("{host}:1"),
             advertise: host.to_string(),
             api_url: format!("http://{host}"),
-            policy: Policy::default(),
+            // With so few, a new leader gives orders before it has asked about every program, as in a large cluster.
+            policy: Policy {
+                restated_per_tick: if crate::world::chance::one_in(2) { 1 } else { usize::MAX },
+                ..Policy::default()
+            },
             vault: guest::vault(),
             network: Arc::new(Tcp),
             rng: StdRng::seed_from_u64(chance::bits()),

@@ -47,6 +47,15 @@ impl Contract for Metadata {
         self.call(move |table| at_once(table.list(&dir))).await
     }
 
+    async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
+        // In two calls, since it is no snapshot.
+        let mut found = Vec::new();
+        for keys in keys.chunks(keys.len() / 2 + 1).map(<[String]>::to_vec) {
+            found.extend(self.call(move |table| at_once(table.get_many(&keys))).await?);
+        }
+        Ok(found)
+    }
+
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
         for (dir, moment) in [("programs/", Moment::SavesProgram), ("logs/", Moment::ChangesChain)]
         {

@@ -24,6 +24,11 @@ impl Heartbeats {
         Self { verifier, has_heartbeat: false, missed_ticks: 1 }
     }
 
+    /// The executor signs with this key already, since we gave it one as a follower.
+    pub fn go_on_from(&mut self, verifier: HeartbeatVerifier) {
+        self.verifier = verifier;
+    }
+
     /// Vitals are too rare to keep an executor alive, so more are asked for after one empty tick.
     fn are_arriving(&self) -> bool {
         self.missed_ticks == 0

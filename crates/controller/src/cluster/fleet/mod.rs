@@ -77,8 +77,11 @@ impl Fleet {
         self.executors.values_mut()
     }
 
-    /// Call it before any program names the executor.
-    pub fn add_executor(&mut self, executor: Executor) {
+    /// Call it before any program names the executor. One that is here already keeps its site and its duties.
+    pub fn add_executor(&mut self, mut executor: Executor) {
+        if let Some(known) = self.executors.remove(&executor.boot) {
+            (executor.site, executor.duties) = (known.site, known.duties);
+        }
         self.executors.insert(executor.boot, executor);
         self.measure_extent();
     }
@@ -194,6 +197,10 @@ impl Fleet {
         self.next_id
     }
 
+    pub fn raise_next_id(&mut self, to: ProgramId) {
+        self.next_id = self.next_id.max(to);
+    }
+
     pub fn names(&self) -> &BTreeMap<String, ProgramId> {
         &self.names
     }
@@ -272,7 +279,10 @@ impl Fleet {
 
     pub fn remove_program(&mut self, id: ProgramId) -> Option<Program> {
         let program = self.programs.remove(&id).or_else(|| self.packed.remove(id))?;
-        self.names.remove(&program.spec.name);
+        // A follower may have read the next program of that name first.
+        if self.names.get(&program.spec.name) == Some(&id) {
+            self.names.remove(&program.spec.name);
+        }
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
     }

@@ -124,7 +124,10 @@ impl<'a> Holders<'a> {
     }
 
     fn has_failed(&self, it: &Standby) -> bool {
-        it.holding == Holding::Unable || (!it.is_ready() && self.now >= it.since + PATIENCE)
+        // A follower has known of it for long, but has heard no report.
+        let since =
+            self.fleet.executor(it.host).map_or(it.since, |host| it.since.max(host.joined_at));
+        it.holding == Holding::Unable || (!it.is_ready() && self.now >= since + PATIENCE)
     }
 
     fn is_any_awaited(&self) -> bool {

@@ -75,8 +75,8 @@ fn long_computations_during_an_outage_of_the_store_add_only_so_many_spans() {
 #[test]
 fn a_record_that_fits_in_no_commit_holds_up_no_other() {
     let mut world = World::with_programs(2, 2, 2);
-    let layers = (0..30_000)
-        .map(|serial| Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: 1 })
+    let layers = (0..130_000)
+        .map(|serial| Layer { epoch: Epoch(1), serial, tag: Tag(rand::random()), bytes: 1 })
         .collect();
     let (incarnation, checkpoint) = (world.incarnation("p0"), Checkpoint { layers, chunks: 1 });
     let report = Report::Checkpointed { incarnation, checkpoint, from: Position(0) };
@@ -87,7 +87,7 @@ fn a_record_that_fits_in_no_commit_holds_up_no_other() {
     world.kill(&[&world.owner("p1")]);
     world.pass(secs(2));
     assert_eq!(world.state("p1"), ProgramState::Running);
-    (30_000..30_002).for_each(|serial| _ = world.checkpoint("p0", &[serial]));
+    (130_000..130_002).for_each(|serial| _ = world.checkpoint("p0", &[serial]));
     world.pass(secs(2));
     assert!(!world.has_problem("no room in one commit"));
 }

@@ -1,10 +1,10 @@
 use driftwood_protocol::audit::Object;
-use driftwood_protocol::{KeyId, KeyRing};
+use driftwood_protocol::{KeyId, KeyRing, Term};
 
 use super::world::*;
 use crate::Vault;
 use crate::cluster::{Census, Command};
-use crate::records::Records;
+use crate::records::decrypt;
 use crate::view::{KeyState, RefusalKind};
 
 /// The newest key that the executor has been sent, and the one that it has been told to write with.
@@ -14,7 +14,7 @@ fn told(world: &World, executor: &str) -> (u64, u64) {
 }
 
 fn saved(world: &World) -> KeyRing {
-    Records::decode(&world.metadata, &world.vault).unwrap().keys.unwrap()
+    decrypt(&world.metadata["cluster/keys"], &world.vault).unwrap()
 }
 
 /// Retires what can be, if the stores hold `census`, and returns the keys that are left.
@@ -127,7 +127,7 @@ fn a_census_that_fails_is_reported_and_retires_nothing() {
 fn nobody_leads_a_cluster_that_has_lost_its_keys() {
     let mut world = World::with_programs(3, 3, 3);
     world.metadata.remove("cluster/keys");
-    let refusal = Records::decode(&world.metadata, &world.vault).unwrap_err().to_string();
+    let refusal = world.follow(Term(2)).follower.check().unwrap_err().to_string();
     assert!(refusal.contains("`cluster/keys`") && refusal.contains("backup"), "{refusal}");
 }
 
@@ -143,6 +143,8 @@ fn every_record_is_moved_to_a_new_key_file_and_status_says_so_until_then() {
     world.is_metadata_down = false;
     world.pass(secs(1));
     assert!(!world.has_problem("records"));
-    let records = Records::decode(&world.metadata, &Vault::new(b"new")).unwrap();
-    assert_eq!((records.programs.len(), records.apps.len(), records.keys), (300, 1, Some(ring)));
+    world.vault = Vault::new(b"new");
+    world.elect();
+    let read = (world.cluster.fleet.programs().len(), world.cluster.apps().len(), saved(&world));
+    assert_eq!(read, (300, 1, ring));
 }

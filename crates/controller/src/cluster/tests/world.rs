@@ -14,6 +14,7 @@ use driftwood_protocol::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::following::{Following, derived};
 use super::node::Node;
 use crate::cluster::*;
 use crate::custody::{Custody, Raise};
@@ -58,6 +59,10 @@ pub struct World {
     pub has_stopped: bool,
     pub replies: BTreeMap<RequestId, Result<Answer, Refusal>>,
 
+    /// What the next leader has heard as a follower.
+    pub heard: Vec<Heard>,
+
+    following: Following,
     inputs: VecDeque<Input>,
     session_names: BTreeMap<SessionId, String>,
     held_commit: Option<Vec<Write>>,
@@ -87,9 +92,17 @@ impl World {
     /// Executors `e0`, `e1`… dealt over racks, anchors `a0` and `a1`, and an app `chat`.
     pub fn new(executors: usize, racks: usize) -> Self {
         let (now, vault) = (secs(1_000_000), Vault::new(b"key"));
-        let leader = leader(Term(1), FormatRange::SUPPORTED, &vault);
+        let follow = |term| {
+            Following::new(
+                leader(Term(term), FormatRange::SUPPORTED, &vault),
+                &BTreeMap::new(),
+                now,
+            )
+        };
         let mut world = Self {
-            cluster: Cluster::new(leader, Records::default(), now),
+            cluster: follow(1).follower.take_over(Term(1), FormatLevel::NEWEST, Vec::new(), now),
+            following: follow(2),
+            heard: Vec::new(),
             now,
             nodes: BTreeMap::new(),
             metadata: BTreeMap::new(),
@@ -188,14 +201,27 @@ impl World {
         self.run_until_idle();
     }
 
+    /// A controller that has just read the records, and would lead in `term`.
+    pub fn follow(&self, term: Term) -> Following {
+        Following::new(leader(term, self.formats, &self.vault), &self.metadata, self.now)
+    }
+
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
-        let records = Records::decode(&self.metadata, &self.vault).unwrap();
-        self.cluster = Cluster::new(
-            leader(self.cluster.leader.term.next(), self.formats, &self.vault),
-            records,
-            self.now,
-        );
+        let (term, level) = (self.cluster.leader.term.next(), FormatLevel::NEWEST);
+        let next = self.follow(term.next());
+        let (warm, cold) =
+            (std::mem::replace(&mut self.following, next), self.follow(term).follower);
+        cold.check().unwrap();
+        let Leader { formats, vault, .. } = &self.cluster.leader;
+        let is_alike = (*formats, vault.fingerprint()) == (self.formats, self.vault.fingerprint());
+        self.cluster = cold.take_over(term, level, Vec::new(), self.now);
+        if is_alike && warm.has_seen(&self.metadata) {
+            let mut warm =
+                warm.follower.take_over(term, level, std::mem::take(&mut self.heard), self.now);
+            assert_eq!(derived(&mut warm), derived(&mut self.cluster));
+            self.cluster = warm;
+        }
         self.held_commit = None;
         self.held_seals.clear();
         self.inputs.clear();
@@ -305,6 +331,7 @@ impl World {
                 None => self.metadata.remove(&path),
             };
         }
+        self.following.read(writes.iter().map(|it| &it.path), &self.metadata, self.now);
         self.commits.extend((!writes.is_empty()).then_some(writes));
         self.inputs.push_back(Input::Committed);
     }

@@ -4,24 +4,31 @@
 //! read the lease gives up without having written anything.
 //!
 //! A read costs a quorum write, so there is none while the leader itself keeps saying that all is well.
+//!
+//! A leader that neither says anything nor renews the lease is replaced in about half a second. One that still
+//! speaks gets longer, since it is only busy or waiting for the metadata store. Both times are counted in reads
+//! that succeeded, so they stretch when this controller or the store is slow too.
+
+mod watcher;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
-use driftwood_net::{Encoding, Network, handshake};
-use driftwood_protocol::control::{Down, Greeting, Up};
+use driftwood_net::Network;
 use driftwood_protocol::timeouts::{
-    CONTROL_DIAL_TIMEOUT, FOLLOWER_CONTACT_MAX, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY,
+    FOLLOWER_CONTACT_MAX, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY, SILENT_LEASE_EXPIRES_AFTER,
 };
-use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
+use driftwood_protocol::{ClusterId, FormatLevel, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
+use self::watcher::{Contacts, LeaderWatcher};
 use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
+use crate::mirror::Target;
 use crate::older_cluster::older_leader;
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
 use crate::{Leadership, Unreadable};
@@ -35,6 +42,26 @@ pub struct Candidate {
     /// Whether a lease in our own name is one that nobody uses: our last process's, or a claim
     /// whose answer was lost. Otherwise we gave it up, and others go first.
     may_reclaim: bool,
+    /// How long a leader may be wholly silent.
+    silence_max: Duration,
+    rng: StdRng,
+}
+
+/// What a campaign and the rest of a follower tell each other.
+pub struct Following<'a> {
+    /// How far the leader is known to have written.
+    pub target: &'a watch::Sender<Target>,
+    /// The cluster's format level, once it is known.
+    pub level: &'a watch::Sender<Option<FormatLevel>>,
+    /// Whether this controller has read the records.
+    pub is_warm: watch::Receiver<bool>,
+}
+
+/// The lease.
+pub struct Won {
+    pub writer: MetadataWriter,
+    /// The controller that led before, if that was another.
+    pub predecessor: Option<Contact>,
 }
 
 /// What has been seen of the lease during one leader's term.
@@ -44,8 +71,7 @@ struct LeaseWatch {
     version: Version,
     /// Only reads that succeed count, so an outage of the store deposes nobody.
     unchanged_for: Duration,
-    /// When the leader last said that all is well.
-    reassured_at: watch::Sender<Option<Instant>>,
+    contacts: watch::Sender<Contacts>,
     /// Ends when the leader is known to be gone.
     watcher: JoinSet<()>,
     is_gone: bool,
@@ -63,11 +89,20 @@ impl LeaseWatch {
                 Some(_) = self.watcher.join_next() => return self.is_gone = true,
                 () = sleep_until(until) => {}
             }
-            let trusted_until = self.reassured_at.borrow().map(|at| at + FOLLOWER_CONTACT_MAX);
+            let trusted_until =
+                self.contacts.borrow().reassured_at.map(|at| at + FOLLOWER_CONTACT_MAX);
             if let Some(later) = trusted_until.filter(|it| *it > until) {
                 (until, self.has_fallen_silent) = (later, true);
             }
         }
+    }
+
+    /// A leader that was never heard may just be behind a firewall.
+    fn is_leader_silent(&self) -> bool {
+        self.contacts
+            .borrow()
+            .heard_at
+            .is_some_and(|at| at.elapsed() >= self.unchanged_for.max(FOLLOWER_CONTACT_MAX))
     }
 
     /// Fails if the lease is being renewed at a level that this build cannot run at. Taking it over
@@ -103,15 +138,26 @@ impl Candidate {
         metadata: Arc<dyn Metadata>,
         network: Arc<dyn Network>,
         leadership: watch::Sender<Leadership>,
+        evict_after: Duration,
+        rng: StdRng,
     ) -> Self {
-        Self { cluster, contact, metadata, network, leadership, may_reclaim: true }
+        // An operator who allows executors a long silence means it for the leader too.
+        let silence_max =
+            evict_after.saturating_mul(2).clamp(SILENT_LEASE_EXPIRES_AFTER, LEASE_EXPIRES_AFTER);
+        Self {
+            cluster,
+            contact,
+            metadata,
+            network,
+            leadership,
+            may_reclaim: true,
+            silence_max,
+            rng,
+        }
     }
 
-    /// Returns once we lead, with the controller that led before if that was another.
-    pub async fn campaign(
-        &mut self,
-        rng: &mut StdRng,
-    ) -> Result<(MetadataWriter, Option<Contact>), Unreadable> {
+    /// Returns once we have the lease.
+    pub async fn campaign(&mut self, following: Following<'_>) -> Result<Won, Unreadable> {
         let mut lease_watch = LeaseWatch::default();
         let mut is_in_outage = false;
         loop {
@@ -133,11 +179,20 @@ impl Candidate {
                     // The claim itself raises a stopped cluster of an older release.
                     let format =
                         format.map_or(FormatLevel::NEWEST, |it| it.max(FormatLevel::OLDEST));
-                    if found.as_ref().is_none_or(|found| self.is_vacant(found, &mut lease_watch))
-                        && let Some(writer) = self.claim(found.as_ref(), format, rng.random()).await
+                    following.level.send_replace(Some(format));
+                    following.target.send_replace(Target::AtLeast(
+                        found.as_ref().map_or(0, |(lease, _)| lease.changes),
+                    ));
+                    if found
+                        .as_ref()
+                        .is_none_or(|found| self.is_vacant(found, &mut lease_watch, &following))
+                        && let Some(writer) = self.claim(found.as_ref(), format).await
                     {
-                        let predecessor = found.map(|(lease, _)| lease.holder);
-                        return Ok((writer, predecessor.filter(|it| it.name != self.contact.name)));
+                        self.leadership.send_replace(Leadership::Unknown);
+                        let predecessor = found
+                            .map(|(lease, _)| lease.holder)
+                            .filter(|it| it.name != self.contact.name);
+                        return Ok(Won { writer, predecessor });
                     }
                 }
                 Err(_) => {
@@ -153,6 +208,7 @@ impl Candidate {
         &mut self,
         (lease, version): &(Lease, Version),
         lease_watch: &mut LeaseWatch,
+        following: &Following,
     ) -> bool {
         let is_ours = lease.holder.name == self.contact.name;
         if lease.term != lease_watch.term {
@@ -167,22 +223,25 @@ impl Candidate {
                     api_url,
                     control_address: control_address.clone(),
                 });
-                let (network, name) = (self.network.clone(), self.contact.name.clone());
-                let reassured_at = lease_watch.reassured_at.clone();
-                lease_watch.watcher.spawn(watch_leader(
-                    network,
-                    self.cluster,
-                    control_address,
-                    name,
-                    reassured_at,
-                ));
+                let watcher = LeaderWatcher {
+                    network: self.network.clone(),
+                    cluster: self.cluster,
+                    address: control_address,
+                    name: self.contact.name.clone(),
+                    contacts: lease_watch.contacts.clone(),
+                    target: following.target.clone(),
+                };
+                lease_watch.watcher.spawn(watcher.run());
             }
         }
         let unchanged_for = lease_watch.handle_read(*version);
         if is_ours {
             self.may_reclaim || unchanged_for >= 2 * LEASE_EXPIRES_AFTER
         } else {
-            lease_watch.is_gone || unchanged_for >= LEASE_EXPIRES_AFTER
+            let is_lost = lease_watch.is_gone
+                || (unchanged_for >= self.silence_max && lease_watch.is_leader_silent());
+            // One that would have to read every record lets another go first.
+            (is_lost && *following.is_warm.borrow()) || unchanged_for >= LEASE_EXPIRES_AFTER
         }
     }
 
@@ -190,11 +249,12 @@ impl Candidate {
         &mut self,
         old: Option<&(Lease, Version)>,
         format: FormatLevel,
-        nonce: u64,
     ) -> Option<MetadataWriter> {
         let term = old.map_or(Term(0), |(lease, _)| lease.term).next();
         let checksum = old.and_then(|(lease, _)| lease.checksum);
-        let lease = Lease { term, holder: self.contact.clone(), nonce, serial: 0, checksum };
+        let (nonce, changes) = (self.rng.random(), old.map_or(0, |(lease, _)| lease.changes));
+        let lease =
+            Lease { term, holder: self.contact.clone(), nonce, serial: 0, checksum, changes };
         let expect = old.map(|&(_, version)| version).into();
         let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(format, &lease), expect };
         let outcome = within(CALL_TIMEOUT, self.metadata.commit(vec![put])).await;
@@ -212,74 +272,4 @@ fn decode(found: &Versioned) -> Result<((Lease, Version), FormatLevel), Unreadab
     let unreadable = |problem| Unreadable { path: LEASE_KEY.to_owned(), problem };
     let (format, _) = split_level(&found.value).map_err(unreadable)?;
     Ok(((records::decode(&found.value).map_err(unreadable)?, found.version), format))
-}
-
-/// Returns once a leader that has answered before rejects our connection. One that never answered
-/// may just be behind a firewall, and the two of us would then take the lease from each other in
-/// turn.
-async fn watch_leader(
-    network: Arc<dyn Network>,
-    cluster: ClusterId,
-    address: String,
-    name: String,
-    reassured_at: watch::Sender<Option<Instant>>,
-) {
-    let mut has_answered = false;
-    loop {
-        match follow(&*network, cluster, &address, &name, &reassured_at).await {
-            FollowOutcome::Answered => has_answered = true,
-            FollowOutcome::Rejected if has_answered => return,
-            FollowOutcome::Rejected | FollowOutcome::Unanswered => sleep(LEASE_POLL_EVERY).await,
-        }
-    }
-}
-
-enum FollowOutcome {
-    Answered,
-    Rejected,
-    Unanswered,
-}
-
-/// Answers the leader's heartbeats for as long as they come.
-async fn follow(
-    network: &dyn Network,
-    cluster: ClusterId,
-    address: &str,
-    name: &str,
-    reassured_at: &watch::Sender<Option<Instant>>,
-) -> FollowOutcome {
-    let socket = match timeout(CONTROL_DIAL_TIMEOUT, network.connect(address)).await {
-        Ok(Ok(socket)) => socket,
-        Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
-            return FollowOutcome::Rejected;
-        }
-        _ => return FollowOutcome::Unanswered,
-    };
-    let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED);
-    let (mut inbound, mut outbound) = match timeout(CONTROL_DIAL_TIMEOUT, greeted).await {
-        Ok(Ok(channel)) => channel,
-        Ok(Err(_)) => return FollowOutcome::Rejected,
-        Err(_) => return FollowOutcome::Unanswered,
-    };
-    outbound.push(&Greeting::Follower(cluster, name.to_owned(), FormatRange::SUPPORTED));
-    let mut has_answered = false;
-    loop {
-        let heartbeat = async {
-            outbound.flush().await?;
-            inbound.recv::<Down<()>>().await
-        };
-        match timeout(CONTROL_DIAL_TIMEOUT, heartbeat).await {
-            Ok(Ok(Down::Message(()))) => _ = reassured_at.send_replace(Some(Instant::now())),
-            Ok(Ok(Down::Cluster(theirs))) if theirs == cluster => {}
-            // Our leader has left that address.
-            Ok(Ok(Down::Cluster(_))) => return FollowOutcome::Rejected,
-            Ok(Ok(_)) => {
-                has_answered = true;
-                outbound.push(&Up::Message(()));
-            }
-            _ if has_answered => return FollowOutcome::Answered,
-            Ok(Err(_)) => return FollowOutcome::Rejected,
-            Err(_) => return FollowOutcome::Unanswered,
-        }
-    }
 }

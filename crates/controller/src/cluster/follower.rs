@@ -1,0 +1,326 @@
+//! A leader's state, built from the records and kept current by a controller that does not lead yet.
+//!
+//! All that grows with the number of programs is done here, a record at a time. [`Follower::take_over`] then
+//! has work only for each node, and for what the last leader left unfinished.
+//!
+//! Records come in any order, and one may be newer than another that it refers to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::control::{Hello, Role};
+use driftwood_protocol::heartbeat::HeartbeatVerifier;
+use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, ProgramId, Tag, Term};
+use rand::Rng;
+
+use super::audit::Audit;
+use super::events::Events;
+use super::fleet::{Executor, Program};
+use super::housekeeping::Housekeeping;
+use super::keys::Keys;
+use super::policies::rebalancing::Rebalancer;
+use super::secrets::ClusterSecrets;
+use super::settings::ClusterSettings;
+use super::unsaved::{Outdated, Unsaved};
+use super::{Cluster, Leader};
+use crate::Unreadable;
+use crate::detector::Detector;
+use crate::records::{BootRecord, Key, Record, Secrets, Settings, Stored};
+use crate::view::Cause;
+
+pub struct Follower {
+    /// It is given no input, and its outputs go nowhere.
+    cluster: Cluster,
+    keys: Option<KeyRing>,
+    secrets: Option<Secrets>,
+    settings: Settings,
+    damage: BTreeMap<Subject, Vec<Object>>,
+    /// Programs whose owners had ended, or were not known, when they were read.
+    ownerless: BTreeMap<ProgramId, Program>,
+    /// Programs that may be gone while children or an access name them, or whose secrets may not have been
+    /// passed down. A family's records are saved in several commits, between which a leader may die.
+    loose_ends: BTreeSet<ProgramId>,
+    /// Those that have changed since it last caught up, which is when it looks for loose ends.
+    unchecked: BTreeSet<ProgramId>,
+    /// Why each of these paths cannot be decoded.
+    unreadable: BTreeMap<String, String>,
+    outdated: Outdated,
+    has_caught_up: bool,
+}
+
+/// What a controller has heard from one executor while it followed.
+pub struct Heard {
+    pub boot: Boot,
+    pub verifier: HeartbeatVerifier,
+    /// Since the last heartbeat.
+    pub silence: Duration,
+}
+
+impl Follower {
+    /// The term and the level of `leader` do not count yet.
+    pub fn new(leader: Leader, now: Duration) -> Self {
+        Self {
+            cluster: Cluster::new(leader, now),
+            keys: None,
+            secrets: None,
+            settings: Settings::default(),
+            damage: BTreeMap::new(),
+            ownerless: BTreeMap::new(),
+            loose_ends: BTreeSet::new(),
+            unchecked: BTreeSet::new(),
+            unreadable: BTreeMap::new(),
+            outdated: Outdated::default(),
+            has_caught_up: false,
+        }
+    }
+
+    /// A record that cannot be decoded counts as absent, and is remembered as unreadable.
+    pub fn handle_record(&mut self, now: Duration, key: Key, stored: Stored) {
+        self.cluster.now = now;
+        let vault = &self.cluster.leader.vault;
+        match stored.decode(key.clone(), vault) {
+            Ok(record) => {
+                self.unreadable.remove(&key.path());
+                self.outdated.note(key, stored.is_under_old_key(vault), stored.is_bulky());
+                self.apply(record);
+            }
+            Err(problem) => {
+                self.handle_record(now, key.clone(), Stored::NOTHING);
+                self.unreadable.insert(key.path(), problem);
+            }
+        }
+    }
+
+    /// `path` names no record. Other parts of the controller keep theirs in `cluster`.
+    pub fn handle_stray(&mut self, path: String, exists: bool) {
+        match exists && !path.starts_with("cluster/") {
+            true => self.unreadable.insert(path, "no record has such a name".into()),
+            false => self.unreadable.remove(&path),
+        };
+    }
+
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::DataKeys(ring) => self.keys = ring,
+            Record::Secrets(secrets) => self.secrets = secrets,
+            Record::NextId(id) => self.cluster.fleet.raise_next_id(id.unwrap_or_default()),
+            Record::Settings(settings) => self.settings = settings.unwrap_or_default(),
+            Record::Boot(boot, record) => self.replace_boot(boot, record),
+            Record::App(name, app) => self.cluster.apps.handle_stored(&name, app),
+            Record::Access(id, access) => {
+                self.cluster.accesses.handle_stored(id, access);
+                self.unchecked.insert(id);
+            }
+            Record::Program(id, found) => {
+                self.replace_program(id, found.map(|it| Program::found(it.0, it.1)))
+            }
+            Record::Damage(subject, Some(objects)) => _ = self.damage.insert(subject, objects),
+            Record::Damage(subject, None) => _ = self.damage.remove(&subject),
+        }
+        self.cluster.outputs.clear();
+    }
+
+    fn replace_boot(&mut self, boot: Boot, record: Option<BootRecord>) {
+        let Cluster { membership, fleet, leader, now, .. } = &mut self.cluster;
+        membership.handle_stored(boot, record);
+        let hello = membership.hello(boot).filter(|it| it.role == Role::Executor);
+        if let Some(hello) =
+            hello.filter(|_| membership.is_live(boot) && fleet.executor(boot).is_none())
+        {
+            fleet.add_executor(Executor::new(hello, leader.rng.random(), *now));
+        }
+    }
+
+    fn replace_program(&mut self, id: ProgramId, program: Option<Program>) {
+        let cluster = &mut self.cluster;
+        let before = cluster.fleet.program(id).map(Program::incarnation);
+        self.ownerless.remove(&id);
+        cluster.unload_program(id);
+        let parent = program.as_ref().and_then(|it| Some(it.record.child_of.as_ref()?.parent));
+        self.unchecked.extend(parent);
+        if self.has_caught_up {
+            self.unchecked.insert(id);
+        }
+        let Some(program) = program else { return };
+        match program.record.owner() {
+            Some(owner) if cluster.fleet.executor(owner).is_none() => {
+                _ = self.ownerless.insert(id, program)
+            }
+            owner => {
+                if let Some(owner) =
+                    owner.filter(|_| self.has_caught_up && before != Some(program.incarnation()))
+                {
+                    cluster.restatements.handle_assigned(owner, id, cluster.now);
+                }
+                cluster.add_program(program);
+            }
+        }
+    }
+
+    /// It has been given every record that is known to have changed.
+    pub fn handle_caught_up(&mut self, now: Duration) {
+        let cluster = &mut self.cluster;
+        for id in std::mem::take(&mut self.unchecked) {
+            match cluster.is_loose_end(id) {
+                true => self.loose_ends.insert(id),
+                false => self.loose_ends.remove(&id),
+            };
+            cluster.retirements.handle_change(id, &cluster.fleet);
+            cluster.fleet.pack();
+        }
+        if !std::mem::replace(&mut self.has_caught_up, true) {
+            cluster.retirements.handle_first_reading(&cluster.fleet);
+        }
+        let is_gone = |it: &&Executor| !cluster.membership.is_live(it.boot) && it.is_empty();
+        for boot in
+            Vec::from_iter(cluster.fleet.executors().values().filter(is_gone).map(|it| it.boot))
+        {
+            cluster.fleet.remove_executor(boot);
+        }
+        cluster.now = now;
+    }
+
+    /// Fails if a record is unreadable without which no controller can lead.
+    pub fn check(&self) -> Result<(), Unreadable> {
+        if let Some((path, problem)) =
+            self.unreadable.iter().find(|(it, _)| it.starts_with("cluster/"))
+        {
+            return Err(Unreadable { path: path.clone(), problem: problem.clone() });
+        }
+        // Both are in a cluster's first commit. With new keys, every checkpoint would look corrupt.
+        if self.secrets.is_some() && self.keys.is_none() {
+            let problem = "it is missing, and no checkpoint can be decrypted without it\n\
+                           help: restore it from a backup of the metadata store";
+            return Err(Unreadable { path: Key::DataKeys.path(), problem: problem.into() });
+        }
+        Ok(())
+    }
+
+    pub fn can_read_all(&self) -> bool {
+        self.unreadable.is_empty()
+    }
+
+    pub fn boots(&self) -> &BTreeMap<Boot, BootRecord> {
+        self.cluster.membership.saved_boots()
+    }
+
+    /// Begins to lead. It must have caught up with the last leader, and have passed [`Self::check`].
+    pub fn take_over(
+        self,
+        term: Term,
+        format: FormatLevel,
+        heard: Vec<Heard>,
+        now: Duration,
+    ) -> Cluster {
+        let mut cluster = self.cluster;
+        (cluster.leader.term, cluster.leader.format) = (term, format);
+        (cluster.now, cluster.elected_at) = (now, now);
+        cluster.settings = ClusterSettings::new(self.settings, format, now);
+        cluster.keys = Keys::new(self.keys, &mut cluster.leader);
+        if let Some(secrets) = self.secrets {
+            cluster.secrets = ClusterSecrets::new(secrets);
+        }
+        cluster.unreadable =
+            self.unreadable.iter().map(|(path, why)| format!("`{path}` ({why})")).collect();
+        cluster.unsaved = Unsaved::new(self.outdated, now);
+        cluster.begin_term();
+        cluster.inherit_nodes(self.ownerless.into_values().collect());
+        if !heard.is_empty() {
+            cluster.detector.expect_anchors();
+        }
+        heard.into_iter().for_each(|it| cluster.inherit_heartbeats(it));
+        cluster.restatements.begin(cluster.fleet.executors().keys().copied(), now);
+        cluster.retirements.inherit(&cluster.fleet, cluster.unreadable.is_empty(), now);
+        cluster.tie_up(&self.loose_ends);
+        self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
+        cluster
+    }
+}
+
+impl Cluster {
+    /// Starts the parts that count time from the election.
+    fn begin_term(&mut self) {
+        let (now, rng) = (self.now, &mut self.leader.rng);
+        let scrubbed = ProgramId(rng.random_range(0..self.fleet.next_id().0));
+        self.audit = Audit::new(now, (scrubbed.0 > 0).then_some(Subject::Program(scrubbed)));
+        self.housekeeping = Housekeeping::new(now, Tag(rng.random()));
+        self.detector = Detector::new(self.leader.policy.evict_after, now);
+        self.policies.rebalancer = Rebalancer::new(now);
+        self.events = Events::default();
+
+        self.record_event(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
+        self.use_keys();
+        self.unsaved.urgently(Key::DataKeys);
+        self.unsaved.urgently(Key::Secrets);
+        self.unsaved.urgently(Key::Settings);
+        self.settings.handle_controller(
+            self.leader.name.clone(),
+            self.leader.formats,
+            &mut self.unsaved,
+        );
+    }
+
+    /// Watches the nodes that live, and finishes the evictions that the last leader began.
+    fn inherit_nodes(&mut self, ownerless: Vec<Program>) {
+        let live = self.membership.saved_boots().values().filter(|it| it.ended_at_ms.is_none());
+        let live =
+            BTreeMap::from_iter(live.filter_map(|it| it.hello.clone()).map(|it| (it.boot, it)));
+        live.values().for_each(|hello| self.add_node(hello));
+
+        let owners = ownerless.iter().filter_map(|it| it.record.owner());
+        let named = owners.chain(self.fleet.executors().keys().copied());
+        let ended = BTreeSet::from_iter(named.filter(|boot| !live.contains_key(boot)));
+        ended.iter().for_each(|&boot| self.add_node(&self.hello_of_ended(boot)));
+        ownerless.into_iter().for_each(|program| self.add_program(program));
+        for boot in ended {
+            if self.fleet.executor(boot).is_some_and(|it| it.owned().is_empty()) {
+                self.lose_standby(boot);
+                self.detector.forget(boot);
+                self.fleet.remove_executor(boot);
+            } else {
+                self.evict(boot, Cause::Inherited);
+            }
+        }
+    }
+
+    /// An operator may have had the node forgotten.
+    fn hello_of_ended(&self, boot: Boot) -> Hello {
+        let known = self.membership.hello(boot).cloned();
+        let (name, rack) = known.map_or((boot.to_string(), String::new()), |it| (it.name, it.rack));
+        let formats = FormatRange::only(self.leader.format);
+        Hello { cluster: None, name, rack, zone: None, boot, role: Role::Executor, formats }
+    }
+
+    fn inherit_heartbeats(&mut self, Heard { boot, verifier, silence }: Heard) {
+        if let Some(executor) = self.fleet.executor_mut(boot) {
+            executor.heartbeats.go_on_from(verifier);
+            self.detector.inherit(boot, silence);
+        }
+    }
+
+    /// Whether [`Self::tie_up`] would change anything for this program.
+    fn is_loose_end(&self, id: ProgramId) -> bool {
+        match self.fleet.contains(id) {
+            true => self.has_secrets_to_pass_down(id),
+            false => {
+                self.families.children(id).next().is_some()
+                    || self.accesses.wanted().contains_key(&id)
+            }
+        }
+    }
+
+    /// Level 1 also stored children without their parents' secrets.
+    fn tie_up(&mut self, loose_ends: &BTreeSet<ProgramId>) {
+        let (mut heirs, gone): (Vec<_>, Vec<_>) =
+            loose_ends.iter().partition(|id| self.fleet.contains(**id));
+        for id in gone {
+            heirs.extend(self.families.handle_removal(id));
+            if self.unreadable.is_empty() {
+                let changed = self.accesses.handle_removal(id);
+                self.save_accesses(changed);
+            }
+        }
+        heirs.into_iter().for_each(|id| self.pass_secrets_down(id));
+    }
+}

@@ -1,0 +1,148 @@
+//! What a new leader does first.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::{Order, Secret};
+use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatVerifier, LogProgress};
+use driftwood_protocol::{FormatLevel, Spec};
+
+use super::world::*;
+use crate::cluster::{Heard, Input, TICK};
+use crate::records::{ProgramRecord, decode, decrypt, encode, encrypt};
+use crate::view::ProgramState;
+
+/// Has the next leader hear every executor, and those that are paused last so long ago.
+fn hear_all(world: &mut World, silence: Duration) {
+    let executors = world.nodes.values().filter(|it| it.is_executor());
+    let heard = executors.map(|it| Heard {
+        boot: it.hello.boot,
+        verifier: HeartbeatVerifier::new(Secret::default()),
+        silence: silence * it.is_paused.into(),
+    });
+    world.heard = heard.collect();
+}
+
+fn orders(world: &World) -> impl Iterator<Item = &Order> {
+    world.nodes.values().flat_map(|it| &it.received)
+}
+
+#[test]
+fn a_rack_that_is_lost_with_the_leader_fails_over_in_one_commit_before_the_rest_is_restated() {
+    let mut world = World::with_programs(8, 4, 8_000);
+    world.pass(secs(5));
+    ["e0", "e4", "a0"].iter().for_each(|it| world.node(it).is_paused = true);
+    hear_all(&mut world, ms(500));
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    world.commits.clear();
+    world.elect();
+    world.pass(3 * TICK);
+
+    assert_eq!(world.evictions().len(), 2);
+    assert_eq!(orders(&world).filter(|it| matches!(it, Order::Assign(_))).count(), 2_000);
+    let programs = world
+        .commits
+        .iter()
+        .map(|it| it.iter().filter(|it| it.path.starts_with("programs/")).count());
+    assert_eq!(programs.max(), Some(2_000));
+    let synced = |world: &World| {
+        orders(world).filter(|it| matches!(it, Order::Sync(it) if it.is_last)).count()
+    };
+    assert!(synced(&world) <= 1);
+    world.pass(secs(3));
+    assert_eq!(synced(&world), 6);
+}
+
+#[test]
+fn an_executor_that_is_slow_to_connect_is_not_evicted_while_it_is_heard_or_if_it_never_was() {
+    for is_heard in [true, false] {
+        let mut world = World::with_programs(4, 4, 4);
+        hear_all(&mut world, Duration::ZERO);
+        let boot = world.node("e0").hello.boot;
+        world.heard.retain(|it| is_heard || it.boot != boot);
+        world.node("e0").is_paused = true;
+        world.elect();
+        for serial in 0..40 {
+            world.input(Input::Heartbeat(Heartbeat::sign(
+                &Secret::default(),
+                boot,
+                serial,
+                LogProgress::default(),
+            )));
+            world.pass(TICK);
+        }
+        assert!(world.evictions().is_empty());
+    }
+}
+
+#[test]
+fn a_follower_that_had_lost_most_executors_evicts_none_for_that() {
+    let mut world = World::with_programs(9, 3, 9);
+    (1..9).for_each(|it| world.node(&format!("e{it}")).is_paused = true);
+    hear_all(&mut world, secs(20));
+    world.elect();
+    world.pass(secs(2));
+    assert!(world.evictions().is_empty());
+}
+
+#[test]
+fn an_assignment_that_the_last_leader_saved_and_never_sent_is_repeated_at_once() {
+    let mut world = World::with_programs(2, 2, 4_100);
+    world.pass(secs(5));
+    world.nodes.values_mut().for_each(|it| it.defers_orders = true);
+    world.start("late").unwrap_err();
+    world.ask(crate::Command::Start(crate::view::Start {
+        app: "chat".into(),
+        name: "later".into(),
+        ..Default::default()
+    }));
+    world.nodes.values_mut().for_each(|it| it.defers_orders = false);
+    world.elect();
+    let runs = |world: &World, name| {
+        let id = world.cluster.inspect(name).unwrap().program.id;
+        world.nodes.values().any(|node| node.running().any(|it| it.program == id))
+    };
+    assert!(runs(&world, "later") && !runs(&world, "late"));
+    world.pass(secs(2));
+    assert!(runs(&world, "late"));
+}
+
+#[test]
+fn records_of_level_1_are_all_rewritten_though_leaders_die_half_way() {
+    let mut world = World::with_programs(3, 3, 2_500);
+    let mut specs = Vec::new();
+    for (path, value) in &mut world.metadata {
+        if path.starts_with("programs/") {
+            *value = encode(FormatLevel::V1, &decode::<ProgramRecord>(value).unwrap());
+        } else if path.starts_with("specs/") {
+            let spec: Spec = decrypt(value, &world.vault).unwrap();
+            *value = encrypt(FormatLevel::V1, &spec, &world.vault, [0; 12]);
+            specs.push((path.clone(), spec));
+        }
+    }
+    let old = |world: &World| world.metadata.values().filter(|it| it.starts_with(b"v1 ")).count();
+    world.elect();
+    world.pass(TICK);
+    assert!((1..5_000).contains(&old(&world)));
+    world.is_metadata_down = true;
+    world.pass(secs(1));
+    world.elect();
+    world.is_metadata_down = false;
+    world.pass(secs(2));
+
+    assert_eq!(old(&world), 0);
+    assert_eq!(world.cluster.status().programs[&ProgramState::Running], 2_500);
+    for (path, spec) in specs {
+        assert_eq!(decrypt(&world.metadata[&path], &world.vault), Ok(spec));
+    }
+}
+
+#[test]
+fn no_standby_is_replaced_for_not_having_reported_to_a_leader_that_had_long_followed() {
+    let mut world = World::with_programs(4, 4, 4_000);
+    (0..4_000).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1]));
+    world.pass(secs(90));
+    world.commits.clear();
+    world.elect();
+    world.pass(secs(5));
+    assert!(!world.commits.iter().flatten().any(|it| it.path.starts_with("programs/")));
+}
