@@ -8,6 +8,7 @@ import { fileURLToPath } from "node:url";
 
 import { componentNew, preview1AdapterReactorPath } from "@bytecodealliance/jco";
 
+import { saveFewerStacks } from "./promises.js";
 import { repairBindings } from "./repairs.js";
 import { PREPARED, takeSnapshot } from "./snapshot.js";
 
@@ -19,7 +20,7 @@ const EMPTY_PROJECT = "export const runProject = null, usesContext = false, posi
 export async function prepareEngine() {
   const { splicer } = await import(new URL("spidermonkey-embedding-splicer.js", LIBRARY));
   const stock = await readFile(new URL("starlingmonkey_embedding.wasm", LIBRARY));
-  const { wasm, jsBindings, exports, imports } = splicer.spliceBindings(stock, FEATURES, ...WORLD, false);
+  const { wasm, jsBindings, exports, imports } = splicer.spliceBindings(saveFewerStacks(stock), FEATURES, ...WORLD, false);
   await writeFile(PREPARED.engine, wasm);
   await writeFile(PREPARED.bindings, await repairBindings(jsBindings));
   await writeFile(PREPARED.environment, JSON.stringify(describe(exports, imports)));

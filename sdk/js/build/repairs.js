@@ -3,6 +3,8 @@
 
 import { readFile } from "node:fs/promises";
 
+import { transfers } from "./transfers.js";
+
 export function replace(source, pattern, replacement, what) {
   if (source.search(pattern) < 0) throw new Error(`cannot find ${what} in this version of its package`);
   return source.replace(pattern, replacement);
@@ -31,8 +33,26 @@ function giveProjectsArrays(bindings) {
   return replace(bindings, theirs, ours, "the bytes that the host returns");
 }
 
+function useOwnTransfers(bindings) {
+  const failure = "(text) => new ComponentError(text && TEXT_DECODER_UTF8.decode(text))";
+  const engine = `{ memory: $memory, allocate: $allocate, free: $dealloc, Bytes: contentGlobal.Uint8Array, failure: ${failure} }`;
+  bindings = replace(bindings, /^defineBuiltinModule\(/m, (first) => `const $transfers = (${transfers})(${engine});\n${first}`, "the modules");
+  for (const [name, ours] of Object.entries({
+    fetch_0_1_0$read: "read(CALL, true)",
+    ingress_0_1_0$read: "read(CALL, false)",
+    ingress_0_1_0$write: "write(CALL)",
+    ingress_0_1_0$tieNextTimer: "tie(CALL)",
+  })) {
+    const generated = `import_driftwood_host_${name}`;
+    const use = new RegExp(`(?<=: )${generated.replace("$", "\\$")}\\b`);
+    bindings = replace(bindings, use, () => `$transfers.${ours.replace("CALL", () => `$${generated}`)}`, generated);
+  }
+  return bindings;
+}
+
 /** Returns the generated bindings with every repair made. */
 export async function repairBindings(bindings) {
   const script = (name) => readFile(new URL(name, import.meta.url), "utf8");
-  return [giveProjectsArrays(dropLogging(freeArguments(bindings))), await script("rejections.js"), await script("collector.js")].join("\n");
+  const repaired = giveProjectsArrays(dropLogging(freeArguments(bindings)));
+  return [useOwnTransfers(repaired), await script("rejections.js"), await script("collector.js")].join("\n");
 }

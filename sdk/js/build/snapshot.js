@@ -72,22 +72,28 @@ export function withState(component, snapshot) {
 }
 
 /** Modules and components alike are a header and then sections: an id, a length in LEB128, a body. */
-function split(wasm) {
+export function split(wasm) {
   const sections = [];
   for (let at = HEADER_BYTES; at < wasm.length; ) {
-    const id = wasm[at++];
-    let length = 0;
-    for (let scale = 1, more = true; more; scale *= 0x80) {
-      length += (wasm[at] & 0x7f) * scale;
-      more = wasm[at++] >= 0x80;
-    }
-    sections.push({ id, body: wasm.subarray(at, (at += length)) });
+    const [length, start] = readNumber(wasm, at + 1);
+    sections.push({ id: wasm[at], body: wasm.subarray(start, (at = start + length)) });
   }
   return sections;
 }
 
-function assemble(original, sections) {
-  const leb128 = (number) => (number < 0x80 ? [number] : [(number & 0x7f) | 0x80, ...leb128(number >>> 7)]);
+/** Reads LEB128, and returns where it ends too. */
+export function readNumber(wasm, at) {
+  let number = 0;
+  for (let scale = 1, more = true; more; scale *= 0x80) {
+    number += (wasm[at] & 0x7f) * scale;
+    more = wasm[at++] >= 0x80;
+  }
+  return [number, at];
+}
+
+export const leb128 = (number) => (number < 0x80 ? [number] : [(number & 0x7f) | 0x80, ...leb128(number >>> 7)]);
+
+export function assemble(original, sections) {
   const parts = sections.flatMap(({ id, body }) => [Buffer.from([id, ...leb128(body.length)]), body]);
   return Buffer.concat([original.subarray(0, HEADER_BYTES), ...parts]);
 }
