@@ -2,6 +2,8 @@
 
 import { encrypts } from "driftwood:host/egress@0.1.0";
 import * as ingress from "driftwood:host/ingress@0.1.0";
+// A name costs less to look up than a member of a module.
+import { tieNextTimer, write } from "driftwood:host/ingress@0.1.0";
 
 import { concat } from "./bytes.js";
 import { cancelTask, scheduleTask } from "./lifetime.js";
@@ -13,7 +15,7 @@ const MAX_AHEAD_BYTES = 1 << 20;
 
 /** Returns the id of a task. */
 export function when(event, callback) {
-  ingress.tieNextTimer(event);
+  tieNextTimer(event);
   return scheduleTask(callback, 0);
 }
 
@@ -122,14 +124,18 @@ export class Connection {
 
   /** Keeps `bytes` until they are sent. Does nothing once the connection is closing or broken. */
   write(bytes, handleProgress) {
-    if (this.#isClosing || this.isBroken || bytes.length === 0) return;
-    this.#handleProgress = handleProgress;
+    const { length } = bytes;
+    if (this.#isClosing || this.isBroken || length === 0) return;
     const isWaiting = this.#unsent.length > 0;
-    if (bytes.length <= PIECE_BYTES) this.#unsent.push(bytes);
-    else {
-      for (let at = 0; at < bytes.length; at += PIECE_BYTES) this.#unsent.push(bytes.subarray(at, at + PIECE_BYTES));
+    try {
+      if (!isWaiting && length <= PIECE_BYTES && write(this.#handle, bytes)) return;
+    } catch {
+      this.isBroken = true;
+      return;
     }
-    this.unsentBytes += bytes.length;
+    this.#handleProgress = handleProgress;
+    for (let at = 0; at < length; at += PIECE_BYTES) this.#unsent.push(bytes.subarray(at, at + PIECE_BYTES));
+    this.unsentBytes += length;
     if (!isWaiting) this.#flush();
   }
 
@@ -189,7 +195,7 @@ export class Connection {
 
   #flush() {
     try {
-      while (this.#unsent.length > 0 && ingress.write(this.#handle, this.#unsent[0])) {
+      while (this.#unsent.length > 0 && write(this.#handle, this.#unsent[0])) {
         this.unsentBytes -= this.#unsent.shift().length;
       }
     } catch {

@@ -1,6 +1,7 @@
 // The standard `fetch`, over the host's calls. An answer is closed as soon as nobody can read more.
 
 import * as host from "driftwood:host/fetch@0.1.0";
+import { read as readBody } from "driftwood:host/fetch@0.1.0";
 import { URL } from "whatwg-url-minimum";
 
 import { latin1Bytes } from "./bytes.js";
@@ -92,7 +93,7 @@ class Answer {
   }
 
   response() {
-    return this.#whenReadable(() => this.#readHead());
+    return this.#readUntil(() => this.#readHead());
   }
 
   #handleAbort = () => this.#fail(this.#signal.reason);
@@ -108,38 +109,51 @@ class Answer {
   #body() {
     const source = {
       start: (output) => (this.#output = { deref: () => output }),
-      pull: (output) => this.#whenReadable(() => this.#readPiece(output)),
+      pull: (output) => this.#readUntil(() => this.#readPiece(output)),
       cancel: () => this.#close(),
     };
     return new ReadableStream(source, { highWaterMark: PIECES_AHEAD });
   }
 
+  /** Returns whether the stream wants no more. One `pull` lasts until then, since each costs five promises. */
   #readPiece(output) {
-    const piece = host.read(this.#handle);
-    if (!piece) {
+    const piece = readBody(this.#handle);
+    if (piece) output.enqueue(piece);
+    else {
       this.#close();
-      return output.close();
+      output.close();
     }
-    output.enqueue(piece);
-    if (output.desiredSize > 0 || this.#output instanceof WeakRef) return;
+    // A pipe hands a piece on at once, to code that may abort the request.
+    if (this.#isClosed) return true;
+    if (output.desiredSize > 0) return false;
+    if (this.#output instanceof WeakRef) return true;
     this.#output = new WeakRef(output);
     Answer.#waiting.set(this.#handle, new WeakRef(this));
+    return true;
   }
 
-  #whenReadable(read) {
+  /** Calls `read` in a task of its own each time that there is something to read, until it gives a result. */
+  #readUntil(read) {
     return new Promise((resolve, reject) => {
-      this.#reject = reject;
-      if (isServer) hold(this);
-      this.#timer = when({ tag: "readable", val: this.#handle }, () => {
+      const readable = { tag: "readable", val: this.#handle };
+      const handleReadable = () => {
         this.#timer = undefined;
-        if (isServer) release(this);
         try {
-          resolve(this.#attempt(read));
+          const result = this.#attempt(read);
+          if (!result) return wait();
+          resolve(result);
         } catch (error) {
           this.#fail(error);
         }
+        if (isServer) release(this);
         this.#reject = undefined;
-      });
+      };
+      const wait = () => {
+        if (isServer) hold(this);
+        this.#timer = when(readable, handleReadable);
+      };
+      this.#reject = reject;
+      wait();
     });
   }
 

@@ -74,6 +74,9 @@ export class WebSocket extends EventTarget {
   }
 
   send(data) {
+    if (typeof data === "string" && this.readyState === OPEN && !this.#backlog) {
+      return this.#connection.write(encode(Opcode.TEXT, encoder.encode(data), this.#isClient));
+    }
     if (this.readyState === CONNECTING) throw new DOMException("the WebSocket is not open yet", "InvalidStateError");
     if (this.readyState !== OPEN) return;
     if (data instanceof Blob) this.#send(data.bytes().then((bytes) => this.#frame(Opcode.BINARY, bytes)));

@@ -9,6 +9,7 @@ import "./http.js";
 import "./keys.js";
 import "./modules.js";
 import "./order.js";
+import "./pieces.js";
 import "./servers.js";
 import "./zones.js";
 import "./text.js";

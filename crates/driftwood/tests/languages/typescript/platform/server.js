@@ -2,9 +2,20 @@
 
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+async function sendLines({ count, width = 0, end }, response) {
+  for (let number = 0; number < count; number++) {
+    response.write(`${number}`.padEnd(width) + "\n");
+    await sleep(1);
+  }
+  if (end === "well") response.end();
+  if (end === "badly") response.destroy();
+}
 
 const server = createServer(async (request, response) => {
   const { status = 200, reason, hex, ...headers } = Object.fromEntries(new URL(request.url, "http://server").searchParams);
+  if (request.url.startsWith("/lines")) return sendLines(headers, response);
   const body = await buffer(request);
   response.setHeader("x-agent", `${request.headers["user-agent"]} ${request.headers.accept}`);
   response.writeHead(Number(status), reason, { connection: "close", "content-type": request.headers["content-type"] ?? "none", ...headers });
