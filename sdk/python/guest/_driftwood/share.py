@@ -10,6 +10,8 @@ import gc
 import types
 
 PAGE_BYTES = 4096
+# The C library's smallest block, which is what an `object()` takes.
+BLOCK_BYTES = 16
 
 # Keeps the listed objects alive, so that their addresses stay valid.
 _kept = []
@@ -22,7 +24,19 @@ def seal(listing):
     with open(listing, "wb") as file:
         array.array("I", map(id, objects)).tofile(file)
     _kept.append(objects)
+    # This empties the interpreter's own lists of free objects.
+    gc.collect()
     gc.freeze()
+    _fill_holes()
+
+
+def _fill_holes():
+    """The allocator uses its smallest holes first, which would scatter a program's objects over the shared pages."""
+    fillers, in_a_row = [object()], 0
+    while in_a_row * BLOCK_BYTES < 4 * PAGE_BYTES:
+        fillers.append(object())
+        in_a_row = in_a_row + 1 if 0 < id(fillers[-1]) - id(fillers[-2]) <= BLOCK_BYTES else 0
+    _kept.append(fillers)
 
 
 def _every_object():
