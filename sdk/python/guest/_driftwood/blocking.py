@@ -11,6 +11,8 @@ import time
 
 from . import builtin, scheduler
 
+POLL_MAX_MS = scheduler.POLL_MAX_S * 1000
+
 
 def _sleep(seconds, /):
     if scheduler.seconds(seconds) < 0:
@@ -23,9 +25,13 @@ class Poll:
 
     def __init__(self):
         self._descriptors, self._waiter, self._is_interrupted = {}, None, False
+        # It has the same descriptors, for when this thread can wait in the host with no turn taken.
+        self._in_host = scheduler.new_poll()
 
     def register(self, file, events=select.POLLIN | select.POLLOUT):
-        self._descriptors[_descriptor(file)] = operator.index(events)
+        descriptor, events = _descriptor(file), operator.index(events)
+        self._in_host.register(descriptor, events)
+        self._descriptors[descriptor] = events
 
     def modify(self, file, events):
         if _descriptor(file) not in self._descriptors:
@@ -33,9 +39,18 @@ class Poll:
         self.register(file, events)
 
     def unregister(self, file):
-        del self._descriptors[_descriptor(file)]
+        del self._descriptors[descriptor := _descriptor(file)]
+        self._in_host.unregister(descriptor)
 
     def poll(self, timeout_ms=None):
+        is_plain = timeout_ms is None or type(timeout_ms) is int and 0 <= timeout_ms <= POLL_MAX_MS
+        # No call may come between these checks and the wait, or a finalizer could undo them.
+        needs_turn = scheduler.ready or scheduler.watching or scheduler.simulated or scheduler.is_building
+        if is_plain and not needs_turn and self._descriptors and not self._is_interrupted:
+            return self._in_host.poll(timeout_ms)
+        return self._poll_in_turn(timeout_ms)
+
+    def _poll_in_turn(self, timeout_ms):
         is_endless = timeout_ms is None or scheduler.seconds(timeout_ms / 1e3) < 0
         deadline = math.inf if is_endless else scheduler.deadline_after(timeout_ms / 1e3)
         if self._waiter is not None:
@@ -56,6 +71,8 @@ class Poll:
 
 
 def _descriptor(file):
+    if type(file) is int and file >= 0:
+        return file
     if not isinstance(file, int) and not hasattr(file, "fileno"):
         raise TypeError("argument must be an int, or have a fileno() method")
     if (descriptor := file if isinstance(file, int) else file.fileno()) < 0:
@@ -98,11 +115,18 @@ def _taking_turns(method, event, flags_at):
     return call
 
 
-_send_some = _taking_turns(socket.SocketType.send, select.POLLOUT, 1)
+_recv_now, _send_now = socket.SocketType.recv, socket.SocketType.send
+_recv_some, _send_some = _taking_turns(_recv_now, select.POLLIN, 1), _taking_turns(_send_now, select.POLLOUT, 1)
+
+
+def _recv(sock, size, flags=0, /):
+    return _recv_now(sock, size, flags) if sock.gettimeout() == 0.0 else _recv_some(sock, size, flags)
 
 
 def _send(sock, data, flags=0):
     """With no timeout it sends everything, as on Linux, where much code relies on that."""
+    if sock.gettimeout() == 0.0:
+        return _send_now(sock, data, flags)
     sent, data = _send_some(sock, data, flags), memoryview(data)
     while sent < data.nbytes and sock.gettimeout() is None and not flags & socket.MSG_DONTWAIT:
         sent += _send_some(sock, data.cast("B")[sent:], flags)
@@ -115,9 +139,9 @@ def _sendall(sock, data, flags=0):
         rest = rest[sock.send(rest, flags) :]
 
 
-for name, flags_at in {"_accept": 0, "recv": 1, "recv_into": 2}.items():
+for name, flags_at in {"_accept": 0, "recv_into": 2}.items():
     setattr(socket.socket, name, _taking_turns(getattr(socket.SocketType, name), select.POLLIN, flags_at))
-socket.socket.send, socket.socket.sendall = _send, _sendall
+socket.socket.recv, socket.socket.send, socket.socket.sendall = _recv, _send, _sendall
 builtin.replace(select, select=_select)
 builtin.replace(time, sleep=_sleep)
 select.poll = selectors.PollSelector._selector_cls = Poll

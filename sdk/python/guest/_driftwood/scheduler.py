@@ -46,8 +46,8 @@ simulated = {}
 # The threads that are in `wait`. It is a set, but one that can be changed without a call.
 waiting = {}
 
-_monotonic, _new_poll, _sleep = time.monotonic, select.poll, time.sleep
-_ready = collections.deque()
+_monotonic, new_poll, _sleep = time.monotonic, select.poll, time.sleep
+ready = collections.deque()
 _turns = _deep_bytes = 0
 _collector_was_on = True
 # The functions of the threads that have yet to have a turn.
@@ -55,7 +55,7 @@ _new = {}
 _at_end = {}
 _interruptions = collections.deque()
 # For the waiting threads that have either: a deadline, and the events that they want of descriptors.
-_watching = {}
+watching = {}
 # What `wait` is to return or raise, for the threads whose wait a poll has ended.
 _outcomes = {}
 
@@ -63,7 +63,7 @@ _outcomes = {}
 def start(thread, function, at_end):
     """`at_end` is called once nothing is left of the thread. It must not wait."""
     _new[thread], _at_end[thread] = function, at_end
-    _ready.append(thread)
+    ready.append(thread)
 
 
 def _begin():
@@ -79,7 +79,7 @@ def has_others():
 
 def is_alone():
     """Whether no other thread can run until this one wakes it, so that a call may simply block."""
-    return not _ready and not _watching
+    return not ready and not watching
 
 
 def seconds(timeout):
@@ -105,9 +105,9 @@ def wake(thread):
     """Ends its `wait`, if it is in one."""
     if thread in waiting:
         del waiting[thread]
-        if thread in _watching:
-            del _watching[thread]
-        _ready.append(thread)
+        if thread in watching:
+            del watching[thread]
+        ready.append(thread)
 
 
 def interrupt_main(action):
@@ -160,7 +160,7 @@ def _take_turn(deadline, descriptors):
     me = current
     waiting[me] = None
     if descriptors is not None or deadline < math.inf:
-        _watching[me] = deadline, descriptors or {}
+        watching[me] = deadline, descriptors or {}
     while (current := _choose()) != me:
         was_on = switch(me - MAIN + 1, current - MAIN + 1, _begin if current in _new else None)
         if was_on is None:
@@ -186,28 +186,28 @@ def _resume_collector():
 def _choose():
     global _turns
     _turns += 1
-    while not _ready or _watching and _turns > TURNS_BETWEEN_POLLS:
+    while not ready or watching and _turns > TURNS_BETWEEN_POLLS:
         _turns = 0
-        if _watching:
+        if watching:
             _poll()
         else:
             _end_wait(MAIN, RuntimeError("this would wait for ever: every thread is waiting for another"))
-    return _ready.popleft()
+    return ready.popleft()
 
 
 def _poll():
     soonest, wanted = math.inf, {}
-    for deadline, descriptors in _watching.values():
+    for deadline, descriptors in watching.values():
         soonest = min(soonest, deadline)
         for descriptor, events in descriptors.items():
             wanted[descriptor] = wanted.get(descriptor, 0) | events
-    timeout = 0 if _ready else POLL_MAX_S if soonest == math.inf else soonest - _monotonic()
+    timeout = 0 if ready else POLL_MAX_S if soonest == math.inf else soonest - _monotonic()
     try:
         found = poll(wanted, timeout)
     except Exception:
         # Perhaps a thread has closed a socket that another is waiting for.
         found = None
-    for thread, (deadline, descriptors) in list(_watching.items()):
+    for thread, (deadline, descriptors) in list(watching.items()):
         try:
             mine = poll(descriptors, 0) if found is None else _share(found, descriptors)
         except Exception as error:
@@ -233,7 +233,7 @@ def poll(descriptors, timeout):
         if timeout:
             _sleep(timeout)
         return []
-    poller = _new_poll()
+    poller = new_poll()
     for descriptor, events in descriptors.items():
         poller.register(descriptor, events)
     return poller.poll(math.ceil(timeout * 1e3))

@@ -1,8 +1,12 @@
 """Real connections, to a server that echoes a request once it has ended. Each case is tried alone, and beside another thread."""
 
+import _thread
+import asyncio
 import os
+import select
 import socket
 import threading
+import time
 
 from tools import in_thread, outcome
 
@@ -44,3 +48,57 @@ def case_shutting_down_ends_the_read_of_another_thread():
         return read
 
     return alone_and_not(use)
+
+
+def case_a_poll_follows_what_is_registered():
+    def use(connection):
+        poll, seen = select.poll(), []
+
+        def look(*timeout):
+            seen.append([(bool(events & select.POLLIN), bool(events & select.POLLOUT)) for _, events in poll.poll(*timeout)])
+
+        poll.register(connection, select.POLLIN)
+        began = time.monotonic()
+        look(0), look(20), look(0.5)
+        has_waited = time.monotonic() - began >= 0.02
+        poll.modify(connection, select.POLLOUT)
+        look(0), look(0), look(), look(-1), look(2**31 - 1)
+        poll.register(connection.fileno(), select.POLLIN)
+        connection.sendall(b"a")
+        connection.shutdown(socket.SHUT_WR)
+        look(), look(0)
+        with socket.create_connection(("127.0.0.1", int(os.environ["PORT"]))) as silent:
+            poll.register(silent, select.POLLIN)
+            poll.unregister(connection)
+            look(0)
+        return seen, has_waited, outcome(poll.unregister, connection), outcome(poll.register, connection, 1 << 20)
+
+    return alone_and_not(use)
+
+
+def case_a_loop_that_waits_for_a_socket_is_woken_by_a_thread():
+    async def wait(connection):
+        asyncio.get_running_loop().add_reader(connection, print)
+        return await asyncio.to_thread(int), await asyncio.to_thread(time.sleep, 0.01), await asyncio.sleep(0.01)
+
+    return alone_and_not(lambda connection: asyncio.run(wait(connection)))
+
+
+def case_only_another_thread_can_end_a_poll():
+    """That thread has yet to start, has just been woken, or sleeps."""
+
+    def attempt(is_started, delay_s):
+        def use(connection):
+            poll, go = select.poll(), threading.Event()
+            poll.register(connection, select.POLLIN)
+            _thread.start_new_thread(lambda: (go.wait(), time.sleep(delay_s), connection.shutdown(socket.SHUT_WR)), ())
+            if is_started:
+                time.sleep(0.001)
+            go.set()
+            if delay_s:
+                time.sleep(0.001)
+            return len(poll.poll())
+
+        return alone_and_not(use)
+
+    return attempt(False, 0), attempt(True, 0), attempt(True, 0.1)
