@@ -5,7 +5,8 @@ import { badge, byId, command, count, faint, h, show, size, table, time } from "
 
 const FAILOVERS_SHOWN = 8;
 const EVENTS_SHOWN = 10;
-// Listing tens of thousands of programs is work for the leader, so it gets at most this share of time.
+const PROGRAMS_SHOWN = 5000;
+// Listing thousands of programs is work for the leader, so it gets at most this share of time.
 const LISTING_SHARE = 1 / 20;
 
 let programs = [];
@@ -20,7 +21,7 @@ byId("racks").addEventListener("click", ({ target }) => {
 export async function refresh(nodes) {
   const began = performance.now();
   if (began >= listAgainAt) {
-    programs = await get("programs");
+    programs = await get(`programs?urls=false&limit=${PROGRAMS_SHOWN}`);
     listAgainAt = began + (performance.now() - began) / LISTING_SHARE;
   }
   const owned = Map.groupBy(programs, (program) => program.executor);
@@ -33,6 +34,7 @@ export async function refresh(nodes) {
     byId("racks"),
     [...racks].sort(byName).map(([rack, members]) => card(rack, members.map((it) => node(it, owned.get(it.name))))),
     owned.has(null) ? card("On no executor", squares(owned.get(null))) : null,
+    programs.length === PROGRAMS_SHOWN ? faint(`Only the first ${count(PROGRAMS_SHOWN, "program")} by name are shown.`) : null,
   );
 
   const events = (await get("events")).reverse();
@@ -41,8 +43,8 @@ export async function refresh(nodes) {
   show(byId("events"), table(events.slice(0, EVENTS_SHOWN).map((it) => [time(it.at_ms), it.subject, it.text])));
 }
 
-function node({ name, role, state, connections, vitals }, programs = []) {
-  const load = role === "anchor" ? count(connections, "connection") : count(programs.length, "program");
+function node({ name, role, state, connections, vitals, programs: owned }, programs = []) {
+  const load = role === "anchor" ? count(connections, "connection") : count(owned, "program");
   const memory = vitals?.memory_bytes ? ` · ${size(vitals.memory_bytes)}` : "";
   const verb = state.startsWith("drain") ? "undrain" : "drain";
   const details = [faint(load + memory), h("button", { "data-verb": verb, "data-node": name }, verb)];

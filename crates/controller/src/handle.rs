@@ -5,7 +5,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cluster::Cluster;
 use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
-use crate::view::{Refusal, StatusView};
+use crate::view::{ProgramQuery, Refusal, StatusView};
 use crate::{Answer, Command};
 
 /// Who leads, as far as this controller knows.
@@ -58,11 +58,23 @@ impl Handle {
         self.call(|reply| Call::Command(Box::new(command), reply)).await?
     }
 
-    /// Every program, by name.
-    pub async fn programs(&self) -> Result<Vec<ProgramView>, Refusal> {
-        let (mut programs, url_builder) = self.read(|it| (it.programs(), it.url_builder())).await?;
-        programs.iter_mut().for_each(|program| url_builder.fill_in(program));
-        Ok(programs)
+    /// The programs that `query` asks for. The leader does other work between its pages.
+    pub async fn programs(&self, mut query: ProgramQuery) -> Result<Vec<ProgramView>, Refusal> {
+        let mut programs = Vec::new();
+        loop {
+            let asked = query.clone();
+            let (mut page, url_builder) =
+                self.read(move |it| (it.page(&asked), it.url_builder())).await?;
+            if query.urls != Some(false) {
+                page.programs.iter_mut().for_each(|program| url_builder.fill_in(program));
+            }
+            (query.after, query.limit) =
+                (page.more_after, query.limit.map(|it| it - page.programs.len()));
+            programs.append(&mut page.programs);
+            if query.after.is_none() || query.limit == Some(0) {
+                return Ok(programs);
+            }
+        }
     }
 
     /// One program in full.

@@ -61,12 +61,19 @@ impl UrlKey {
     /// The program's URL at an anchor whose own start with `base`. A `*` there stands for its
     /// [label](Self::label).
     pub fn url(&self, base: &str, url: impl Into<UrlId>) -> String {
-        let url = url.into();
-        let base = match base.split_once('*') {
-            Some((scheme, domain)) => format!("{scheme}{}{domain}", self.label(url.program)),
-            None => base.to_owned(),
-        };
-        format!("{base}/{}/", self.credential(url))
+        self.urls([base], url.into()).collect()
+    }
+
+    /// The same on each of several anchors.
+    pub fn urls(
+        &self,
+        bases: impl IntoIterator<Item = impl AsRef<str>>,
+        url: UrlId,
+    ) -> impl Iterator<Item = String> {
+        let (label, credential) = (self.label(url.program), self.credential(url));
+        bases
+            .into_iter()
+            .map(move |base| format!("{}/{credential}/", base.as_ref().replacen('*', &label, 1)))
     }
 
     /// The program's own name under a wildcard domain. It opens nothing, because DNS and TLS show

@@ -10,7 +10,9 @@ use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
+use futures::TryStreamExt;
 use futures::future::select_ok;
+use futures::stream::BoxStream;
 use http::header::AUTHORIZATION;
 use http::{Method, Request, Response};
 use serde::de::DeserializeOwned;
@@ -23,8 +25,8 @@ use crate::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{
-    AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramView,
-    SecretView,
+    AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramQuery,
+    ProgramView, SecretView,
 };
 use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
 
@@ -121,9 +123,32 @@ impl Client {
         self.get("/v1/apps").await
     }
 
-    /// Every program.
-    pub async fn programs(&self) -> Result<Vec<ProgramView>, Refusal> {
-        self.get("/v1/programs").await
+    /// The programs that `query` asks for, by name, in pages of which the last may be empty.
+    pub fn programs(
+        &self,
+        query: ProgramQuery,
+    ) -> BoxStream<'_, Result<Vec<ProgramView>, Refusal>> {
+        let next = move |rest: Option<ProgramQuery>| async move {
+            let Some(query) = rest else { return Ok(None) };
+            let page: Vec<ProgramView> = self.get(&query.first_page().path()).await?;
+            let rest = query.rest(&page);
+            Ok(Some((page, rest)))
+        };
+        Box::pin(futures::stream::try_unfold(Some(query), next))
+    }
+
+    /// Those of them that `is_wanted`, without their URLs.
+    pub async fn find_programs(
+        &self,
+        query: ProgramQuery,
+        is_wanted: impl Fn(&ProgramView) -> bool,
+    ) -> Result<Vec<ProgramView>, Refusal> {
+        let (mut pages, mut found) =
+            (self.programs(ProgramQuery { urls: Some(false), ..query }), Vec::new());
+        while let Some(page) = pages.try_next().await? {
+            found.extend(page.into_iter().filter(&is_wanted));
+        }
+        Ok(found)
     }
 
     /// The recent events.

@@ -4,7 +4,8 @@
 //! ```text
 //!   GET    /                               the dashboard
 //!   GET    /healthz                        needs no token, and never waits for a leader
-//!   GET    /v1/status  /v1/nodes  /v1/apps  /v1/programs  /v1/secrets  /v1/events?after=N
+//!   GET    /v1/status  /v1/nodes  /v1/apps  /v1/secrets  /v1/events?after=N
+//!   GET    /v1/programs                    ProgramQuery
 //!   GET    /v1/temporary-token             opens this controller alone, until it ends
 //!   POST   /v1/apps                        an Upload
 //!   POST   /v1/programs                    Start
@@ -26,6 +27,7 @@ mod compile_queue;
 mod dashboard;
 mod deploy;
 mod forward;
+mod listing;
 mod proof;
 mod replay;
 mod routes;
@@ -99,7 +101,7 @@ pub fn router(
     Router::new()
         .route("/v1/events", get(routes::events))
         .route("/v1/apps", upload.get(routes::apps))
-        .route("/v1/programs", get(routes::programs).post(routes::start))
+        .route("/v1/programs", post(routes::start))
         .route("/v1/programs/{name}", get(routes::inspect).delete(routes::remove))
         .route("/v1/programs/{name}/migrate", post(routes::migrate))
         .route("/v1/programs/{name}/upgrade", post(routes::upgrade))
@@ -125,6 +127,12 @@ pub fn router(
         .route("/v1/secrets", get(routes::secrets))
         .route("/v1/secrets/{name}", put(routes::set_secret).delete(routes::remove_secret))
         .route_layer(to_leader.clone())
+        .route(
+            "/v1/programs",
+            get(listing::page)
+                .route_layer(to_leader.clone())
+                .route_layer(middleware::from_fn(listing::in_pages)),
+        )
         .route("/v1/status", get(routes::status).route_layer(to_leader).route_layer(complete))
         .route("/v1/temporary-token", get(Json(access.temporary_token())))
         .route_layer(middleware::from_fn_with_state(access, access::check))

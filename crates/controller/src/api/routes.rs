@@ -89,10 +89,6 @@ pub async fn apps(State(api): State<Api>) -> Reply<Vec<AppView>> {
     api.handle.apps().await.map(Json)
 }
 
-pub async fn programs(State(api): State<Api>) -> Reply<Vec<ProgramView>> {
-    api.handle.programs().await.map(Json)
-}
-
 pub async fn start(State(api): State<Api>, body: Bytes) -> Reply<ProgramView> {
     let start: Start = parse(&body)?;
     api.carry_out_on(&start.name.clone(), Which { id: None }, Command::Start(start)).await

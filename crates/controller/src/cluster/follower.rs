@@ -36,8 +36,9 @@ pub struct Follower {
     secrets: Option<Secrets>,
     settings: Settings,
     damage: BTreeMap<Subject, Vec<Object>>,
-    /// Programs whose owners had ended, or were not known, when they were read.
-    ownerless: BTreeMap<ProgramId, Program>,
+    /// Programs that did not fit when they were read: their owners had ended or were not known, or their names
+    /// were still those of programs that have been removed since.
+    parked: BTreeMap<ProgramId, Program>,
     /// Programs that may be gone while children or an access name them, or whose secrets may not have been
     /// passed down. A family's records are saved in several commits, between which a leader may die.
     loose_ends: BTreeSet<ProgramId>,
@@ -66,7 +67,7 @@ impl Follower {
             secrets: None,
             settings: Settings::default(),
             damage: BTreeMap::new(),
-            ownerless: BTreeMap::new(),
+            parked: BTreeMap::new(),
             loose_ends: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             unreadable: BTreeMap::new(),
@@ -135,7 +136,7 @@ impl Follower {
     fn replace_program(&mut self, id: ProgramId, program: Option<Program>) {
         let cluster = &mut self.cluster;
         let before = cluster.fleet.program(id).map(Program::incarnation);
-        self.ownerless.remove(&id);
+        self.parked.remove(&id);
         cluster.unload_program(id);
         let parent = program.as_ref().and_then(|it| Some(it.record.child_of.as_ref()?.parent));
         self.unchecked.extend(parent);
@@ -143,19 +144,19 @@ impl Follower {
             self.unchecked.insert(id);
         }
         let Some(program) = program else { return };
-        match program.record.owner() {
-            Some(owner) if cluster.fleet.executor(owner).is_none() => {
-                _ = self.ownerless.insert(id, program)
-            }
-            owner => {
-                if let Some(owner) =
-                    owner.filter(|_| self.has_caught_up && before != Some(program.incarnation()))
-                {
-                    cluster.restatements.handle_assigned(owner, id, cluster.now);
-                }
-                cluster.add_program(program);
-            }
+        let owner = program.record.owner();
+        if owner.is_some_and(|it| cluster.fleet.executor(it).is_none())
+            || cluster.fleet.names().contains_key(&program.spec.name)
+        {
+            self.parked.insert(id, program);
+            return;
         }
+        if let Some(owner) =
+            owner.filter(|_| self.has_caught_up && before != Some(program.incarnation()))
+        {
+            cluster.restatements.handle_assigned(owner, id, cluster.now);
+        }
+        cluster.add_program(program);
     }
 
     /// It has been given every record that is known to have changed.
@@ -213,7 +214,8 @@ impl Follower {
         heard: Vec<Heard>,
         now: Duration,
     ) -> Cluster {
-        let mut cluster = self.cluster;
+        let (mut cluster, mut loose_ends) = (self.cluster, self.loose_ends);
+        loose_ends.extend(self.parked.keys());
         (cluster.leader.term, cluster.leader.format) = (term, format);
         (cluster.now, cluster.elected_at) = (now, now);
         cluster.settings = ClusterSettings::new(self.settings, format, now);
@@ -225,14 +227,14 @@ impl Follower {
             self.unreadable.iter().map(|(path, why)| format!("`{path}` ({why})")).collect();
         cluster.unsaved = Unsaved::new(self.outdated, now);
         cluster.begin_term();
-        cluster.inherit_nodes(self.ownerless.into_values().collect());
+        cluster.inherit_nodes(self.parked.into_values().collect());
         if !heard.is_empty() {
             cluster.detector.expect_anchors();
         }
         heard.into_iter().for_each(|it| cluster.inherit_heartbeats(it));
         cluster.restatements.begin(cluster.fleet.executors().keys().copied(), now);
         cluster.retirements.inherit(&cluster.fleet, cluster.unreadable.is_empty(), now);
-        cluster.tie_up(&self.loose_ends);
+        cluster.tie_up(&loose_ends);
         self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
@@ -262,17 +264,17 @@ impl Cluster {
     }
 
     /// Watches the nodes that live, and finishes the evictions that the last leader began.
-    fn inherit_nodes(&mut self, ownerless: Vec<Program>) {
+    fn inherit_nodes(&mut self, parked: Vec<Program>) {
         let live = self.membership.saved_boots().values().filter(|it| it.ended_at_ms.is_none());
         let live =
             BTreeMap::from_iter(live.filter_map(|it| it.hello.clone()).map(|it| (it.boot, it)));
         live.values().for_each(|hello| self.add_node(hello));
 
-        let owners = ownerless.iter().filter_map(|it| it.record.owner());
+        let owners = parked.iter().filter_map(|it| it.record.owner());
         let named = owners.chain(self.fleet.executors().keys().copied());
         let ended = BTreeSet::from_iter(named.filter(|boot| !live.contains_key(boot)));
         ended.iter().for_each(|&boot| self.add_node(&self.hello_of_ended(boot)));
-        ownerless.into_iter().for_each(|program| self.add_program(program));
+        parked.into_iter().for_each(|program| self.add_program(program));
         for boot in ended {
             if self.fleet.executor(boot).is_some_and(|it| it.owned().is_empty()) {
                 self.lose_standby(boot);

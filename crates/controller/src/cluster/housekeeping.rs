@@ -30,6 +30,8 @@ const CLEANUPS_AT_ONCE: usize = 128;
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 const LIST_LOGS_EVERY: Duration = Duration::from_secs(30);
 const SCAN_STORE_EVERY: Duration = Duration::from_secs(300);
+/// So many of the programs that a scan has found are compared with their records in each tick.
+const SCANNED_PER_TICK: usize = 512;
 const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
 /// How long an executor may take from creating its log to joining.
 const ORPHAN_GRACE: Duration = Duration::from_secs(120);
@@ -57,6 +59,8 @@ pub struct Housekeeping {
     /// The programs that are in `cleanups` because of superseded layers, so that each is queued
     /// once.
     collecting: BTreeSet<ProgramId>,
+    /// How many layers the last scan found of each program that has not been looked at since.
+    scanned: BTreeMap<ProgramId, usize>,
     /// When each module that may be unused was last wanted.
     modules: BTreeMap<ModuleHash, Duration>,
     /// What is left of this round.
@@ -125,6 +129,7 @@ impl Housekeeping {
             has_listed_logs: false,
             cleanups: BTreeSet::new(),
             collecting: BTreeSet::new(),
+            scanned: BTreeMap::new(),
             modules: BTreeMap::new(),
             queue: VecDeque::new(),
             running: Vec::new(),
@@ -213,6 +218,7 @@ impl Housekeeping {
             self.plan_modules(facts);
             self.forget_old_boots(facts);
         }
+        self.review_scanned(facts);
         self.launch_jobs(facts);
     }
 
@@ -275,8 +281,9 @@ impl Housekeeping {
 
     fn plan_logs(&mut self, facts: &Facts) {
         let mut closed = BTreeMap::<Boot, Vec<Range<Position>>>::new();
-        let mut open = BTreeSet::new();
-        let records = facts.fleet.programs().values().flat_map(Program::records);
+        let owners = facts.fleet.executors().values().filter(|it| !it.owned().is_empty());
+        let mut open = BTreeSet::from_iter(owners.map(|it| it.boot));
+        let records = facts.fleet.with_old_spans().flat_map(Program::records);
         for span in records.flat_map(|record| record.history.spans()) {
             match span.to {
                 Some(_) => closed.entry(span.log).or_default().push(span.range()),
@@ -340,7 +347,7 @@ impl Housekeeping {
             (&mut self.next_listing_at, LIST_LOGS_EVERY, Job::ListLogs),
             (&mut self.next_scan_at, SCAN_STORE_EVERY, Job::ScanStore),
         ] {
-            if facts.now >= *due {
+            if facts.now >= *due && (job != Job::ScanStore || self.scanned.is_empty()) {
                 *due = facts.now + every;
                 self.queue.push_back(job);
             }
@@ -452,7 +459,16 @@ impl Housekeeping {
         modules: BTreeSet<ModuleHash>,
         facts: &Facts,
     ) {
-        for (id, stored) in layers {
+        for module in modules {
+            self.modules.entry(module).or_insert(facts.now);
+        }
+        self.scanned = layers;
+        self.review_scanned(facts);
+    }
+
+    fn review_scanned(&mut self, facts: &Facts) {
+        for _ in 0..SCANNED_PER_TICK {
+            let Some((id, stored)) = self.scanned.pop_first() else { return };
             let needs_cleanup = match facts.fleet.program(id) {
                 Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
                 None => id < facts.fleet.next_id(),
@@ -460,9 +476,6 @@ impl Housekeeping {
             if needs_cleanup {
                 self.collect_soon(id, facts.now);
             }
-        }
-        for module in modules {
-            self.modules.entry(module).or_insert(facts.now);
         }
     }
 }

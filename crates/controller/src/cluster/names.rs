@@ -14,6 +14,11 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
+    /// It reads no more of `all` than it shows.
+    pub fn first_of(count: usize, all: impl Iterator<Item = &'a str>) -> Self {
+        Self { first: all.take(count.min(NAMES_MAX)).collect(), count }
+    }
+
     pub fn push(&mut self, name: &'a str) {
         self.count += 1;
         if self.first.len() < NAMES_MAX {

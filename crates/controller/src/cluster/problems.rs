@@ -2,7 +2,7 @@
 //!
 //! There is one sentence for each kind of problem, so the list is short however large the cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::Cluster;
 use super::fleet::Executor;
@@ -125,12 +125,9 @@ impl Cluster {
     }
 
     fn program_problems(&self) -> Vec<String> {
-        let mut by_state = BTreeMap::<_, Names>::new();
-        for program in self.fleet.programs().values() {
-            by_state.entry(self.state(program)).or_default().push(&program.spec.name);
-        }
-        let unwell = by_state.into_iter().filter_map(|(state, names)| {
-            names.programs_are(&format!("{state}: {}", advice(state)?))
+        let unwell = self.fleet.states().into_iter().filter_map(|(state, count)| {
+            let what = format!("{state}: {}", advice(state)?);
+            self.fleet.some_in_state(state, count).programs_are(&what)
         });
         let causes = [
             self.unassigned_problem(),
@@ -186,7 +183,7 @@ impl Cluster {
     }
 
     fn slow_replays(&self) -> Option<String> {
-        let programs = self.fleet.programs().values();
+        let programs = self.fleet.troubled();
         let mut slow = programs.filter_map(|it| Some((&it.spec.name, it.slow_replay.as_ref()?)));
         let (name, place) = slow.next()?;
         let others = Names::from_iter(slow.map(|(name, _)| name)).list();

@@ -4,20 +4,27 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::BoundSecret;
-use driftwood_protocol::control::{Assignment, Hello, Outcome, Role, UrlId, UrlKey};
+use driftwood_protocol::control::{Assignment, Hello, Role, UrlId, UrlKey};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, FormatLevel, FormatRange};
 
 use super::Cluster;
-use super::fleet::Executor;
-use super::fleet::Purpose;
-use super::fleet::{Activity, Program};
+use super::fleet::Program;
 use super::presence::Presence;
-use crate::view::{AppView, Ending, Inspection, NodeRole, NodeState, NodeView, SecretView};
+use crate::view::{AppView, Inspection, NodeRole, NodeState, NodeView, SecretView};
 use crate::view::{Event, FormatView, KeysView, StreamKind, StreamView};
-use crate::view::{ProgramState, ProgramView, Refusal, RefusalKind, StatusView};
+use crate::view::{
+    PAGE_MAX, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, StatusView,
+};
 
 const NODES_RECONNECT_WITHIN: Duration = Duration::from_millis(500);
+
+/// What a query matches among at most [`PAGE_MAX`] programs.
+pub struct Page {
+    pub programs: Vec<ProgramView>,
+    /// Where to go on, unless those were the last.
+    pub more_after: Option<String>,
+}
 
 /// What it takes to make programs' URLs, which is too slow to do for a whole fleet in the
 /// state machine.
@@ -29,8 +36,8 @@ pub struct UrlBuilder {
 impl UrlBuilder {
     pub fn fill_in(&self, program: &mut ProgramView) {
         let id = UrlId { program: program.id, generation: program.url_generation };
-        let urls = self.anchors.iter().map(|(name, url)| (name.clone(), self.key.url(url, id)));
-        program.urls = urls.collect();
+        let urls = self.key.urls(self.anchors.values(), id);
+        program.urls = self.anchors.keys().cloned().zip(urls).collect();
     }
 }
 
@@ -65,6 +72,22 @@ impl Cluster {
     }
 
     /// By name, and without their URLs.
+    pub fn page(&self, query: &ProgramQuery) -> Page {
+        let after = query.after.as_deref().unwrap_or_default();
+        let mut names = self.fleet.names_after(after, query.app.as_deref(), query.state);
+        let some = Vec::from_iter(
+            names.by_ref().take(query.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))),
+        );
+        let views = some.iter().filter_map(|name| self.view(self.fleet.named(name)?));
+        Page {
+            programs: views
+                .filter(|it| query.state.is_none_or(|state| state == it.state))
+                .collect(),
+            more_after: names.next().and(some.last()).map(|last| (*last).to_owned()),
+        }
+    }
+
+    #[cfg(test)]
     pub fn programs(&self) -> Vec<ProgramView> {
         self.fleet.each(self.fleet.names().values()).filter_map(|it| self.view(it)).collect()
     }
@@ -130,43 +153,7 @@ impl Cluster {
     }
 
     pub(super) fn state(&self, program: &Program) -> ProgramState {
-        let is_moving = program.releasing.is_some()
-            || program.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
-        let owner = self.fleet.owner_of(program);
-        let ending = program.record.past.last().map(|last| last.ending);
-        match program.saved.as_ref().and_then(|saved| saved.outcome.as_ref()) {
-            Some(Outcome::Exited(_) | Outcome::Stopped) => return ProgramState::Exited,
-            Some(Outcome::Failed(_)) => return ProgramState::Failed,
-            Some(Outcome::Diverged(_)) => return ProgramState::Diverged,
-            None if program.record.outcome.is_some() => return ProgramState::Running,
-            None => {}
-        }
-        match (program.activity, ending) {
-            _ if program.record.long_sleep.is_some() || program.is_waking() => {
-                ProgramState::Sleeping
-            }
-            _ if program.failover.is_some() || owner.is_none() => ProgramState::Recovering,
-            _ if is_moving => ProgramState::Moving,
-            (Activity::Running, _) => ProgramState::Running,
-            // Until its checkpoint is saved, the next leader would have to wake it to move it.
-            (Activity::Sleeping, _) if !program.is_checkpoint_saved() => ProgramState::Running,
-            (Activity::Sleeping, _) => ProgramState::Sleeping,
-            (Activity::Unknown, _) if owner.is_some_and(Executor::is_healthy) => {
-                ProgramState::Running
-            }
-            (Activity::NotLive, None) => ProgramState::Starting,
-            (
-                Activity::NotLive,
-                Some(
-                    Ending::Migrated
-                    | Ending::Evacuated
-                    | Ending::Rebalanced
-                    | Ending::Shed
-                    | Ending::Upgraded,
-                ),
-            ) => ProgramState::Moving,
-            (Activity::NotLive | Activity::Unknown, _) => ProgramState::Recovering,
-        }
+        self.fleet.state(program)
     }
 
     /// The events after the one numbered `serial`.
@@ -260,18 +247,13 @@ impl Cluster {
         let nodes = self.nodes();
         let up =
             |role| nodes.iter().filter(|it| (it.role, it.state) == (role, NodeState::Up)).count();
-        let packed = (ProgramState::Sleeping, self.fleet.packed_count());
-        let mut programs = BTreeMap::from_iter((packed.1 > 0).then_some(packed));
-        for program in self.fleet.programs().values() {
-            *programs.entry(self.state(program)).or_default() += 1;
-        }
         StatusView {
             leader: Some(self.leader.name.clone()),
             term: self.leader.term,
             format: Some(self.format_view()),
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
-            programs,
+            programs: self.fleet.states(),
             failing_deletions: self.housekeeping.failing_deletions(),
             problems: self.problems(&nodes),
         }

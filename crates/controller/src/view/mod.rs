@@ -21,7 +21,9 @@ pub use self::programs::{
     Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
 };
 pub use self::refusal::{Refusal, RefusalKind};
-pub use self::requests::{Drain, Fork, Migrate, Release, Retry, Start, Upgrade};
+pub use self::requests::{
+    Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Start, Upgrade,
+};
 
 /// Prints a plain enum as it is spelt in JSON.
 macro_rules! display_as_json {

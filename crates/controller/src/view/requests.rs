@@ -1,10 +1,12 @@
-//! The bodies of requests.
+//! The bodies and queries of requests.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_protocol::Epoch;
 use serde::{Deserialize, Serialize};
+
+use super::{ProgramState, ProgramView};
 
 /// The body of `POST /v1/programs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,4 +80,45 @@ pub struct Retry {
 pub struct Drain {
     /// How long an anchor's connections may last.
     pub deadline_ms: Option<u64>,
+}
+
+/// The most programs that the leader lists in one step.
+pub const PAGE_MAX: usize = 1_000;
+
+/// The query of `GET /v1/programs`, which answers in the order of their names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramQuery {
+    /// Only those of this app.
+    pub app: Option<String>,
+    /// Only those in this state.
+    pub state: Option<ProgramState>,
+    /// Only those whose names come after this.
+    pub after: Option<String>,
+    /// At most so many. An answer with fewer is the last.
+    pub limit: Option<usize>,
+    /// False leaves out their URLs, which are most of the bytes if there are many anchors.
+    pub urls: Option<bool>,
+}
+
+impl ProgramQuery {
+    /// Its path in the API.
+    pub fn path(&self) -> String {
+        format!("/v1/programs?{}", serde_urlencoded::to_string(self).expect("it is plain data"))
+    }
+
+    /// The part of it that one request should ask for.
+    #[must_use]
+    pub fn first_page(&self) -> Self {
+        Self { limit: Some(self.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))), ..self.clone() }
+    }
+
+    /// What is left of it, if anything, once [`Self::first_page`] has been answered with `page`.
+    pub fn rest(self, page: &[ProgramView]) -> Option<Self> {
+        let last = page.get(PAGE_MAX - 1).filter(|_| self.limit != Some(PAGE_MAX))?;
+        Some(Self {
+            after: Some(last.name.clone()),
+            limit: self.limit.map(|it| it.saturating_sub(PAGE_MAX)),
+            ..self
+        })
+    }
 }

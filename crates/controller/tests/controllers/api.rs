@@ -11,7 +11,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
-use driftwood_controller::view::{ProgramState, Refusal, RefusalKind, Start, Upgrade};
+use driftwood_controller::view::{
+    PAGE_MAX, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, Start, Upgrade,
+};
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
 use driftwood_protocol::control::{Binding, Secret};
@@ -257,7 +259,10 @@ async fn a_command_that_arrives_late_leaves_the_next_program_of_that_name_alone(
         let (outcome, successor) = tokio::join!(command, replace);
         let refusal = outcome.unwrap_err();
         assert!(refusal.error.contains("another program's name"), "{refusal:?}");
-        assert_eq!(direct.programs().await.unwrap(), [successor]);
+        assert_eq!(
+            direct.find_programs(ProgramQuery::default(), |_| true).await.unwrap(),
+            [successor]
+        );
     }
 }
 
@@ -293,4 +298,57 @@ async fn a_long_call_outlives_two_leaders_that_are_lost_far_apart() {
         Body::from_stream(body).into_response()
     };
     tokio::try_join!(lose_two_leaders(told), lose_two_leaders(cut_off)).unwrap();
+}
+
+async fn list(url: &str, query: &str) -> Result<Vec<String>, Refusal> {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let request = format!(
+        "GET /v1/programs{query} HTTP/1.0\r\nHost: 127.0.0.1\r\nAuthorization: Bearer token\r\n\r\n"
+    );
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    let (_, body) = answer.split_once("\r\n\r\n").unwrap();
+    let programs: Vec<ProgramView> =
+        serde_json::from_str(body).map_err(|_| serde_json::from_str::<Refusal>(body).unwrap())?;
+    Ok(programs.into_iter().map(|it| it.name).collect())
+}
+
+#[tokio::test]
+async fn any_controller_lists_all_programs_or_a_filtered_page_of_them() {
+    let rig = Rig::new();
+    let (leader, leaders_url) = serve(&rig, "c0", Arc::default()).await;
+    let (_follower, followers_url) = serve(&rig, "c1", Arc::default()).await;
+    let (client, _executor) = (client(&[&leaders_url]), rig.executor(1));
+    until("it joins", async || leader.handle.status().await.unwrap().executors_up == 1).await;
+    for app in ["even", "odd"] {
+        let manifest = format!("name = '{app}'\nmodule = 'a.wasm'");
+        client.deploy(&Upload { manifest, ..upload("m") }).await.unwrap();
+    }
+    let all = Vec::from_iter((0..2 * PAGE_MAX).map(|index| format!("p{index:04}")));
+    for (name, app) in all.iter().zip(["even", "odd"].into_iter().cycle()) {
+        client
+            .start(Start { app: app.into(), name: name.clone(), ..Start::default() })
+            .await
+            .unwrap();
+    }
+    for name in ["p0007", "p1998"] {
+        client.stop(name).await.unwrap();
+    }
+
+    for url in [&leaders_url, &followers_url] {
+        assert_eq!(list(url, "").await.unwrap(), all);
+        assert_eq!(list(url, "?limit=1500&after=p0009").await.unwrap(), all[10..1510]);
+        assert_eq!(list(url, "?app=odd&limit=2&after=p0005").await.unwrap(), ["p0007", "p0009"]);
+        assert_eq!(list(url, "?state=exited").await.unwrap(), ["p0007", "p1998"]);
+        assert_eq!(list(url, "?state=running&app=even").await.unwrap().len(), PAGE_MAX - 1);
+        for none in ["?limit=0", "?app=none", "?after=q"] {
+            assert!(list(url, none).await.unwrap().is_empty());
+        }
+        for wrong in ["?limit=-1", "?state=awake"] {
+            assert_eq!(list(url, wrong).await.unwrap_err().kind, RefusalKind::Invalid);
+        }
+    }
+    let paged = client.find_programs(ProgramQuery::default(), |_| true).await.unwrap();
+    assert!(paged.iter().map(|it| &it.name).eq(&all));
 }

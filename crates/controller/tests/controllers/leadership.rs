@@ -63,7 +63,7 @@ async fn a_leader_cut_off_from_metadata_is_replaced_and_its_decisions_are_void()
 
     *first.metadata.fault.lock() = Fault::None;
     until("the old leader follows", async || first.follows()).await;
-    let programs = second.handle.programs().await.unwrap();
+    let programs = second.handle.programs(Default::default()).await.unwrap();
     assert_eq!(Vec::from_iter(programs.iter().map(|it| &it.name)), ["kept"]);
 }
 

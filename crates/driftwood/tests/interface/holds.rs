@@ -53,6 +53,9 @@ fn a_forks_effects_wait_through_every_fault_until_they_are_released_or_refused()
     await_state(&cluster, "b", "sleeping")?;
     assert_eq!(waiting(&cluster, "b", 2)?, effects);
     assert!(cluster.cli(&["ps"])?.contains("sleeping,held"));
+    let page = json(&cluster, &["ps", "--state", "sleeping", "--after", "a", "--limit", "1"])?;
+    assert_eq!((&page[0]["name"], page.get(1)), (&json!("b"), None));
+    assert_eq!(json(&cluster, &["ps", "--app", "none"])?, json!([]));
     wait::until("a green status", || Ok(json(&cluster, &["status"])?["problems"] == json!([])))?;
     assert!(refusal(&cluster, &["release", "b", "--refuse", "typo"]).contains("stays held"));
 

@@ -133,7 +133,7 @@ impl Fleet {
     }
 
     pub fn give_up_problem(&self, now: Duration) -> Option<String> {
-        let programs = self.programs().values();
+        let programs = self.troubled();
         let mut given_up = programs.filter_map(|it| Some((&it.spec.name, it.why_given_up(now)?)));
         let (name, why) = given_up.next()?;
         let others = Names::from_iter(given_up.map(|(name, _)| name)).list();

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
+use super::catalog::Standing;
 use super::standbys::STANDBYS_MAX;
-use super::{Executor, Program, Site};
+use super::{Activity, Executor, Program, Site};
 
 /// All of a program that any index depends on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -22,6 +23,9 @@ pub struct Links {
     is_moving: bool,
     is_preparing: bool,
     is_unassigned: bool,
+    is_unreported: bool,
+    is_troubled: bool,
+    has_old_spans: bool,
     is_waking: bool,
     wake_at: Option<Duration>,
 }
@@ -38,6 +42,13 @@ impl Links {
             replica: program.replica.as_ref().map(|it| it.host),
             is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
             is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
+            is_unreported: program.activity == Activity::Unknown
+                && program.standing() == Standing::Unreported,
+            is_troubled: program.slow_replay.is_some() || program.give_ups.is_some(),
+            has_old_spans: program
+                .records()
+                .flat_map(|it| it.history.spans())
+                .any(|it| it.to.is_some() || Some(it.log) != program.record.owner()),
             is_unassigned: program.needs_owner_at.is_some(),
             is_waking: program.is_waking(),
             wake_at: program.long_sleep().and_then(|it| it.wake_at()),
@@ -50,6 +61,7 @@ impl Links {
 pub struct Duties {
     owned: BTreeSet<ProgramId>,
     assigned: BTreeSet<ProgramId>,
+    unreported: BTreeSet<ProgramId>,
     waking: BTreeSet<ProgramId>,
     replicas: BTreeSet<ProgramId>,
     standing_by: BTreeSet<ProgramId>,
@@ -72,6 +84,11 @@ impl Executor {
     /// Those of its programs that were long sleepers, and are not live yet.
     pub fn waking(&self) -> &BTreeSet<ProgramId> {
         &self.duties.waking
+    }
+
+    /// Those of its programs of which it has told this leader nothing.
+    pub fn unreported(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.unreported
     }
 
     /// Others' programs that it holds a replica of.
@@ -105,6 +122,8 @@ impl Executor {
 pub struct Indexes {
     pub unassigned: BTreeSet<ProgramId>,
     pub preparing: BTreeSet<ProgramId>,
+    pub troubled: BTreeSet<ProgramId>,
+    pub with_old_spans: BTreeSet<ProgramId>,
     pub with_standbys: BTreeSet<ProgramId>,
     /// By how many holders each has.
     pub short_of_standbys: [BTreeSet<ProgramId>; 3],
@@ -166,6 +185,8 @@ impl Indexes {
 
     fn apply(&mut self, executors: &mut BTreeMap<Boot, Executor>, edit: Edit, links: Links) {
         edit.mark(&mut self.unassigned, links.is_unassigned);
+        edit.mark(&mut self.troubled, links.is_troubled);
+        edit.mark(&mut self.with_old_spans, links.has_old_spans);
         edit.mark(&mut self.preparing, links.is_preparing);
         let standbys = links.standbys.into_iter().flatten();
         let holders = standbys.clone().count() + usize::from(links.owner.is_some());
@@ -186,6 +207,7 @@ impl Indexes {
             edit.count(&mut self.rack_loads, &owner.site);
             edit.mark(&mut owner.duties.owned, true);
             edit.mark(&mut owner.duties.waking, links.is_waking);
+            edit.mark(&mut owner.duties.unreported, links.is_unreported);
             edit.mark(&mut owner.duties.moving, links.is_moving);
             links.standbys[0].inspect(|(heir, _)| edit.count(&mut owner.duties.shares, heir));
         }
@@ -216,6 +238,12 @@ impl super::Fleet {
         }
         self.indexes.to_pack.clone_from(&indexes.to_pack);
         assert_eq!(self.indexes, indexes);
+        let (mut catalog, mut states) = (super::Catalog::default(), BTreeMap::new());
+        for program in self.each(self.names.values()) {
+            catalog.insert(&program.spec, program.standing());
+            *states.entry(self.state(program)).or_default() += 1;
+        }
+        assert_eq!((&self.catalog, self.states()), (&catalog, states));
         self.executors.values().zip(duties).for_each(|(it, before)| assert_eq!(it.duties, before));
     }
 }

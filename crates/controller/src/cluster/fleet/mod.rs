@@ -5,6 +5,7 @@
 //! which brings the indexes up to date when it is dropped. So an index names only programs that exist, and
 //! its lookups return the programs themselves.
 
+mod catalog;
 mod executor;
 mod fitness;
 mod give_ups;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Boot, ProgramId};
 
+use self::catalog::{Catalog, Standing};
 pub use self::executor::{Departure, Executor, is_log_moving};
 pub use self::fitness::Fitness;
 pub use self::give_ups::{BACK_OFF, PlacementFailure};
@@ -45,6 +47,7 @@ pub struct Fleet {
     /// Most long sleepers are here, and not in `programs`.
     packed: Packed,
     names: BTreeMap<String, ProgramId>,
+    catalog: Catalog,
     /// The first that was never used.
     next_id: ProgramId,
     indexes: Indexes,
@@ -56,9 +59,19 @@ pub struct Fleet {
 /// The executors.
 impl Fleet {
     pub fn new(next_id: ProgramId) -> Self {
-        let (executors, programs, packed, names, indexes, extent, store_written_at) =
+        let (executors, programs, packed, names, catalog, indexes, extent, store_written_at) =
             Default::default();
-        Self { executors, programs, packed, names, next_id, indexes, extent, store_written_at }
+        Self {
+            executors,
+            programs,
+            packed,
+            names,
+            catalog,
+            next_id,
+            indexes,
+            extent,
+            store_written_at,
+        }
     }
 
     pub fn executors(&self) -> &BTreeMap<Boot, Executor> {
@@ -234,6 +247,16 @@ impl Fleet {
         self.indexes.with_unready_standby
     }
 
+    /// The programs whose records name a log other than by their owner's open span.
+    pub fn with_old_spans(&self) -> impl Iterator<Item = &Program> {
+        self.each(&self.indexes.with_old_spans)
+    }
+
+    /// The programs whose replays are slow, or that executors have given up.
+    pub fn troubled(&self) -> impl Iterator<Item = &Program> {
+        self.each(&self.indexes.troubled)
+    }
+
     /// The programs whose replicas have yet to finish a round.
     pub fn preparing(&self) -> &BTreeSet<ProgramId> {
         &self.indexes.preparing
@@ -250,7 +273,8 @@ impl Fleet {
         self.programs.extend(self.packed.remove(id).map(|program| (id, program)));
         let program = self.programs.get_mut(&id)?;
         let (executors, indexes) = (&mut self.executors, &mut self.indexes);
-        Some(ProgramMut { before: Links::of(program), program, executors, indexes })
+        let (before, stood) = (Links::of(program), program.standing());
+        Some(ProgramMut { before, stood, program, executors, indexes, catalog: &mut self.catalog })
     }
 
     /// Applies `change` to the program, if it exists.
@@ -271,6 +295,7 @@ impl Fleet {
         );
         self.next_id = self.next_id.max(program.id().next());
         self.names.insert(program.spec.name.clone(), program.id());
+        self.catalog.insert(&program.spec, program.standing());
         match program.may_be_packed() {
             true => self.packed.insert(program),
             false => _ = self.programs.insert(program.id(), program),
@@ -279,19 +304,19 @@ impl Fleet {
 
     pub fn remove_program(&mut self, id: ProgramId) -> Option<Program> {
         let program = self.programs.remove(&id).or_else(|| self.packed.remove(id))?;
-        // A follower may have read the next program of that name first.
-        if self.names.get(&program.spec.name) == Some(&id) {
-            self.names.remove(&program.spec.name);
-        }
+        self.names.remove(&program.spec.name);
+        self.catalog.remove(&program.spec, program.standing());
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
     }
 }
 
-/// A program that is being changed. Its id and name must stay as they are.
+/// A program that is being changed. Its id, name and app must stay as they are.
 pub struct ProgramMut<'a> {
     program: &'a mut Program,
     before: Links,
+    stood: Standing,
+    catalog: &'a mut Catalog,
     executors: &'a mut BTreeMap<Boot, Executor>,
     indexes: &'a mut Indexes,
 }
@@ -312,6 +337,11 @@ impl DerefMut for ProgramMut<'_> {
 
 impl Drop for ProgramMut<'_> {
     fn drop(&mut self) {
+        let standing = self.program.standing();
+        if standing != self.stood {
+            self.catalog.remove(&self.program.spec, self.stood);
+            self.catalog.insert(&self.program.spec, standing);
+        }
         self.indexes.to_pack.extend(self.program.long_sleep().map(|_| self.program.id()));
         self.indexes.relink(
             self.executors,

@@ -8,7 +8,7 @@ use crate::view::ProgramState;
 fn problems_take_a_few_lines_however_many_programs_they_concern() {
     let mut world = World::with_programs(2, 2, 200);
     (0..100).for_each(|n| world.end(&format!("p{n}"), Outcome::Failed("trap".into())));
-    assert!(world.has_problem("programs p0, p1, p2, p3, p4 and 95 more are failed"));
+    assert!(world.has_problem("programs p0, p1, p10, p11, p12 and 95 more are failed"));
     assert!(world.cluster.status().is_settled());
 
     world.kill(&["e0", "e1"]);

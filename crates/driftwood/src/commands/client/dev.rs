@@ -45,7 +45,7 @@ impl Args {
         let (_, manifest) = project::read_manifest(&self.dir)?;
         let name = self.name.clone().unwrap_or_else(|| format!("{}-dev", manifest.name));
         // An earlier `dev` that was killed leaves its program, but any other must not be deleted.
-        if client.programs().await?.iter().any(|it| it.name == name && it.app != manifest.name) {
+        if find(client, &name).await?.is_some_and(|it| it.app != manifest.name) {
             let problem = format!("{name} is a program of another app, and would be deleted");
             return Err(failure(problem, "choose another name with --name"));
         }
@@ -142,9 +142,15 @@ impl Args {
         emit(programs::sentence_and_urls(&program).as_bytes())?;
 
         logs::Args { name: name.into(), follow: true }.run(client).await?;
-        let programs = client.programs().await?;
-        let ended = programs.iter().find(|it| it.name == name).map(programs::sentence);
+        let ended = find(client, name).await?.as_ref().map(programs::sentence);
         emit(ended.unwrap_or_default().as_bytes()).map(drop)
+    }
+}
+
+async fn find(client: &Client, name: &str) -> anyhow::Result<Option<view::ProgramView>> {
+    match client.inspect(name).await {
+        Err(refusal) if refusal.kind == view::RefusalKind::NotFound => Ok(None),
+        found => Ok(Some(found?.program)),
     }
 }
 

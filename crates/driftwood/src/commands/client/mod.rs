@@ -8,6 +8,7 @@ mod key;
 mod logs;
 mod nodes;
 mod programs;
+mod ps;
 mod release;
 mod secret;
 mod upgrade;
@@ -28,8 +29,7 @@ pub enum Command {
     },
     Dev(dev::Args),
     Start(programs::Start),
-    /// List the programs
-    Ps(Format),
+    Ps(ps::Args),
     /// Show a program's incarnations, checkpoints, connections and effects
     Inspect(programs::Named),
     Logs(logs::Args),
@@ -85,7 +85,7 @@ impl Command {
             Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
             Self::Dev(args) => args.run(client).await,
             Self::Start(args) => args.run(client).await,
-            Self::Ps(format) => format.print(&client.programs().await?, |it| programs::table(it)),
+            Self::Ps(args) => args.run(client).await,
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,

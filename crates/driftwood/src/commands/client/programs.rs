@@ -1,4 +1,4 @@
-//! `driftwood start`, `migrate`, `fork` and `ps`.
+//! `driftwood start`, `migrate` and `fork`.
 
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{self, Forked, ProgramView};
@@ -6,7 +6,7 @@ use driftwood_protocol::control::Outcome;
 use driftwood_protocol::fork::SentEffect;
 
 use crate::commands::assignment;
-use crate::commands::print::{self, Format, or_dash, spinner};
+use crate::commands::print::{self, Format, spinner};
 
 #[derive(Debug, clap::Args)]
 pub struct Named {
@@ -141,17 +141,4 @@ pub fn sentence_and_urls(program: &ProgramView) -> String {
     let urls = program.urls.iter().filter(|_| program.outcome.is_none());
     let urls = urls.map(|(anchor, url)| [format!("  {anchor}"), url.clone()]);
     sentence(program) + &print::columns(urls)
-}
-
-pub fn table(programs: &[ProgramView]) -> String {
-    let row = |it: &ProgramView| {
-        [
-            it.name.clone(),
-            it.app.clone(),
-            if it.held { format!("{},held", it.state) } else { it.state.to_string() },
-            or_dash(it.executor.as_ref()),
-            it.epoch.to_string(),
-        ]
-    };
-    print::table(["NAME", "APP", "STATE", "EXECUTOR", "EPOCH"], programs.iter().map(row))
 }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramView, RefusalKind, Release};
+use driftwood_controller::view::{ProgramQuery, ProgramView, RefusalKind, Release};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::programs::sentence;
@@ -43,8 +43,8 @@ impl Args {
                 "there is no app `{app}`"
             );
         }
-        let mut held = client.programs().await?;
-        held.retain(|it| it.held && self.app.as_ref().is_none_or(|app| it.app == *app));
+        let query = ProgramQuery { app: self.app.clone(), ..ProgramQuery::default() };
+        let held = client.find_programs(query, |it| it.held).await?;
         let releases =
             stream::iter(&held).map(async |program| match client.release(program, release).await {
                 Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),

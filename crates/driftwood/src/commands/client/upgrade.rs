@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramState, ProgramView, Refusal, RefusalKind, Upgrade};
+use driftwood_controller::view::{
+    ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, Upgrade,
+};
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Outcome, millis};
 use futures::StreamExt;
@@ -95,8 +97,8 @@ impl Args {
     async fn roll(&self, client: &Client, app: &str, upgrade: &Upgrade) -> anyhow::Result<()> {
         let is_deployed = client.apps().await?.iter().any(|it| it.name == app);
         ensure!(is_deployed, "there is no app `{app}`");
-        let mut programs = client.programs().await?;
-        programs.retain(|program| program.app == app && program.outcome.is_none());
+        let query = ProgramQuery { app: Some(app.to_owned()), ..ProgramQuery::default() };
+        let mut programs = client.find_programs(query, |it| it.outcome.is_none()).await?;
         // Sleepers go last, so that none is woken for code that fails.
         programs.sort_by_key(|program| program.state == ProgramState::Sleeping);
 
@@ -124,17 +126,30 @@ impl Args {
                     eprintln!("{text}");
                 }
                 // If this gets no answer, the next look will see as much.
-                roll.review(&client.programs().await.unwrap_or_default());
+                roll.review(&failed_programs(client, app).await.unwrap_or_default());
                 shown_at = Instant::now();
             }
             progress.set_message(text);
         }
-        let last_look = client.programs().await.map(|programs| roll.review(&programs));
+        let last_look = failed_programs(client, app).await.map(|programs| roll.review(&programs));
         drop(progress);
         self.format.print(&roll, Roll::text)?;
         roll.verdict()?;
         Ok(last_look?)
     }
+}
+
+async fn failed_programs(client: &Client, app: &str) -> Result<Vec<ProgramView>, Refusal> {
+    let mut failed = Vec::new();
+    for state in [ProgramState::Failed, ProgramState::Diverged] {
+        let query = ProgramQuery {
+            app: Some(app.to_owned()),
+            state: Some(state),
+            ..ProgramQuery::default()
+        };
+        failed.extend(client.find_programs(query, |_| true).await?);
+    }
+    Ok(failed)
 }
 
 impl Roll {

@@ -1,0 +1,176 @@
+//! The programs' names by state and app, so that neither `status` nor a page of `ps` looks at the others.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use driftwood_protocol::Spec;
+use driftwood_protocol::control::Outcome;
+
+use super::{Activity, Executor, Fleet, Program, Purpose};
+use crate::cluster::names::Names;
+use crate::view::{Ending, ProgramState};
+
+/// A program's state, as far as that follows from the program alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Known(ProgramState),
+    /// Its owner has told this leader nothing of it. It is taken to be running while that one is healthy.
+    Unreported,
+}
+
+/// No group is empty.
+#[derive(Debug, Default, PartialEq)]
+pub struct Catalog(BTreeMap<Standing, BTreeMap<String, BTreeSet<Box<str>>>>);
+
+impl Program {
+    pub(super) fn standing(&self) -> Standing {
+        let is_moving = self.releasing.is_some()
+            || self.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
+        Standing::Known(match self.saved.as_ref().and_then(|saved| saved.outcome.as_ref()) {
+            Some(Outcome::Exited(_) | Outcome::Stopped) => ProgramState::Exited,
+            Some(Outcome::Failed(_)) => ProgramState::Failed,
+            Some(Outcome::Diverged(_)) => ProgramState::Diverged,
+            None if self.record.outcome.is_some() => ProgramState::Running,
+            None if self.record.long_sleep.is_some() || self.is_waking() => ProgramState::Sleeping,
+            None if self.failover.is_some() || self.record.owner().is_none() => {
+                ProgramState::Recovering
+            }
+            None if is_moving => ProgramState::Moving,
+            None => match (self.activity, self.record.past.last().map(|last| last.ending)) {
+                (Activity::Unknown, _) => return Standing::Unreported,
+                (Activity::Running, _) => ProgramState::Running,
+                // Until its checkpoint is saved, the next leader would have to wake it to move it.
+                (Activity::Sleeping, _) if !self.is_checkpoint_saved() => ProgramState::Running,
+                (Activity::Sleeping, _) => ProgramState::Sleeping,
+                (Activity::NotLive, None) => ProgramState::Starting,
+                (
+                    Activity::NotLive,
+                    Some(
+                        Ending::Migrated
+                        | Ending::Evacuated
+                        | Ending::Rebalanced
+                        | Ending::Shed
+                        | Ending::Upgraded,
+                    ),
+                ) => ProgramState::Moving,
+                (Activity::NotLive, Some(_)) => ProgramState::Recovering,
+            },
+        })
+    }
+}
+
+impl Catalog {
+    pub fn insert(&mut self, spec: &Spec, standing: Standing) {
+        let apps = self.0.entry(standing).or_default();
+        apps.entry(spec.app.clone()).or_default().insert(spec.name.as_str().into());
+    }
+
+    pub fn remove(&mut self, spec: &Spec, standing: Standing) {
+        let apps = self.0.entry(standing).or_default();
+        if apps
+            .get_mut(&spec.app)
+            .is_some_and(|names| names.remove(&*spec.name) && names.is_empty())
+        {
+            apps.remove(&spec.app);
+        }
+        if apps.is_empty() {
+            self.0.remove(&standing);
+        }
+    }
+
+    fn count(&self, standing: Standing) -> usize {
+        self.0.get(&standing).into_iter().flat_map(BTreeMap::values).map(BTreeSet::len).sum()
+    }
+
+    /// Merges the groups that are wanted, in order.
+    fn names<'a>(
+        &'a self,
+        is_wanted: impl Fn(Standing) -> bool,
+        app: Option<&str>,
+        after: &str,
+    ) -> Merged<'a> {
+        let standings = self.0.iter().filter(|(standing, _)| is_wanted(**standing));
+        let groups = standings
+            .flat_map(|(_, apps)| apps)
+            .filter(|(name, _)| app.is_none_or(|app| app == *name));
+        let mut groups = Vec::from_iter(
+            groups.map(|(_, names)| names.range::<str, _>((Excluded(after), Unbounded))),
+        );
+        let heads = groups
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(index, it)| Some(Reverse((&**it.next()?, index))));
+        Merged { heads: heads.collect(), groups }
+    }
+}
+
+struct Merged<'a> {
+    groups: Vec<std::collections::btree_set::Range<'a, Box<str>>>,
+    /// Each group's next name.
+    heads: BinaryHeap<Reverse<(&'a str, usize)>>,
+}
+
+impl<'a> Iterator for Merged<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        let Reverse((name, group)) = self.heads.pop()?;
+        self.heads.extend(self.groups[group].next().map(|next| Reverse((&**next, group))));
+        Some(name)
+    }
+}
+
+impl Fleet {
+    pub fn state(&self, program: &Program) -> ProgramState {
+        match program.standing() {
+            Standing::Known(state) => state,
+            Standing::Unreported => {
+                self.owner_of(program).map_or(ProgramState::Recovering, presumed_state)
+            }
+        }
+    }
+
+    /// How many programs are in each state that any is in.
+    pub fn states(&self) -> BTreeMap<ProgramState, usize> {
+        let known = self.catalog.0.keys().filter_map(|&standing| match standing {
+            Standing::Known(state) => Some((state, self.catalog.count(standing))),
+            Standing::Unreported => None,
+        });
+        let mut states = BTreeMap::from_iter(known);
+        for owner in self.executors.values().filter(|it| !it.unreported().is_empty()) {
+            *states.entry(presumed_state(owner)).or_default() += owner.unreported().len();
+        }
+        states
+    }
+
+    /// Some of the `count` programs that are in `state`.
+    pub fn some_in_state(&self, state: ProgramState, count: usize) -> Names<'_> {
+        let owners = self.executors.values().filter(|it| presumed_state(it) == state);
+        let presumed = owners.flat_map(|it| self.each(it.unreported())).map(|it| &*it.spec.name);
+        Names::first_of(
+            count,
+            self.catalog.names(|it| it == Standing::Known(state), None, "").chain(presumed),
+        )
+    }
+
+    /// In order, the names after `after` of the programs of this app that may be in this state.
+    pub fn names_after<'a>(
+        &'a self,
+        after: &str,
+        app: Option<&str>,
+        state: Option<ProgramState>,
+    ) -> impl Iterator<Item = &'a str> + use<'a> {
+        let is_wanted = |standing| match standing {
+            Standing::Known(known) => state.is_none_or(|it| it == known),
+            Standing::Unreported => {
+                matches!(state, None | Some(ProgramState::Running | ProgramState::Recovering))
+            }
+        };
+        self.catalog.names(is_wanted, app, after)
+    }
+}
+
+fn presumed_state(owner: &Executor) -> ProgramState {
+    if owner.is_healthy() { ProgramState::Running } else { ProgramState::Recovering }
+}
