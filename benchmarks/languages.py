@@ -7,6 +7,8 @@
     agents                Memory and first answers of a hundred of the agent that `driftwood new` writes.
     cpu                   CPU for each event while 64 of those stream. The options are for `driftwood up`.
     native                The same agents as ordinary processes, but not in Go. The options are the interpreter's.
+    cpu-dense,
+    native-dense          Those two with 160 agents at a fifth of the rate, which fills the executors well.
     edit                  From saving a one-line change to that agent, under `driftwood dev`, until it has run.
 """
 
@@ -31,6 +33,8 @@ IDLE_AGENTS, STREAMING_AGENTS, EDITS = 100, 64, 3
 EVENTS_PER_S, EVENTS_PER_ANSWER, WARM_S, MEASURED_S = 100, 500, 30, 30
 
 scenario, language, *options = sys.argv[1:]
+if scenario in ("cpu-dense", "native-dense"):
+    scenario, STREAMING_AGENTS, EVENTS_PER_S = scenario.removesuffix("-dense"), 160, 20
 os.environ |= {"DRIFTWOOD_TOOLCHAINS": str(ROOT / ".deps/toolchains"), "DRIFTWOOD_SLEEP_AFTER_MS": "600000"}
 
 # Stands in for the module `driftwood` on Node.js.

@@ -73,7 +73,8 @@ differed in fewer than four words, and most of those words were in classes that 
 - **Reference counts** were most of the rest. CPython leaves an immortal object's count alone, but has no call that
   makes one. The guest lists its objects' addresses, and the build sets one byte of each in the component. Listing
   them adds 6 MB to the shared heap, which no program touches.
-- **Filling holes** was our first guess, and gained next to nothing. It was not kept.
+- **Filling holes** was our first guess, and gained next to nothing. It was not kept, until it proved to
+  [halve the pages that streaming changes](cheaper-interpreters.md#python).
 
 Much of what remains is the interpreter specialising bytecode in place.
 
