@@ -37,8 +37,26 @@ impl Chains {
         Ok(self.metadata.get(&key(LIVE, log)).await?.is_some())
     }
 
-    /// Keeps the writer of a log from linking any more ledgers, and returns its chain.
-    pub async fn freeze(&self, log: Boot) -> Result<Chain, Error> {
+    /// The chain of a live log as it was lately, at the price of a read from one server.
+    pub async fn peek(&self, log: Boot) -> Result<Option<(Chain, Version)>, Error> {
+        let key = key(LIVE, log);
+        let stored = self.metadata.peek(&key).await?;
+        stored.map(|stored| Ok((decode(&key, &stored.value)?, stored.version))).transpose()
+    }
+
+    /// Keeps the writer of a log from linking any more ledgers, and returns its chain. That takes
+    /// one write and no read if `peeked` is still the latest.
+    pub async fn freeze(
+        &self,
+        log: Boot,
+        peeked: Option<(Chain, Version)>,
+    ) -> Result<Chain, Error> {
+        if let Some((mut chain, version)) = peeked.filter(|(chain, _)| !chain.is_frozen()) {
+            chain.freeze();
+            if self.replace(log, &chain, Some(version)).await? {
+                return Ok(chain);
+            }
+        }
         self.change(log, |chain, is_known| {
             chain.freeze();
             is_known.then_some(()).ok_or(Error::Absent(log))
@@ -80,11 +98,7 @@ impl Chains {
             if chain == before {
                 return Ok(chain);
             }
-            let ops = vec![
-                Op::Put { key: key(LIVE, log), value: self.encode(&chain), expect: version.into() },
-                Op::Check { key: key(DELETED, log), expect: Expect::Absent },
-            ];
-            if self.swap(ops).await? {
+            if self.replace(log, &chain, version).await? {
                 return Ok(chain);
             }
         }
@@ -93,11 +107,21 @@ impl Chains {
     /// Puts a log on the list, unless it is known, and returns its chain.
     pub async fn register(&self, log: Boot) -> Result<Chain, Error> {
         let chain = Chain::default();
-        let ops = vec![
-            Op::Put { key: key(LIVE, log), value: self.encode(&chain), expect: Expect::Absent },
+        if self.replace(log, &chain, None).await? { Ok(chain) } else { self.get(log).await }
+    }
+
+    /// Returns `false` if the stored chain is not at `version`, or the log has been deleted.
+    async fn replace(
+        &self,
+        log: Boot,
+        chain: &Chain,
+        version: Option<Version>,
+    ) -> Result<bool, Error> {
+        self.swap(vec![
+            Op::Put { key: key(LIVE, log), value: self.encode(chain), expect: version.into() },
             Op::Check { key: key(DELETED, log), expect: Expect::Absent },
-        ];
-        if self.swap(ops).await? { Ok(chain) } else { self.get(log).await }
+        ])
+        .await
     }
 
     /// Takes a sealed log, whose ledgers have been deleted, off the list.

@@ -10,6 +10,7 @@ use driftwood_encryption::Keys;
 use driftwood_metadata::Metadata;
 use driftwood_protocol::{Boot, FormatLevel, KeyId, Position};
 use driftwood_tls::Credentials;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 
@@ -97,7 +98,7 @@ impl Journal {
     /// told, lies before it. A log that the metadata store lacks is [`Error::Absent`], never empty:
     /// its writer may have been given another store.
     pub async fn seal(&self, log: Boot) -> Result<Range<Position>, Error> {
-        seal::seal(self, log, seal::Entries::Kept).await
+        seal::seal(self, log).await
     }
 
     /// Returns all of `range`, or an error.
@@ -119,7 +120,7 @@ impl Journal {
     /// A live log grows while the caller decides what to keep, so `keep` should then include a
     /// range from the last position that the caller knows of to `Position(u64::MAX)`.
     pub async fn trim(&self, log: Boot, keep: &[Range<Position>]) -> Result<(), Error> {
-        let unneeded = self.chains.get(log).await?.unneeded(keep);
+        let unneeded = self.settled(log, self.chains.get(log).await?).await.unneeded(keep);
         if unneeded.is_empty() {
             return Ok(());
         }
@@ -135,11 +136,10 @@ impl Journal {
 
     /// Seals a log and deletes all its entries. It stays sealed.
     pub async fn delete(&self, log: Boot) -> Result<(), Error> {
-        match seal::seal(self, log, seal::Entries::Unwanted).await {
+        let chain = match seal::settle(self, log, seal::Entries::Unwanted).await {
             Err(Error::Absent(_)) => return Ok(()),
-            sealed => sealed?,
+            settled => settled?,
         };
-        let chain = self.chains.get(log).await?;
         let mut ledgers = chain.unneeded(&[]);
         // The writer may have died between creating a ledger and linking it.
         ledgers.push(chain.next_index());
@@ -180,7 +180,8 @@ impl Journal {
     /// Open ledgers need no such care: their writers leave them as soon as they can do better.
     pub async fn repair(&self) -> Result<Redundancy, Error> {
         let mut ids = Vec::new();
-        for (log, chain) in self.chains.list().await? {
+        let settle = |(log, chain)| async move { (log, self.settled(log, chain).await) };
+        for (log, chain) in join_all(self.chains.list().await?.into_iter().map(settle)).await {
             // Newest first, because the oldest are likely to be trimmed before their turn comes.
             let useful = chain.finished().iter().rev().filter(|segment| !segment.range.is_empty());
             ids.extend(useful.map(|segment| LedgerId { log, index: segment.index }));
@@ -204,6 +205,14 @@ impl Journal {
     /// `nonce` must differ between calls.
     pub async fn warm_up(self, nonce: u64) {
         self.ledgers.warm_up(nonce).await;
+    }
+
+    /// Finishes a seal that has been begun, if there is one and it can be finished.
+    async fn settled(&self, log: Boot, chain: Chain) -> Chain {
+        if !chain.is_frozen() || chain.open().is_empty() {
+            return chain;
+        }
+        seal::settle(self, log, seal::Entries::Kept).await.unwrap_or(chain)
     }
 
     async fn delete_ledgers(&self, log: Boot, indexes: Vec<u64>) -> Result<(), Error> {

@@ -10,7 +10,7 @@
 //!   ledger     (trimmed)     1         2       3 (open)     4 (open, the spare)
 //! ```
 //!
-//! Sealing first freezes the chain, so that the writer cannot escape into a new ledger, and then
+//! Sealing freezes the chain, so that the writer cannot escape into a new ledger, and
 //! fences every open ledger in it.
 //!
 //! Entries are encrypted before they reach a ledger. Chains and ledgers' headers, which hold only

@@ -1,13 +1,25 @@
-//! Ending a log: freeze the chain, fence its open ledgers, record where they end.
+//! Ending a log. Users wait for this, so it has only one write to the metadata store in a row.
+//!
+//! ```text
+//!                      ┌─▶ freeze the chain ─────────────────┐
+//!   peek at the chain ─┼─▶ fence and close each open ledger ─┼─▶ the end ┈┈▶ settle
+//!                      └─▶ read where each one starts ───────┘
+//! ```
+//!
+//! The end is fixed once the chain is frozen and all its open ledgers are fenced, in whichever order:
+//! every sealer then works out the same one. If the writer links a ledger before the freeze, the
+//! freeze shows that, and the new one is fenced too. Settling only copies the ledgers' ends into the
+//! chain, for repair and trimming, which do it themselves.
 //!
 //! Each step is idempotent, so any number of sealers may race, and any may die half way.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use driftwood_protocol::{Boot, Position};
-use futures::future::try_join_all;
+use futures::future::{maybe_done, try_join_all};
 
-use crate::chain::Segment;
+use crate::chain::{Chain, Segment};
 use crate::{Error, Journal, LedgerId, Ledgers, header};
 
 /// What becomes of the log's entries.
@@ -18,42 +30,77 @@ pub enum Entries {
     Unwanted,
 }
 
-pub async fn seal(journal: &Journal, log: Boot, fate: Entries) -> Result<Range<Position>, Error> {
-    let chain = journal.chains.freeze(log).await?;
-    if let Some(range) = chain.sealed_range() {
-        return Ok(range);
+pub async fn seal(journal: &Journal, log: Boot) -> Result<Range<Position>, Error> {
+    let (mut chain, fenced) = freeze_and_fence(journal, log, Entries::Kept).await?;
+    chain.finish_fenced(&fenced);
+    Ok(chain.sealed_range().expect("every open ledger was fenced"))
+}
+
+/// Seals a log, and returns its chain once that says where each ledger ends.
+pub async fn settle(journal: &Journal, log: Boot, fate: Entries) -> Result<Chain, Error> {
+    let (chain, fenced) = freeze_and_fence(journal, log, fate).await?;
+    if fenced.is_empty() {
+        return Ok(chain);
     }
-
-    let fences =
-        chain.open().iter().map(|&index| fence(&*journal.ledgers, LedgerId { log, index }, fate));
-    let fenced = match try_join_all(fences).await {
-        Ok(fenced) => fenced,
-        // A faster sealer may have finished, and the ledgers been trimmed, in the meantime.
-        Err(error) => return journal.chains.get(log).await?.sealed_range().ok_or(error),
-    };
-
     let settled = journal.chains.update(log, |chain| {
         // It has been forgotten meanwhile, if it is not frozen.
         if !chain.is_frozen() {
             return Err(Error::Absent(log));
         }
         chain.finish_fenced(&fenced);
-        Ok(())
+        let changed = || Error::Corrupt(format!("log {log} gained a ledger after it was frozen"));
+        chain.sealed_range().map(drop).ok_or_else(changed)
     });
-    let changed = || Error::Corrupt(format!("log {log} gained a ledger after it was frozen"));
-    settled.await?.sealed_range().ok_or_else(changed)
+    settled.await
+}
+
+/// Returns the frozen chain, and what each of its open ledgers holds.
+async fn freeze_and_fence(
+    journal: &Journal,
+    log: Boot,
+    fate: Entries,
+) -> Result<(Chain, Vec<Segment>), Error> {
+    let fence_all = |open: &[u64]| {
+        let fence = |&index| fence(&*journal.ledgers, LedgerId { log, index }, fate);
+        try_join_all(open.iter().map(fence))
+    };
+    let peeked = journal.chains.peek(log).await?;
+    let expected = peeked.as_ref().map_or(Vec::new(), |(chain, _)| chain.open().to_vec());
+    let (frozen, fenced) = futures::join!(journal.chains.freeze(log, peeked), fence_all(&expected));
+    let chain = frozen?;
+    match if chain.open() == expected { fenced } else { fence_all(chain.open()).await } {
+        Ok(fenced) => Ok((chain, fenced)),
+        // A faster sealer may have finished, and the ledgers been trimmed, in the meantime.
+        Err(error) => {
+            let chain = journal.chains.get(log).await?;
+            chain.sealed_range().map(|_| (chain, Vec::new())).ok_or(error)
+        }
+    }
 }
 
 /// Fences a ledger and returns the positions that it holds.
 async fn fence(ledgers: &dyn Ledgers, id: LedgerId, fate: Entries) -> Result<Segment, Error> {
-    let entries = match fate {
-        Entries::Kept => ledgers.fence(id).await?,
-        Entries::Unwanted => ledgers.fence_unwanted(id).await?,
+    let mut fencing = match fate {
+        Entries::Kept => ledgers.fence(id),
+        Entries::Unwanted => ledgers.fence_unwanted(id),
+    };
+    // A spare has no header, and finding that out can take longer than its fence.
+    let mut early = pin!(maybe_done(header::read(ledgers, id)));
+    let entries = tokio::select! {
+        biased;
+        entries = &mut fencing => entries?,
+        () = &mut early => fencing.await?,
     };
     if entries <= header::ENTRIES {
         return Ok(Segment::empty(id.index));
     }
+    early.as_mut().await;
+    let start = match early.take_output() {
+        Some(Ok(Some(start))) => Some(start),
+        // The writer may have begun the ledger between that read and the fence.
+        _ => header::read(ledgers, id).await?,
+    };
     let lost = || Error::Unavailable(format!("the header of ledger {id} was not found"));
-    let start = header::read(ledgers, id).await?.ok_or_else(lost)?;
+    let start = start.ok_or_else(lost)?;
     Ok(Segment { index: id.index, range: start..header::end(start, entries) })
 }

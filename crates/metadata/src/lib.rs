@@ -40,6 +40,12 @@ pub trait Metadata: Send + Sync + 'static {
     /// The value of `key` at some moment during the call.
     async fn get(&self, key: &str) -> Result<Option<Versioned>, Error>;
 
+    /// Like [`Self::get`], but it may be out of date, and so need not wait for a quorum's disks.
+    /// That is enough for the first attempt at a compare-and-swap.
+    async fn peek(&self, key: &str) -> Result<Option<Versioned>, Error> {
+        self.get(key).await
+    }
+
     /// The keys directly under `dir` (`programs`, with no trailing slash), in full and in order.
     ///
     /// It reflects every commit that returned before the call. It is not a snapshot: of a commit

@@ -102,6 +102,15 @@ impl Metadata for ZooKeeper {
         self.read(|client| get(client, key)).await
     }
 
+    async fn peek(&self, key: &str) -> Result<Option<Versioned>, Error> {
+        validate_key(key)?;
+        let client = self.client(Instant::now() + QUORUM_TIMEOUT).await?;
+        match self.session.supervise(&client, get(client.clone(), key)).await {
+            Ok(found) => Ok(found),
+            Err(_) => self.get(key).await,
+        }
+    }
+
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
         validate_key(dir)?;
         let (client, keys) = self.read(|client| list_keys(client, dir)).await?;
