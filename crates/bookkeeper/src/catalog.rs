@@ -17,13 +17,41 @@ pub struct BootCount(pub i32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Version(pub i32);
 
+/// A group of machines that may fail together. Two zones may each have a rack of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rack {
+    /// The group of racks that may fail together with it.
+    pub zone: Option<String>,
+    /// Neither this nor the zone's name has a control character.
+    pub name: String,
+}
+
+impl Rack {
+    /// As the catalog stores it.
+    pub(crate) fn encode(&self) -> String {
+        self.zone.as_ref().map_or(self.name.clone(), |zone| format!("{}\t{zone}", self.name))
+    }
+
+    pub(crate) fn decode(stored: &str) -> Self {
+        let (name, zone) = stored.split_once('\t').unzip();
+        Self { zone: zone.map(Into::into), name: name.unwrap_or(stored).into() }
+    }
+}
+
+#[cfg(test)]
+impl From<char> for Rack {
+    fn from(name: char) -> Self {
+        Self { zone: None, name: name.into() }
+    }
+}
+
 /// A bookie that has been started at some time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bookie {
     /// Where it listens.
     pub address: Address,
     /// The group of machines that may fail together with it.
-    pub rack: String,
+    pub rack: Rack,
     /// How often it has been started.
     pub boot: BootCount,
     /// Its registration. This lags by seconds, so use it as a hint and never for safety.

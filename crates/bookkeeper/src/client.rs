@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bookies::Bookies;
-use crate::proto::ACKS;
+use crate::proto::acks_of;
 use crate::proto::ledger::Ledger;
 use crate::read::{Hedging, Source};
 use crate::scrub::Schedule;
-use crate::{Address, Bookie, Catalog, Error, LedgerId, Recent, Transport, Version};
+use crate::{Address, Bookie, Catalog, Copies, Error, LedgerId, Recent, Transport, Version};
 
 const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
 
@@ -22,6 +22,7 @@ const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) catalog: Arc<dyn Catalog>,
+    pub(crate) copies: Copies,
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
@@ -39,7 +40,13 @@ impl Client {
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
         let (hedging, sources, scrubs, bookie_list) = Default::default();
-        Self { catalog, bookies, hedging, sources, scrubs, bookie_list }
+        Self { catalog, copies: Copies::default(), bookies, hedging, sources, scrubs, bookie_list }
+    }
+
+    /// Changes how many copies the ledgers get that this client creates.
+    #[must_use]
+    pub fn with_copies(self, copies: Copies) -> Self {
+        Self { copies, ..self }
     }
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.
@@ -54,7 +61,8 @@ impl Client {
     pub async fn reaches(&self, ensemble: &[Address]) -> bool {
         let calls = ensemble.iter().map(|bookie| self.bookies.accepts(bookie));
         let accepted = FuturesUnordered::from_iter(calls).filter(|&accepts| ready(accepts));
-        accepted.take(ACKS).count().await == ACKS
+        let acks = acks_of(ensemble.len());
+        accepted.take(acks).count().await == acks
     }
 
     pub(crate) async fn ledger(&self, id: LedgerId) -> Result<(Ledger, Version), Error> {

@@ -9,11 +9,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::connection::Connection;
 use crate::proto::ledger::{CopyState, Ledger};
-use crate::proto::{ACKS, COPIES, placement};
-use crate::{Address, Bookie, BookieState, Client, Error, LedgerId, Version, Writer};
+use crate::proto::{acks_of, placement};
+use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
 
-/// How many bookies are probed at once, so that a dead one needs no second round.
-const CANDIDATES: usize = 2 * COPIES;
 /// Once enough bookies have answered to go on, how long the better ones may still take.
 const GRACE: Duration = Duration::from_millis(200);
 
@@ -21,7 +19,7 @@ const GRACE: Duration = Duration::from_millis(200);
 type Ensemble = Vec<(Address, Option<Connection>)>;
 
 impl Client {
-    /// Creates a ledger on bookies in different racks. If only two answer, it gets two copies.
+    /// Creates a ledger on bookies in different zones and racks. It is enough that most of them answer.
     ///
     /// The caller chooses the id, and a `label` that no other ledger has. An open ledger with that
     /// id and label is taken for an earlier attempt, and replaced: it must have no entries.
@@ -58,47 +56,43 @@ impl Client {
 
     pub(crate) async fn assemble(&self, id: LedgerId) -> Result<Ensemble, Error> {
         let bookie_list = self.bookie_list().await?;
-        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(CANDIDATES).collect();
+        let (copies, acks) = (self.copies.count(), acks_of(self.copies.count()));
+        // Twice as many are probed, so that a dead one needs no second round.
+        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(2 * copies).collect();
         let willing = candidates.iter().filter(|bookie| bookie.state != BookieState::ReadOnly);
         let mut answered = self.probe(id, willing.map(|bookie| &bookie.address).collect()).await;
-        if answered.len() < ACKS || candidates.len() < COPIES {
+        if answered.len() < acks || candidates.len() < copies {
             return Err(Error::Unavailable(format!(
-                "a ledger needs {COPIES} bookies, {ACKS} of them taking writes, but there are {} \
+                "a ledger needs {copies} bookies, {acks} of them taking writes, but there are {} \
                  and {} do; start more journal nodes, or free their disks",
                 bookie_list.len(),
                 answered.len(),
             )));
         }
         let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
-        let mut members: Vec<_> = placement::rank(id, &[], present).take(COPIES).collect();
+        let mut members: Vec<_> = placement::rank(id, &[], present).take(copies).collect();
         // A bookie that is down is named all the same, so that repair knows where the copy goes.
-        members.extend(placement::rank(id, &members, candidates).take(COPIES - members.len()));
-        // Two copies in one rack can confirm an entry, and be lost together. So a rack that is slow or
-        // gone keeps its place, unless two in one rack have to do the confirming anyway.
-        let is_new_rack = |it: &&Bookie| members[..ACKS].iter().all(|other| other.rack != it.rack);
-        let is_of_use = |it: &&Bookie| members[0].rack != members[1].rack || it.is_writable();
-        let elsewhere = placement::rank(id, &[], &*bookie_list).find(is_new_rack).filter(is_of_use);
-        if let Some(elsewhere) = elsewhere.filter(|_| !is_new_rack(&members[ACKS])) {
-            members[ACKS] = elsewhere;
-        }
+        members.extend(placement::rank(id, &members, candidates).take(copies - members.len()));
+        placement::deny_majorities(id, &mut members, acks, &bookie_list);
         Ok(members.iter().map(|b| (b.address.clone(), answered.remove(&b.address))).collect())
     }
 
     /// Connects to `bookies`, which are best first, waiting only briefly for the best.
     async fn probe(&self, id: LedgerId, bookies: Vec<&Address>) -> BTreeMap<Address, Connection> {
+        let copies = self.copies.count();
         let mut probes = FuturesUnordered::new();
         for &bookie in &bookies {
             probes.push(async move { (bookie, self.bookies.probe(bookie, id).await) });
         }
         let (mut answered, mut deadline) = (BTreeMap::new(), None);
-        while !bookies.iter().take(COPIES).all(|&bookie| answered.contains_key(bookie)) {
+        while !bookies.iter().take(copies).all(|&bookie| answered.contains_key(bookie)) {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, probes.next()).await.ok().flatten(),
                 None => probes.next().await,
             };
             let Some((bookie, probe)) = next else { break };
             answered.extend(probe.ok().map(|connection| (bookie.clone(), connection)));
-            if answered.len() >= ACKS {
+            if answered.len() >= acks_of(copies) {
                 deadline.get_or_insert_with(|| Instant::now() + GRACE);
             }
         }

@@ -1,8 +1,8 @@
 //! A small client for Apache BookKeeper: create, append, recover, read, repair and delete.
 //!
 //! It speaks wire protocol 2 and keeps BookKeeper's own metadata format, so the Java client can
-//! read and fence its ledgers, and it the Java client's. Ledgers have three copies, and an entry is
-//! confirmed by two. It differs from the Java client in assuming that **a bookie that has restarted
+//! read and fence its ledgers, and it the Java client's. Ledgers have three copies or five, and an
+//! entry is confirmed by most of them. It differs from the Java client in assuming that **a bookie that has restarted
 //! may have forgotten anything**, entries and fences alike:
 //!
 //! - Whoever starts a bookie first raises its boot count in the [`Catalog`], and a ledger notes the
@@ -42,14 +42,14 @@ mod writer;
 mod zookeeper;
 
 pub use bookies::serves;
-pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Version};
+pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Rack, Version};
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;
 pub use named::{Backlog, Garbage, Health, Listed, Loss, Mark, NamedLedger, NamedLedgers};
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
-pub use proto::{COPIES, LedgerId};
+pub use proto::{Copies, LedgerId};
 pub use recent::Recent;
 pub use repair::Repairs;
 pub use served::ServedBoots;

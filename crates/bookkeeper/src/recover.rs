@@ -25,7 +25,7 @@ enum Answer {
 impl Client {
     /// Fences and closes a ledger unless it is closed, and returns how many entries it has.
     ///
-    /// It waits for no more bookies than it must: two, or all three if one of those has restarted.
+    /// It waits for no more bookies than it must: most of them, or all if too many have restarted.
     pub async fn recover(&self, id: LedgerId) -> Result<u64, Error> {
         for _ in 0..ATTEMPTS {
             let (mut ledger, version) = self.ledger(id).await?;

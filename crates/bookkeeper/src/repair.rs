@@ -3,7 +3,7 @@
 //! A closed ledger names the boot during which each bookie was known to have all of it. A copy is
 //! in doubt if that boot is over, or there never was one. It is then checked entry by entry and
 //! filled in, or, if its bookie is gone and another is to be had, made afresh there. A copy that
-//! shares a rack with another is moved once a rack that has none takes writes.
+//! shares a zone or a rack with another is moved once one that has fewer takes writes.
 //!
 //! This takes the place of BookKeeper's autorecovery, which must be off: it would believe an old
 //! disk when it closes a ledger.

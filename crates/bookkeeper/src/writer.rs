@@ -1,6 +1,5 @@
 //! The writing end of a ledger, which moves bytes between the quorum and its connections.
 
-use std::collections::BTreeSet;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -17,9 +16,9 @@ use tracing::warn;
 use crate::connection::Connection;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::pacing::Pacing;
+use crate::proto::placement;
 use crate::proto::quorum::{Event, Quorum, TICK};
 use crate::proto::wire::{Frame, MAX_PAYLOAD_BYTES, Request};
-use crate::proto::{COPIES, placement};
 use crate::{Address, Client, Error, LedgerId, Version};
 
 /// A bookie remembers for seven days that a deleted ledger was fenced, and would then take its
@@ -128,7 +127,7 @@ impl Writer {
         self.ledger.last_ensemble().1
     }
 
-    /// Whether new entries get fewer than three copies.
+    /// Whether new entries get fewer copies than they should.
     pub fn is_under_replicated(&self) -> bool {
         self.quorum.is_under_replicated()
     }
@@ -226,8 +225,7 @@ async fn any_ensemble(client: Client, id: LedgerId) {
     }
 }
 
-/// Waits until a new ledger's entries would go to more racks than this one's, or to as many and more
-/// bookies.
+/// Waits until a new ledger's entries would have a better [`placement::spread`] than this one's.
 async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
     let (members, states) = (ledger.last_ensemble().1, ledger.copy_states().unwrap_or_default());
     let reached = members.iter().zip(states).filter(|(_, state)| *state != CopyState::Absent);
@@ -237,13 +235,13 @@ async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
         sleep(pause).await;
         let Ok(bookies) = client.bookie_list().await else { continue };
         let spread = |members: &[&Address]| {
-            let racks = bookies.iter().filter(|it| members.contains(&&it.address));
-            (BTreeSet::from_iter(racks.map(|it| &it.rack)).len(), members.len())
+            let members = bookies.iter().filter(|it| members.contains(&&it.address));
+            placement::spread(&Vec::from_iter(members))
         };
-        if spread(&reached) == (COPIES, COPIES) {
-            return pending().await;
-        }
-        if reached.len() == COPIES && placement::crowded(id, members, &bookies).is_empty() {
+        if reached.len() == members.len() && placement::crowded(id, members, &bookies).is_empty() {
+            if spread(&reached).is_final() {
+                return pending().await;
+            }
             pause = NEW_RACK_CHECK_PERIOD;
             continue;
         }

@@ -5,8 +5,8 @@
 //!            L<id>                           a ledger's metadata
 //!            available/<address>             ephemeral, the bookie's own; or available/readonly/...
 //!            cookies/<address>               must match the file VERSION on the bookie's disk
-//!   /bookie-boots/<address>                  ours: the rack; the node's version is the boot count
-//!                                            and `\nfailing` follows while the bookie is
+//!   /bookie-boots/<address>                  ours: the rack, then `\t` and the zone if there is one, then
+//!                                            `\nfailing` while the bookie is; the version is the boot count
 //!   /bookie-disks/<address>                  ours: the boots that its present disk has served
 //!   /deleted-ledgers/<id % 1024>             ours: the last ids that were deleted, 8 bytes each
 //! ```
@@ -37,7 +37,7 @@ use zookeeper_client::{
 
 use crate::named::index;
 use crate::{
-    Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, ServedBoots, Version,
+    Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Rack, ServedBoots, Version,
 };
 
 const ROOT: &str = "/ledgers";
@@ -122,11 +122,11 @@ impl ZooKeeper {
     pub async fn register_boot(
         &self,
         address: &str,
-        rack: &str,
+        rack: &Rack,
         cookie: &str,
     ) -> Result<(), Error> {
         self.repeat(|zk| async move {
-            for (dir, value) in [(BOOTS, rack), (COOKIES, cookie)] {
+            for (dir, value) in [(BOOTS, &*rack.encode()), (COOKIES, cookie)] {
                 let (path, value) = (format!("{dir}/{address}"), value.as_bytes());
                 if if_exists(zk.set_data(&path, value, None).await)?.is_none() {
                     zk.create(&path, value, &PERSISTENT).await?;
@@ -203,7 +203,7 @@ impl Catalog for ZooKeeper {
                     (true, _) => BookieState::ReadOnly,
                     (false, true) => BookieState::Writable,
                 };
-                let rack = String::from_utf8_lossy(rack.unwrap_or(&data)).into_owned();
+                let rack = Rack::decode(&String::from_utf8_lossy(rack.unwrap_or(&data)));
                 bookies.push(Bookie { address, rack, boot: BootCount(stat.version), state });
             }
             Ok(bookies)

@@ -62,7 +62,8 @@ pub async fn announce_with_stores(
     stores: &Stores,
     security: &Security,
 ) -> Infallible {
-    let (journal, store) = (stores.catalog(security), stores.store_nodes(security));
+    let journal = driftwood_journal::journal_nodes(&stores.journal, security.tls());
+    let (journal, store) = (journal.map(|(catalog, _)| catalog), stores.store_nodes(security));
     let (known, network) = ([own, named_by(stores)].concat(), security.network());
     loop {
         let mut ports = known.clone();
@@ -80,10 +81,11 @@ pub async fn announce_with_stores(
 
 /// The ports that the stores' URLs name.
 fn named_by(stores: &Stores) -> Vec<String> {
-    let store = stores.store.split('?').next().filter(|store| *store != stores.journal);
+    let journal = stores.journal.split('?').next().unwrap_or_default();
+    let store = stores.store.split('?').next().filter(|store| *store != journal);
     let ensembles = [
         stores.metadata.strip_prefix("zk://"),
-        stores.journal.strip_prefix("bk://"),
+        journal.strip_prefix("bk://"),
         store.and_then(|store| store.strip_prefix("bk://")),
     ];
     let servers = ensembles.into_iter().flatten().flat_map(|servers| servers.split(','));

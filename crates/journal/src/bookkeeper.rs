@@ -1,4 +1,5 @@
-//! Ledgers on Apache BookKeeper: three copies in different racks, acknowledged once two are synced.
+//! Ledgers on Apache BookKeeper: three copies or five, in different zones and racks, acknowledged once
+//! most of them are synced.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +8,8 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use driftwood_bookkeeper::{self as bookkeeper, Client, Event, Repairs, Writer};
+use driftwood_bookkeeper::{self as bookkeeper, Client, Copies, Event, Repairs, Writer, ZooKeeper};
+use driftwood_tls::Credentials;
 use tracing::debug;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +26,19 @@ impl BookKeeper {
     pub fn new(client: Client) -> Self {
         Self(client)
     }
+}
+
+/// Where the journal nodes are listed, and how many copies new ledgers get, if `url` is
+/// `bk://HOST:PORT,...[?copies=5]`.
+pub fn journal_nodes(url: &str, tls: Option<&Credentials>) -> Option<(ZooKeeper, Copies)> {
+    let rest = url.strip_prefix("bk://")?;
+    let (servers, copies) = match rest.split_once('?') {
+        None => (rest, Copies::default()),
+        Some((servers, "copies=3")) => (servers, Copies::Three),
+        Some((servers, "copies=5")) => (servers, Copies::Five),
+        Some(_) => return None,
+    };
+    Some((ZooKeeper::new(servers)?.with_tls(tls), copies))
 }
 
 /// BookKeeper's name for a ledger. With 63 bits and ten thousand ledgers at a time, one creation

@@ -40,7 +40,9 @@ pub enum Error {
     #[error("{0} cannot be read here: {1}")]
     Unsupported(String, UnsupportedFormat),
     /// The URL names no backend.
-    #[error("`{0}` is not the URL of a journal; use file:///DIR or bk://HOST:PORT,HOST:PORT,...")]
+    #[error(
+        "`{0}` is not the URL of a journal; use file:///DIR or bk://HOST:PORT,...[?copies=N], where N is 3 or 5"
+    )]
     Url(String),
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftwood_bookkeeper::{Client, Recent, ZooKeeper, transport};
+use driftwood_bookkeeper::{Client, Recent, transport};
 use driftwood_encryption::Keys;
 use driftwood_metadata::Metadata;
 use driftwood_protocol::{Boot, FormatLevel, KeyId, Position};
@@ -18,8 +18,8 @@ use crate::chain::Chain;
 use crate::chains::Chains;
 use crate::outage::Outage;
 use crate::{
-    BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, ciphertext, read,
-    seal,
+    BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, ciphertext,
+    journal_nodes, read, seal,
 };
 
 const DELETES_IN_FLIGHT: usize = 8;
@@ -61,9 +61,10 @@ impl Journal {
     ) -> Result<Self, Error> {
         let ledgers: Arc<dyn Ledgers> = match url.split_once("://") {
             Some(("file", dir)) if dir.starts_with('/') => Arc::new(Files::open(dir)?),
-            Some(("bk", servers)) if let Some(catalog) = ZooKeeper::new(servers) => Arc::new(
-                BookKeeper::new(Client::new(Arc::new(catalog.with_tls(tls)), transport(tls))),
-            ),
+            _ if let Some((catalog, copies)) = journal_nodes(url, tls) => {
+                let client = Client::new(Arc::new(catalog), transport(tls));
+                Arc::new(BookKeeper::new(client.with_copies(copies)))
+            }
             _ => return Err(Error::Url(url.to_owned())),
         };
         Ok(Self::new(ledgers, metadata, keys))

@@ -36,7 +36,7 @@ mod read;
 mod seal;
 mod writer;
 
-pub use bookkeeper::BookKeeper;
+pub use bookkeeper::{BookKeeper, journal_nodes};
 pub use error::{Error, Sealed};
 pub use files::Files;
 pub use journal::Journal;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::simulated::{Simulated, SimulatedBookie};
+use driftwood_bookkeeper::{Copies, Rack};
 use driftwood_encryption::Keys;
 use driftwood_journal::contract::{append, assert_holds, commit, entry, in_time, positions};
 use driftwood_journal::{BookKeeper, Error, Journal, LogWriter, Redundancy, Rolling};
@@ -25,17 +26,26 @@ const MAX_IN_FLIGHT: u64 = 40;
 
 #[test]
 fn no_committed_entry_is_lost_whatever_happens_to_the_bookies() {
+    play_seeds(Copies::Three);
+}
+
+#[test]
+fn with_five_copies_no_committed_entry_is_lost_though_two_bookies_get_old_disks() {
+    play_seeds(Copies::Five);
+}
+
+fn play_seeds(copies: Copies) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..1000".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let outcome = std::panic::catch_unwind(|| play(seed));
+        let outcome = std::panic::catch_unwind(|| play(seed, copies));
         assert!(outcome.is_ok(), "to see it again, set SEEDS={seed}..{}", seed + 1);
     }
 }
 
 #[test]
 fn a_seed_plays_out_the_same_every_time() {
-    (0..20).for_each(|seed| assert_eq!(play(seed), play(seed)));
+    (0..20).for_each(|seed| assert_eq!(play(seed, Copies::Three), play(seed, Copies::Three)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -177,29 +187,84 @@ async fn copies_that_were_made_again_in_a_used_rack_are_reported_and_move_once_t
     }
 }
 
+/// Clients that make three copies and five, of bookies that are dealt over three zones.
+fn in_three_zones(bookies: usize, seed: u64) -> (Arc<Simulated>, [Journal; 2]) {
+    let rack = |n| Rack { zone: Some(format!("zone-{}", n % 3)), name: format!("rack-{}", n / 3) };
+    let cluster = Simulated::in_racks((0..bookies).map(rack), seed);
+    let metadata = Arc::new(driftwood_metadata::Memory::new());
+    let journals = [Copies::Three, Copies::Five].map(|copies| {
+        let ledgers = Arc::new(BookKeeper::new(cluster.client().with_copies(copies)));
+        Journal::new(ledgers, metadata.clone(), Keys::for_tests())
+    });
+    (cluster, journals)
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_bookie_down_and_another_restarted_block_no_seal_of_five_copies_whoever_seals() {
+    for (seed, (down, restarted)) in (0..).zip((0..25).map(|n| (n / 5, n % 5))) {
+        let (cluster, [three, five]) = in_three_zones(5, seed);
+        commit(&mut five.create(LOG).await.unwrap(), 0..10).await;
+        cluster.bookies()[restarted].restore();
+        cluster.bookies()[restarted].start();
+        cluster.bookies()[down].kill();
+        assert_eq!(in_time("a seal", seal(three.clone())).await, positions(0..10));
+        assert_holds(&three, LOG, 0..10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_of_three_copies_keeps_its_quorum_once_new_ones_get_five() {
+    let (cluster, [three, five]) = in_three_zones(6, 0);
+    commit(&mut three.create(LOG).await.unwrap(), 0..10).await;
+    rack(&cluster, 0).for_each(|bookie| bookie.kill());
+    assert_eq!(in_time("a seal", seal(five.clone())).await, positions(0..10));
+    rack(&cluster, 0).for_each(|bookie| bookie.start());
+    assert!(is_green_after_repair(&five).await);
+    assert_holds(&five, LOG, 0..10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_began_while_a_zone_was_gone_is_mended_and_outlives_another_zone() {
+    for (seed, kind) in (0..40).zip([0, 1].into_iter().cycle()) {
+        let (cluster, journals) = in_three_zones(9, seed);
+        let (journal, zone) = (&journals[kind], |number| rack(&cluster, number));
+        zone(1).for_each(|bookie| bookie.kill());
+        let mut writer = journal.create(LOG).await.unwrap();
+        commit(&mut writer, 0..10).await;
+        assert!(!is_green_after_repair(journal).await, "in seed {seed}");
+        zone(1).for_each(|bookie| bookie.start());
+        assert!(is_green_after_repair(journal).await, "in seed {seed}");
+        zone(0).for_each(|bookie| bookie.restore());
+        commit(&mut writer, 10..20).await;
+        assert_eq!(in_time("a seal", seal(journal.clone())).await, positions(0..20));
+        assert_holds(journal, LOG, 0..20).await;
+    }
+}
+
 /// Returns where the log ended, and how long everything took.
-fn play(seed: u64) -> (Position, Duration) {
+fn play(seed: u64, copies: Copies) -> (Position, Duration) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
         let began = Instant::now();
-        (in_time("the run to end", run(seed)).await, began.elapsed())
+        (in_time("the run to end", run(seed, copies)).await, began.elapsed())
     })
 }
 
-async fn run(seed: u64) -> Position {
+async fn run(seed: u64, copies: Copies) -> Position {
     let mut rng = StdRng::seed_from_u64(seed);
-    let cluster = Simulated::new(rng.random_range(3..=4), seed);
+    let cluster = Simulated::new(rng.random_range(copies.count()..=copies.count() + 1), seed);
     let metadata = Arc::new(driftwood_metadata::Memory::new());
     let rolling = Rolling { full_bytes: rng.random_range(500..50_000), ..Rolling::default() };
     let process = || {
-        let ledgers = Arc::new(BookKeeper::new(cluster.client()));
+        let ledgers = Arc::new(BookKeeper::new(cluster.client().with_copies(copies)));
         Journal::new(ledgers, metadata.clone(), Keys::for_tests()).with_rolling(rolling)
     };
 
     let (progress, committed) = watch::channel(Position(0));
     let writer = tokio::spawn(write(process(), progress));
     let bystander = tokio::spawn(read_and_repair(process(), committed.clone()));
-    let mut faults = Faults { cluster: &cluster, rng, pace_ms: 10 << (seed % 8) };
+    let mut faults =
+        Faults { cluster: &cluster, rng, forgetful: copies.count() / 2, pace_ms: 10 << (seed % 8) };
     faults.deal(1..20).await;
 
     let seen_before_sealing = *committed.borrow();
@@ -216,12 +281,12 @@ async fn run(seed: u64) -> Position {
         "committed entries were cut off"
     );
 
-    // After repair, every entry can be had with any two bookies gone.
+    // After repair, every entry can be had with all but one of its copies gone.
     let journal = process();
     while journal.repair().await != Ok(Redundancy::default()) {}
     let spared = faults.rng.random_range(0..cluster.bookies().len());
     let others = cluster.bookies().iter().enumerate().filter(|(n, _)| *n != spared);
-    others.take(2).for_each(|(_, bookie)| bookie.kill());
+    others.take(copies.count() - 1).for_each(|(_, bookie)| bookie.kill());
     assert_holds(&journal, LOG, 0..first.end.0).await;
 
     while journal.delete(LOG).await.is_err() {}
@@ -232,6 +297,8 @@ async fn run(seed: u64) -> Position {
 struct Faults<'a> {
     cluster: &'a Simulated,
     rng: StdRng,
+    /// How many of the bookies can get old disks.
+    forgetful: usize,
     /// The longest time between two faults.
     pace_ms: u64,
 }
@@ -241,7 +308,8 @@ impl Faults<'_> {
         let bookies = self.cluster.bookies();
         for _ in 0..self.rng.random_range(count) {
             sleep(Duration::from_millis(self.rng.random_range(0..self.pace_ms))).await;
-            let any = &bookies[self.rng.random_range(0..bookies.len())];
+            let drawn = self.rng.random_range(0..bookies.len());
+            let (any, forgetful) = (&bookies[drawn], &bookies[drawn % self.forgetful]);
             match self.rng.random_range(0..10) {
                 0 => any.kill(),
                 1 => {
@@ -251,10 +319,10 @@ impl Faults<'_> {
                 2 | 3 => any.set_paused(true),
                 4 => any.set_paused(false),
                 5 => any.start(),
-                6 => bookies[0].back_up(),
+                6 => forgetful.back_up(),
                 7 | 8 => {
-                    bookies[0].restore();
-                    bookies[0].start();
+                    forgetful.restore();
+                    forgetful.start();
                 }
                 _ => self.end(),
             }

@@ -1,7 +1,5 @@
 //! Which of a named ledger's copies need work, whose duty that is, and where a copy should go.
 
-use std::collections::BTreeSet;
-
 use crate::proto::ledger::Ledger;
 use crate::proto::placement;
 use crate::repair::members_in_doubt;
@@ -52,13 +50,11 @@ pub fn is_spreader(address: &str, id: LedgerId, bookie_list: &[Bookie]) -> bool 
     placement::rank(id, &[], present).next().is_some_and(|it| it.address == address)
 }
 
-/// A member that shares its rack with another, though some rack that ever had a bookie has no copy.
+/// A member that shares its zone or rack with another, though some bookie, present or not, would not.
 pub fn crowded_member(ledger: &Ledger, bookie_list: &[Bookie]) -> Option<usize> {
-    let rack =
-        |member: &Address| bookie_list.iter().find(|it| it.address == *member).map(|it| &it.rack);
-    let racks: Vec<_> = ledger.last_ensemble().1.iter().map(rack).collect::<Option<_>>()?;
-    let crowded = (1..racks.len()).find(|&member| racks[..member].contains(&racks[member]));
-    crowded.filter(|_| bookie_list.iter().any(|bookie| !racks.contains(&&bookie.rack)))
+    // The id only decides where it would go.
+    let moves = placement::crowded(LedgerId::new(0), ledger.last_ensemble().1, bookie_list);
+    moves.first().map(|&(member, _)| member)
 }
 
 /// How long a duty has been in vain.
@@ -94,8 +90,9 @@ pub fn targets<'a>(
     let itself = bookie_list.iter().find(|it| it.address == members[member] && it.is_in_service());
     let targets = match (duty, itself) {
         (Duty::Spread, _) => {
-            let racks = BTreeSet::from_iter(peers.iter().map(|peer| &peer.rack));
-            outsiders.filter(|it| !racks.contains(&it.rack)).collect()
+            let place = bookie_list.iter().find(|it| it.address == members[member])?;
+            let now = placement::neighbours(place, &peers);
+            outsiders.filter(|it| placement::neighbours(it, &peers) < now).collect()
         }
         (Duty::Restore(_), Some(itself)) if itself.is_writable() && urgency == Urgency::Recent => {
             vec![itself]

@@ -347,7 +347,7 @@ impl Index for ZooKeeper {
 
     async fn set_failing(&self, bookie: &Bookie, is_failing: bool) -> Result<(), Error> {
         let suffix = if is_failing { FAILING_SUFFIX } else { &[] };
-        let data = &[bookie.rack.as_bytes(), suffix].concat();
+        let data = &[bookie.rack.encode().as_bytes(), suffix].concat();
         self.repeat(|zk| async move {
             match zk.set_data(&boot_path(&bookie.address), data, Some(bookie.boot.0)).await {
                 Ok(_) | Err(ZkError::BadVersion) => Ok(()),

@@ -37,7 +37,6 @@ pub use self::losses::Loss;
 pub use self::progress::Backlog;
 pub use self::read::NamedLedger;
 use self::write::InFlight;
-use crate::proto::ACKS;
 use crate::{Client, Error, LedgerId, Transport, ZooKeeper};
 
 /// The payload of every entry but a ledger's last. `deps/bookie/FilePerLedger.java` relies on it.
@@ -68,7 +67,7 @@ pub struct Listed {
 
 impl NamedLedgers {
     /// The fewest copies that a ledger can have, and how many it gets unless told otherwise.
-    pub const MIN_COPIES: usize = ACKS;
+    pub const MIN_COPIES: usize = 2;
 
     /// A client that connects when it first needs to.
     pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {

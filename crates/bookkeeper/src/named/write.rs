@@ -71,7 +71,9 @@ impl NamedLedgers {
         let mut ledger = Ledger::new(name, addresses, &states);
         ledger.close(entries.len() as u64, entries.last().map_or(0, |last| last.length), |_| true);
         // The list may be older than the first bookie of another rack.
-        let is_spread = BTreeSet::from_iter(members.iter().map(|it| &it.rack)).len() == self.copies;
+        let racks = BTreeSet::from_iter(members.iter().map(|it| &it.rack));
+        let zones = Vec::from_iter(racks.iter().filter_map(|it| it.zone.as_ref()));
+        let is_spread = racks.len() == self.copies && zones.is_sorted_by(|a, b| a < b);
         let mark =
             if is_spread { None } else { Mark::of(&ledger, &self.client.catalog.bookies().await?) };
         let (id, next) = (reservation.id, self.reservation(self.new_id()));
@@ -133,7 +135,7 @@ impl NamedLedgers {
         }
     }
 
-    /// A rack of its own comes first. Then it avoids the bookies that failed a moment ago, and those
+    /// A zone and a rack of its own come first. Then it avoids the bookies that failed a moment ago, and those
     /// at which our writes are queueing, or the slowest would set the pace for all.
     fn choose<'a>(
         &self,
@@ -143,8 +145,12 @@ impl NamedLedgers {
     ) -> Option<&'a Bookie> {
         let hedging = self.client.hedging.lock();
         placement::rank(id, members, untried.iter().copied()).min_by_key(|bookie| {
-            let rack_use = members.iter().filter(|member| member.rack == bookie.rack).count();
-            (rack_use, hedging.is_suspected(&bookie.address), self.in_flight.count(&bookie.address))
+            let neighbours = placement::neighbours(bookie, members);
+            (
+                neighbours,
+                hedging.is_suspected(&bookie.address),
+                self.in_flight.count(&bookie.address),
+            )
         })
     }
 
@@ -238,7 +244,7 @@ mod tests {
         let [first, neighbour, failing, busy, idle] =
             ["a1", "a2", "b1", "b2", "b3"].map(|name| Bookie {
                 address: name.into(),
-                rack: name[..1].into(),
+                rack: crate::Rack::decode(&name[..1]),
                 boot: BootCount(0),
                 state: BookieState::Writable,
             });

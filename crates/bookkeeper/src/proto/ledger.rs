@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use prost::Message;
 
-use super::ACKS;
+use super::acks_of;
 use crate::{Address, BootCount};
 
 const PREFIX: &[u8] = b"BookieMetadataFormatVersion\t3\n";
@@ -47,7 +47,7 @@ impl Ledger {
             segments: vec![Segment { members, first_entry: 0 }],
             digest: Some(CRC32C),
             password: Some(Vec::new()),
-            ack_quorum: i32::try_from(ACKS).ok(),
+            ack_quorum: i32::try_from(acks_of(copy_states.len())).ok(),
             created_ms: None,
             custom: Vec::new(),
             creation_token: None,

@@ -10,10 +10,28 @@ pub mod wire;
 
 use std::fmt;
 
-/// How many bookies a new ledger is written to.
-pub const COPIES: usize = 3;
-/// How many of them must have synced an entry for it to be confirmed.
-pub const ACKS: usize = 2;
+/// How many bookies a new ledger is written to. Each ledger keeps the number that it was made with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Copies {
+    /// One bookie may be faulty.
+    #[default]
+    Three = 3,
+    /// Two may be, for two thirds more traffic and disk. It is for clusters with so many bookies that
+    /// one is often down while another restarts: see `journal/five-journal-copies.md`.
+    Five = 5,
+}
+
+impl Copies {
+    /// The number.
+    pub const fn count(self) -> usize {
+        self as usize
+    }
+}
+
+/// How many of a ledger's bookies must have synced an entry for it to be confirmed.
+pub const fn acks_of(copies: usize) -> usize {
+    copies / 2 + 1
+}
 
 /// Names a ledger. BookKeeper takes only numbers that fit a Java `long` and are not negative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -3,7 +3,7 @@
 //! A bookie's work is mostly per sync, not per byte. So two bookies get each entry at once, and the
 //! third, the *lazy replica*, gets twenty milliseconds' worth at a time and syncs that much less
 //! often. As soon as a confirmation is overdue all three get everything, and if one of them is what
-//! held it up, that one becomes the lazy replica.
+//! held it up, that one becomes the lazy replica. Of five bookies, too, only one is lazy.
 
 use std::collections::VecDeque;
 use std::time::Duration;

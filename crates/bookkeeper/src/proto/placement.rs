@@ -1,5 +1,6 @@
 //! Which bookies a ledger should go to.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -10,8 +11,8 @@ use crate::{Address, Bookie};
 /// Orders `bookies` from best to worst as places for further copies of a ledger that is already on
 /// `chosen`.
 ///
-/// Each is the one in the best state, then from the rack used least so far. Ties are broken by a
-/// hash with the ledger's id, which spreads ledgers evenly with no shared state or random numbers.
+/// Each is the one in the best state, then from the zone and the rack used least so far. Ties are
+/// broken by a hash with the ledger's id, which spreads ledgers evenly with no shared state or random numbers.
 pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     ledger: LedgerId,
     chosen: &[&'a Bookie],
@@ -21,43 +22,116 @@ pub fn rank<'a, I: IntoIterator<Item = &'a Bookie>>(
     let mut rest: Vec<_> = bookies.into_iter().filter(|bookie| !chosen.contains(bookie)).collect();
     rest.sort_by_key(|bookie| xxh3_64_with_seed(bookie.address.as_bytes(), ledger.0));
     std::iter::from_fn(move || {
-        let rack_use = |bookie: &Bookie| chosen.iter().filter(|c| c.rack == bookie.rack).count();
-        let best = (0..rest.len()).min_by_key(|&i| (rest[i].state, rack_use(rest[i])))?;
+        let best =
+            (0..rest.len()).min_by_key(|&i| (rest[i].state, neighbours(rest[i], &chosen)))?;
         chosen.push(rest.remove(best));
         chosen.last().copied()
     })
 }
 
-/// The members that share a rack with an earlier one though another rack has none, each with the best
-/// bookie of such a rack. That bookie may be down: the ledger is then crowded until it is back.
+/// How many of `others` are in the zone of `bookie`, and how many in its rack. Less is better.
+pub fn neighbours(bookie: &Bookie, others: &[&Bookie]) -> (usize, usize) {
+    let in_zone = others.iter().filter(|other| other.rack.zone == bookie.rack.zone);
+    (in_zone.clone().count(), in_zone.filter(|other| other.rack == bookie.rack).count())
+}
+
+/// The members that would have fewer [`neighbours`] on another bookie, each with the best such bookie.
+/// That one may be down: the ledger is then crowded until it is back.
 pub fn crowded<'a>(
     ledger: LedgerId,
     members: &[Address],
     bookies: &'a [Bookie],
 ) -> Vec<(usize, &'a Bookie)> {
-    let (mut racks, mut sharing) = (BTreeSet::new(), Vec::new());
-    for (member, address) in members.iter().enumerate() {
-        let bookie = bookies.iter().find(|it| it.address == *address);
-        if bookie.is_some_and(|it| !racks.insert(&it.rack)) {
-            sharing.push(member);
+    let find = |address: &Address| bookies.iter().find(|it| it.address == *address);
+    let (mut places, mut moves) = (Vec::from_iter(members.iter().map(find)), Vec::new());
+    for member in 0..places.len() {
+        let Some(mut place) = places[member].take() else { continue };
+        let others = Vec::from_iter(places.iter().copied().flatten());
+        let (now, earlier) =
+            (neighbours(place, &others), places[..member].iter().flatten().count());
+        // Of those that share a zone or a rack, the first stays.
+        let (in_zone, in_rack) = neighbours(place, &others[..earlier]);
+        let is_better = |it: &&Bookie| {
+            let then = neighbours(it, &others);
+            then < now && if then.0 < now.0 { in_zone > 0 } else { in_rack > 0 }
+        };
+        let outsiders = bookies.iter().filter(|it| !members.contains(&it.address));
+        if let Some(better) = rank(ledger, &others, outsiders.filter(is_better)).next() {
+            moves.push((member, better));
+            place = better;
+        }
+        places[member] = Some(place);
+    }
+    moves
+}
+
+/// How well a ledger's copies are apart. The greater is the safer.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spread {
+    /// Zones and racks are counted up to three, which is enough for none to have a majority.
+    zones: usize,
+    racks: usize,
+    copies: usize,
+    /// The sums of the copies' [`neighbours`].
+    crowding: Reverse<(usize, usize)>,
+}
+
+impl Spread {
+    /// Whether it is not worth watching for a new zone or rack.
+    pub fn is_final(&self) -> bool {
+        matches!(self.zones, 0 | 3) && self.crowding.0.1 == 0
+    }
+}
+
+pub fn spread(members: &[&Bookie]) -> Spread {
+    let zones = BTreeSet::from_iter(members.iter().filter_map(|it| it.rack.zone.as_ref()));
+    let racks = BTreeSet::from_iter(members.iter().map(|it| &it.rack));
+    let pairs = (0..members.len()).map(|it| neighbours(members[it], &members[..it]));
+    Spread {
+        zones: zones.len().min(3),
+        racks: racks.len().min(3),
+        copies: members.len(),
+        crowding: Reverse(pairs.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))),
+    }
+}
+
+/// Keeps any one zone, and any one rack, from having enough of a new ledger's `members` to confirm an
+/// entry, which would be lost with it. So one that is slow or gone keeps its place, unless a single one
+/// has to do the confirming anyway. The first `acks` members have answered, and stay.
+pub fn deny_majorities<'a>(
+    ledger: LedgerId,
+    members: &mut [&'a Bookie],
+    acks: usize,
+    bookies: &'a [Bookie],
+) {
+    let groupings: [fn(&Bookie, &Bookie) -> bool; 2] =
+        [|a, b| a.rack.zone == b.rack.zone, |a, b| a.rack == b.rack];
+    for are_together in groupings {
+        let is_one_group = members[..acks].iter().all(|it| are_together(it, members[0]));
+        for member in (acks..members.len()).rev() {
+            let others = [&members[..member], &members[member + 1..]].concat();
+            let makes_majority = |it: &Bookie| {
+                others.iter().filter(|other| are_together(it, other)).count() + 1 >= acks
+            };
+            if makes_majority(members[member]) {
+                let elsewhere = bookies.iter().filter(|it| !makes_majority(it));
+                let best = rank(ledger, &others, elsewhere).next();
+                let best = best.filter(|it| !is_one_group || it.is_writable());
+                members[member] = best.unwrap_or(members[member]);
+            }
         }
     }
-    if sharing.is_empty() {
-        return Vec::new();
-    }
-    let elsewhere = rank(ledger, &[], bookies).filter(|it| racks.insert(&it.rack));
-    sharing.into_iter().zip(elsewhere).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BookieState, BootCount};
+    use crate::{BookieState, BootCount, Rack};
 
     fn bookies(racks: &str) -> Vec<Bookie> {
         let bookie = |(n, rack)| Bookie {
             address: format!("host-{n}:3181"),
-            rack: String::from(rack),
+            rack: Rack::from(rack),
             boot: BootCount(0),
             state: BookieState::Writable,
         };
@@ -84,11 +158,52 @@ mod tests {
             let bookies = bookies(racks);
             let members = Vec::from_iter(bookies[..3].iter().map(|it| it.address.clone()));
             let moves = crowded(LedgerId::new(1), &members, &bookies).into_iter();
-            String::from_iter(moves.map(|(member, to)| format!("{member}{}", to.rack)))
+            String::from_iter(moves.map(|(member, to)| format!("{member}{}", to.rack.name)))
         };
         assert_eq!(["abcd", "aaaa", "abab"].map(moves), [""; 3]);
         assert_eq!(["abac", "aabcc", "aaabb"].map(moves), ["2c", "1c", "1b"]);
         assert_eq!(moves("aaabc").len(), 4);
+    }
+
+    /// Each has a rack of its own.
+    fn in_zones(zones: &str) -> Vec<Bookie> {
+        let mut bookies = bookies(&"0123456789"[..zones.len()]);
+        bookies
+            .iter_mut()
+            .zip(zones.chars())
+            .for_each(|(it, zone)| it.rack.zone = Some(zone.into()));
+        bookies
+    }
+
+    fn most_in_a_zone(members: &[&Bookie]) -> usize {
+        members.iter().map(|it| neighbours(it, members).0).max().unwrap()
+    }
+
+    #[test]
+    fn no_zone_gets_a_majority_of_the_copies_even_while_another_is_gone() {
+        let mut bookies = in_zones("aaaaabbbc");
+        for state in [BookieState::Writable, BookieState::Unregistered] {
+            bookies[8].state = state;
+            for (id, (copies, acks)) in (0..100).zip([(3, 2), (5, 3)].into_iter().cycle()) {
+                let id = LedgerId::new(id);
+                let mut members = Vec::from_iter(rank(id, &[], &bookies).take(copies));
+                deny_majorities(id, &mut members, acks, &bookies);
+                assert_eq!(most_in_a_zone(&members), acks - 1);
+            }
+        }
+    }
+
+    #[test]
+    fn copies_move_until_the_zones_are_even_and_then_stay() {
+        let (bookies, id) = (in_zones("aaaabbcc"), LedgerId::new(1));
+        let mut members = Vec::from_iter(&bookies[..5]);
+        for expected in [2, 0] {
+            let addresses = Vec::from_iter(members.iter().map(|it| it.address.clone()));
+            let moves = crowded(id, &addresses, &bookies);
+            assert_eq!(moves.len(), expected);
+            moves.into_iter().for_each(|(member, to)| members[member] = to);
+            assert_eq!(most_in_a_zone(&members), 2);
+        }
     }
 
     #[test]

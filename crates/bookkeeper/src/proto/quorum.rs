@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::ACKS;
+use super::acks_of;
 use super::entry::Entry;
 use super::wire::{Response, Status};
 
@@ -103,7 +103,7 @@ impl Quorum {
         } else if self.is_fenced {
             Some(Event::Fenced)
         } else {
-            (self.live().count() < ACKS).then_some(Event::Broken)
+            (self.live().count() < acks_of(self.members.len())).then_some(Event::Broken)
         }
     }
 
@@ -141,7 +141,9 @@ impl Quorum {
 
     fn confirm(&mut self) {
         // What a bookie acknowledged before it was given up still counts.
-        while self.members.iter().filter(|member| member.acked > self.confirmed).count() >= ACKS {
+        while self.members.iter().filter(|member| member.acked > self.confirmed).count()
+            >= acks_of(self.members.len())
+        {
             self.confirmed += 1;
         }
         let queued = |this: &Self, entries| this.length_at(entries) + entries * OVERHEAD_BYTES;

@@ -13,6 +13,9 @@
 //! A bookie that the writer was never connected to lacks every entry reliably, without being asked.
 //! One whose disk gives errors, or is not the disk that the ledger was written to, may be the one that
 //! has forgotten, but no second may.
+//!
+//! With five of which three must acknowledge, it takes three that are reliable, or all five, of which
+//! two may have forgotten.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -133,7 +136,8 @@ impl Recovery {
             reliable_denials += usize::from(reliably);
         }
         let size = self.members.len();
-        if reliable_denials > size - self.acks || (denials == size && self.faulty.len() <= 1) {
+        if reliable_denials > size - self.acks || (denials == size && self.faulty.len() < self.acks)
+        {
             return Some(Outcome::Ends { entries: next, tail: self.tail.drain(..).collect() });
         }
         let has_more = |member: &Member| *member == Member::Awaited || member.can_be_asked(next);
@@ -183,13 +187,18 @@ mod tests {
 
     /// Recovers a ledger with `confirmed` confirmed entries, answering in the order that `random`
     /// picks.
-    fn recover(bookies: [Bookie; 3], confirmed: u64, random: &[usize]) -> Option<u64> {
+    fn recover<const N: usize>(
+        bookies: [Bookie; N],
+        confirmed: u64,
+        random: &[usize],
+    ) -> Option<u64> {
         let entry = |id: u64| {
             let confirmed = confirmed.min(id.saturating_sub(3));
             Entry { id, confirmed, length: 0, payload: Bytes::new() }
         };
-        let mut recovery = Recovery::new(bookies.map(|bookie| bookie.is_reliable).into(), 2, 0);
-        let mut awaited = vec![(0, None), (1, None), (2, None)];
+        let mut recovery =
+            Recovery::new(bookies.map(|bookie| bookie.is_reliable).into(), N / 2 + 1, 0);
+        let mut awaited = Vec::from_iter((0..N).map(|member| (member, None)));
         for pick in random.iter().cycle() {
             let (member, read) = awaited.remove(pick % awaited.len());
             let Bookie { holds, is_up, .. } = bookies[member];
@@ -292,6 +301,29 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn of_five_bookies_two_may_have_gone_back_and_any_three_sound_ones_are_enough(
+            bookies in any::<[(u8, bool, bool); 5]>(),
+            forgotten in 0..12_u64,
+            random in prop::collection::vec(0..60_usize, 1..30),
+        ) {
+            let mut bookies = bookies.map(|(holds, is_reliable, is_up)| {
+                Bookie { holds: u64::from(holds % 12), is_reliable, is_up }
+            });
+            let mut acked = bookies.map(|bookie| bookie.holds);
+            acked.sort_unstable();
+            for bookie in bookies[..2].iter_mut().filter(|bookie| !bookie.is_reliable) {
+                bookie.holds = bookie.holds.saturating_sub(forgotten);
+            }
+            match recover(bookies, acked[2], &random) {
+                Some(entries) => prop_assert!(entries >= acked[2]),
+                None => {
+                    prop_assert!(bookies.iter().any(|bookie| !bookie.is_up));
+                    prop_assert!(bookies.iter().filter(|b| b.is_up && b.is_reliable).count() < 3);
+                }
+            }
+        }
 
         #[test]
         fn no_confirmed_entry_is_cut_off_while_at_most_one_disk_went_back(

@@ -12,13 +12,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Disk, Randomness, Request};
-use crate::{Bookie, BookieState, BootCount, Stream};
+use crate::{Bookie, BookieState, BootCount, Rack, Stream};
 
 const SOCKET_BYTES: usize = 64 << 10;
 
 /// One simulated bookie.
 pub struct SimulatedBookie {
     number: usize,
+    rack: Rack,
     host: Mutex<Host>,
     /// Not a `watch`, which wakes its waiters in a random order.
     resumed: Notify,
@@ -40,9 +41,9 @@ struct Process {
 }
 
 impl SimulatedBookie {
-    pub(super) fn new(number: usize, random: Arc<Randomness>) -> Self {
+    pub(super) fn new(number: usize, rack: Rack, random: Arc<Randomness>) -> Self {
         let host = Host { process: Some(Process::default()), ..Host::default() };
-        Self { number, host: host.into(), resumed: Notify::new(), random }
+        Self { number, rack, host: host.into(), resumed: Notify::new(), random }
     }
 
     /// Cuts the power: connections end, and what was not synced is lost.
@@ -98,7 +99,7 @@ impl SimulatedBookie {
         let host = self.host.lock();
         Bookie {
             address: format!("bookie-{}:3181", self.number),
-            rack: format!("rack-{}", self.number % 3),
+            rack: self.rack.clone(),
             boot: BootCount(host.boot),
             state: if host.process.is_some() {
                 BookieState::Writable

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::bookie::SimulatedBookie;
 pub use self::disk::{Disk, Operation, Request};
-use crate::{Client, LedgerId, Stream, Transport, Version};
+use crate::{Client, LedgerId, Rack, Stream, Transport, Version};
 
 /// A simulated cluster.
 pub struct Simulated {
@@ -32,9 +32,17 @@ pub struct Simulated {
 impl Simulated {
     /// A cluster of running bookies, dealt over three racks.
     pub fn new(bookies: usize, seed: u64) -> Arc<Self> {
+        let rack = |n| Rack { zone: None, name: format!("rack-{}", n % 3) };
+        Self::in_racks((0..bookies).map(rack), seed)
+    }
+
+    /// A cluster with a running bookie for each of `racks`.
+    pub fn in_racks(racks: impl Iterator<Item = Rack>, seed: u64) -> Arc<Self> {
         let random = Arc::new(Randomness { seed, draws: AtomicU64::new(0) });
-        let bookies =
-            (0..bookies).map(|n| Arc::new(SimulatedBookie::new(n, random.clone()))).collect();
+        let bookies = racks
+            .enumerate()
+            .map(|(n, rack)| Arc::new(SimulatedBookie::new(n, rack, random.clone())))
+            .collect();
         Arc::new(Self { bookies, ledgers: Mutex::default(), random })
     }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use driftwood_bookkeeper::{NamedLedgers, ZooKeeper};
+use driftwood_bookkeeper::NamedLedgers;
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
@@ -60,7 +60,7 @@ pub struct Stores {
     /// The metadata store: zk://HOST:PORT,HOST:PORT,... or file:///DIR
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
     pub metadata: String,
-    /// The journal: bk:// and the metadata nodes' addresses, or file:///DIR
+    /// The journal: bk:// and the metadata nodes' addresses, optionally with ?copies=5; or file:///DIR
     #[arg(long, env = "DRIFTWOOD_JOURNAL", value_name = "URL")]
     pub journal: String,
     /// The checkpoint store: bk:// and the metadata nodes' addresses, optionally with ?copies=N;
@@ -84,11 +84,6 @@ impl Stores {
     ) -> anyhow::Result<Journal> {
         Journal::open(&self.journal, metadata, security.tls(), keys.clone())
             .context("cannot open --journal")
-    }
-
-    /// Where the journal's servers are listed, unless it is embedded.
-    pub fn catalog(&self, security: &Security) -> Option<ZooKeeper> {
-        Some(ZooKeeper::new(self.journal.strip_prefix("bk://")?)?.with_tls(security.tls()))
     }
 
     /// A client of the store nodes, unless the checkpoint store is embedded or S3.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_bookkeeper::{
-    Backlog, Bookie, BookieState, COPIES, Catalog, Health, Mark, NamedLedgers, ZooKeeper, serves,
+    Backlog, Bookie, BookieState, Catalog, Copies, Health, Mark, NamedLedgers, ZooKeeper, serves,
     transport,
 };
 use driftwood_checkpoint::{Error, Store};
@@ -31,7 +31,7 @@ const PROBE_KEY: &str = "probe";
 /// The servers behind one controller's stores. Embedded stores have none.
 pub struct StoreNodes {
     metadata: Vec<String>,
-    catalog: Option<ZooKeeper>,
+    journal_nodes: Option<(ZooKeeper, Copies)>,
     journal: Journal,
     store: Store,
     store_address: Option<String>,
@@ -59,7 +59,7 @@ impl StoreNodes {
         let metadata = urls.metadata.strip_prefix("zk://").into_iter().flat_map(|it| it.split(','));
         Arc::new(Self {
             metadata: metadata.map(str::to_owned).collect(),
-            catalog: urls.catalog(security),
+            journal_nodes: driftwood_journal::journal_nodes(&urls.journal, security.tls()),
             journal: stores.journal.clone(),
             store: stores.store.clone(),
             store_address: ports::endpoint(&urls.store),
@@ -97,7 +97,8 @@ impl StoreNodes {
     }
 
     async fn ask_journal(&self) -> Vec<String> {
-        let Some(catalog) = &self.catalog else { return Vec::new() };
+        let Some((catalog, copies)) = &self.journal_nodes else { return Vec::new() };
+        let copies = copies.count();
         let probe_bookies = async {
             let answers = async |bookie: Bookie| (self.answers(&bookie).await, bookie);
             let bookies = timeout(TIMEOUT, catalog.bookies()).await.ok()?.ok()?;
@@ -115,11 +116,11 @@ impl StoreNodes {
         let writable = bookies.iter().filter(is_writable).count();
         let describe = |(answers, bookie): &(bool, Bookie)| {
             let missing = missing.get(&bookie.address).copied();
-            let problem = bookie_problem(*answers, bookie.state, missing, writable)?;
+            let problem = bookie_problem(*answers, bookie.state, missing, writable >= copies)?;
             Some(format!("{} {problem}", self.name("journal", &bookie.address)))
         };
-        let too_few = (bookies.len() < COPIES).then(|| {
-            format!("the journal needs {COPIES} nodes, and {} have ever started", bookies.len())
+        let too_few = (bookies.len() < copies).then(|| {
+            format!("the journal needs {copies} nodes, and {} have ever started", bookies.len())
         });
         bookies.iter().filter_map(describe).chain(too_few).collect()
     }
@@ -159,8 +160,8 @@ impl StoreNodes {
         });
         let crowded = (crowded > 0).then(|| {
             format!(
-                "objects have two copies in one rack: {crowded}; they move once a store node in \
-                 another rack takes writes"
+                "objects have two copies in one rack or zone: {crowded}; they move once a store node in \
+                 another takes writes"
             )
         });
         store_problems(&nodes, ledgers.copies())
@@ -248,16 +249,17 @@ fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
     reports.iter().filter_map(describe).collect()
 }
 
-/// `missing` counts the ledgers whose copy on it is in doubt, and `writable` the bookies that take entries.
+/// `missing` counts the ledgers whose copy on it is in doubt, and `are_enough` says whether as many
+/// bookies take entries as a ledger has copies.
 fn bookie_problem(
     answers: bool,
     state: BookieState,
     missing: Option<usize>,
-    writable: usize,
+    are_enough: bool,
 ) -> Option<String> {
     Some(match (answers, state, missing) {
         // It has been replaced: others hold all that it did.
-        (false, BookieState::Unregistered, None) if writable >= COPIES => return None,
+        (false, BookieState::Unregistered, None) if are_enough => return None,
         (false, ..) => "is down: start it again, with an empty disk if its own is lost".into(),
         (true, BookieState::ReadOnly, _) => "is read-only: make room on its disk".into(),
         (true, BookieState::Failing, _) => {
@@ -308,7 +310,7 @@ fn store_problems(nodes: &[StoreNode], copies: usize) -> Vec<String> {
             (true, BookieState::Writable, Backlog::Unknown) => {
                 "is counting the copies that it must check".to_owned()
             }
-            (answers, state, _) => bookie_problem(answers, state, None, 0)?,
+            (answers, state, _) => bookie_problem(answers, state, None, false)?,
         };
         Some(format!("{} {problem}", node.name))
     };
@@ -390,6 +392,6 @@ mod tests {
         let is_problem = |missing, writable| {
             bookie_problem(false, BookieState::Unregistered, missing, writable).is_some()
         };
-        assert!(is_problem(None, 2) && is_problem(Some(1), 3) && !is_problem(None, 3));
+        assert!(is_problem(None, false) && is_problem(Some(1), true) && !is_problem(None, true));
     }
 }

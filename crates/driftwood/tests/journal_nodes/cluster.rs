@@ -32,6 +32,7 @@ pub const A: Node = Node::Bookie(1);
 pub const B: Node = Node::Bookie(2);
 pub const C: Node = Node::Bookie(3);
 pub const D: Node = Node::Bookie(4);
+pub const E: Node = Node::Bookie(5);
 
 pub struct Cluster {
     dir: TempDir,
@@ -54,8 +55,12 @@ impl Cluster {
     }
 
     pub fn journal(&self) -> Journal {
+        self.journal_with("")
+    }
+
+    pub fn journal_with(&self, query: &str) -> Journal {
         let metadata = driftwood_metadata::open(&format!("zk://{}", self.servers()), None).unwrap();
-        Journal::open(&format!("bk://{}", self.servers()), metadata, None, Keys::for_tests())
+        Journal::open(&format!("bk://{}{query}", self.servers()), metadata, None, Keys::for_tests())
             .unwrap()
     }
 
@@ -264,7 +269,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.kill(&[&METADATA[..], &[A, B, C, D]].concat());
+        self.kill(&[&METADATA[..], &[A, B, C, D, E]].concat());
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
             eprintln!("the nodes' logs and disks are in {}", self.dir.path().display());

@@ -21,7 +21,7 @@ use driftwood_journal::{BookKeeper, Error, Journal, LogWriter, Redundancy, Rolli
 use driftwood_protocol::{Boot, Position};
 use tokio::time::timeout;
 
-use self::cluster::{A, B, C, Cluster, D, METADATA, Node};
+use self::cluster::{A, B, C, Cluster, D, E, METADATA, Node};
 
 const LOG: Boot = Boot(1);
 const LEDGER: LedgerId = LedgerId::new(1 << 40);
@@ -116,6 +116,31 @@ async fn with_two_bookies_down_appends_wait_and_then_go_on_by_themselves() {
     cluster.start(&[A]).await;
     commit(&mut writer, 20..30).await;
     assert_holds(&journal, LOG, 0..30).await;
+}
+
+#[tokio::test]
+async fn with_five_copies_one_bookie_down_and_another_wiped_stop_no_append_and_no_seal() {
+    let mut cluster = Cluster::new().await;
+    let (old, journal) = (Boot(2), cluster.journal_with("?copies=5"));
+    commit(&mut cluster.journal().create(old).await.unwrap(), 0..5).await;
+    cluster.bookie_flags = &["--zone", "west"];
+    cluster.start(&[D, E]).await;
+    let bookies = cluster.catalog().bookies().await.unwrap();
+    assert_eq!(bookies.iter().filter(|it| it.rack.zone.as_deref() == Some("west")).count(), 2);
+    let mut writer = journal.create(LOG).await.unwrap();
+    let is_whole = || async { journal.missing_copies().await.is_ok_and(|it| it.is_empty()) };
+    eventually("ledgers with five copies", is_whole).await;
+    commit(&mut writer, 0..10).await;
+
+    cluster.pause(A);
+    assert_eq!(journal.seal(old).await, Ok(positions(0..5)));
+    cluster.kill(&[B]);
+    commit(&mut writer, 10..20).await;
+    drop(writer);
+    cluster.wipe(B);
+    cluster.start(&[B]).await;
+    assert_eq!(journal.seal(LOG).await, Ok(positions(0..20)));
+    assert_holds(&journal, LOG, 0..20).await;
 }
 
 #[tokio::test]

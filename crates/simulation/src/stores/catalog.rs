@@ -44,6 +44,7 @@ impl Catalog {
     pub fn register(&self, address: Address, rack: String) {
         let mut lists = self.lists.lock();
         let boot = BootCount(lists.boot(&address).map_or(0, |last| last.0 + 1));
+        let rack = driftwood_bookkeeper::Rack { zone: None, name: rack };
         let bookie = Bookie { address: address.clone(), rack, boot, state: BookieState::Writable };
         lists.bookies.insert(address, (bookie, None));
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use std::vec::IntoIter;
 
 use anyhow::Context;
-use driftwood_bookkeeper::{Catalog, Error, ServedBoots, ZooKeeper};
+use driftwood_bookkeeper::{Catalog, Error, Rack, ServedBoots, ZooKeeper};
 use driftwood_tls::Role;
 use tokio::time::sleep;
 use tracing::{info, warn};
@@ -36,6 +36,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Args {
     #[command(flatten)]
     server: server::Flags,
+    /// The racks that may fail together with this one's. Copies are spread over zones, and then racks
+    #[arg(long, value_parser = super::flags::label)]
+    zone: Option<String>,
     /// The metadata nodes: zk://HOST:PORT,HOST:PORT,...
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
     pub(super) metadata: String,
@@ -210,10 +213,8 @@ impl Args {
             ));
         }
         let cookie = disk.claim(address, &cluster)?;
-        retry_forever(async || {
-            catalog.register_boot(address, &self.server.identity.rack, &cookie).await
-        })
-        .await;
+        let rack = Rack { zone: self.zone.clone(), name: self.server.identity.rack.clone() };
+        retry_forever(async || catalog.register_boot(address, &rack, &cookie).await).await;
         info!(address, cluster, "starting BookKeeper");
         Ok(())
     }
