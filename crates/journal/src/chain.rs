@@ -65,6 +65,11 @@ impl Chain {
         self.frozen
     }
 
+    /// Whether a seal has begun, and the ends of the last ledgers have yet to be copied here.
+    pub fn is_unsettled(&self) -> bool {
+        self.frozen && !self.open.is_empty()
+    }
+
     /// Whether `position` is in a finished ledger, or could be in an open one.
     pub fn may_hold(&self, position: Position) -> bool {
         self.finished.iter().any(|segment| segment.range.contains(&position))

@@ -209,8 +209,8 @@ impl Journal {
     }
 
     /// Finishes a seal that has been begun, if there is one and it can be finished.
-    async fn settled(&self, log: Boot, chain: Chain) -> Chain {
-        if !chain.is_frozen() || chain.open().is_empty() {
+    pub(crate) async fn settled(&self, log: Boot, chain: Chain) -> Chain {
+        if !chain.is_unsettled() {
             return chain;
         }
         seal::settle(self, log, seal::Entries::Kept).await.unwrap_or(chain)

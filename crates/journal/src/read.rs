@@ -21,20 +21,31 @@ pub async fn read(
         return Ok(Vec::new());
     }
     // A position holds the same bytes in every ledger, so an old chain can only fail to find it.
-    let read = |chain| read_chain(journal, log, chain, range.clone());
+    let range = &range;
+    let read = |chain: Arc<Chain>| async move {
+        match read_chain(journal, log, &chain, range.clone()).await {
+            Err(Error::Unavailable(_)) if chain.is_unsettled() => {
+                let settled = journal.settled(log, Chain::clone(&chain)).await;
+                read_chain(journal, log, &settled, range.clone()).await
+            }
+            outcome => outcome,
+        }
+    };
     journal.recent_chains.with(log, || journal.chains.get(log), read, |_| true).await
 }
 
 async fn read_chain(
     journal: &Journal,
     log: Boot,
-    chain: Arc<Chain>,
+    chain: &Chain,
     range: Range<Position>,
 ) -> Result<Vec<Bytes>, Error> {
     let mut reader = Reader { journal, log, wanted: range, entries: Vec::new() };
-    reader.read_finished(&chain).await?;
+    reader.read_finished(chain).await?;
     if reader.wanted.start >= chain.frontier() {
-        for &index in chain.open() {
+        // Whether a sealed log goes on into a second ledger is known only once it is settled.
+        let most = if chain.is_unsettled() { 1 } else { usize::MAX };
+        for &index in chain.open().iter().take(most) {
             reader.read_open(index).await?;
         }
     }

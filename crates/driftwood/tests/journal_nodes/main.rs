@@ -122,7 +122,8 @@ async fn with_two_bookies_down_appends_wait_and_then_go_on_by_themselves() {
 async fn with_five_copies_one_bookie_down_and_another_wiped_stop_no_append_and_no_seal() {
     let mut cluster = Cluster::new().await;
     let (old, journal) = (Boot(2), cluster.journal_with("?copies=5"));
-    commit(&mut cluster.journal().create(old).await.unwrap(), 0..5).await;
+    let mut old_writer = cluster.journal().create(old).await.unwrap();
+    commit(&mut old_writer, 0..5).await;
     cluster.bookie_flags = &["--zone", "west"];
     cluster.start(&[D, E]).await;
     let bookies = cluster.catalog().bookies().await.unwrap();
