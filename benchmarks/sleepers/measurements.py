@@ -38,7 +38,7 @@ class Run:
         self.find_leader()
 
     def find_leader(self) -> None:
-        self.leader: str = until(lambda: (self.cluster.ask("status") or {}).get("leader"), 60)
+        self.leader: str = until(lambda: (self.cluster.ask("status") or {}).get("leader", ""), 60)
         self.api = Api(self.topology.address(self.leader), self.cluster.token)
 
     def report(self, line: str) -> None:
