@@ -1,6 +1,6 @@
 //! The writing end of a ledger, which moves bytes between the quorum and its connections.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -27,7 +27,7 @@ const MAX_AGE: Duration = Duration::from_hours(6 * 24);
 const ROLLOVER_AGE: Duration = Duration::from_hours(24);
 /// How often a ledger that is short of a bookie or a rack checks whether a new one would not be.
 const ENSEMBLE_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// The same, if the cluster has no more racks.
+/// The same, if the cluster has no more zones or racks.
 const NEW_RACK_CHECK_PERIOD: Duration = Duration::from_secs(20);
 /// How long closing waits for the slowest bookie.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -239,9 +239,6 @@ async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
             placement::spread(&Vec::from_iter(members))
         };
         if reached.len() == members.len() && placement::crowded(id, members, &bookies).is_empty() {
-            if spread(&reached).is_final() {
-                return pending().await;
-            }
             pause = NEW_RACK_CHECK_PERIOD;
             continue;
         }

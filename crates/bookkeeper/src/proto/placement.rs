@@ -76,13 +76,6 @@ pub struct Spread {
     crowding: Reverse<(usize, usize)>,
 }
 
-impl Spread {
-    /// Whether it is not worth watching for a new zone or rack.
-    pub fn is_final(&self) -> bool {
-        matches!(self.zones, 0 | 3) && self.crowding.0.1 == 0
-    }
-}
-
 pub fn spread(members: &[&Bookie]) -> Spread {
     let zones = BTreeSet::from_iter(members.iter().filter_map(|it| it.rack.zone.as_ref()));
     let racks = BTreeSet::from_iter(members.iter().map(|it| &it.rack));

@@ -129,7 +129,10 @@ async fn with_five_copies_one_bookie_down_and_another_wiped_stop_no_append_and_n
     let bookies = cluster.catalog().bookies().await.unwrap();
     assert_eq!(bookies.iter().filter(|it| it.rack.zone.as_deref() == Some("west")).count(), 2);
     let mut writer = journal.create(LOG).await.unwrap();
-    let is_whole = || async { journal.missing_copies().await.is_ok_and(|it| it.is_empty()) };
+    let is_whole = || async {
+        journal.repair().await.is_ok()
+            && journal.missing_copies().await.is_ok_and(|it| it.is_empty())
+    };
     eventually("ledgers with five copies", is_whole).await;
     commit(&mut writer, 0..10).await;
 
