@@ -230,6 +230,16 @@ impl Cache {
         self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().keys())
     }
 
+    /// The same, each with about the size of its object.
+    pub fn sizes(&self) -> Vec<(String, u64)> {
+        self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().sizes())
+    }
+
+    /// Whether any of those keys starts with `prefix`.
+    pub fn has_any(&self, prefix: &str) -> bool {
+        self.local.as_ref().is_some_and(|local| local.inventory.lock().has_any(prefix))
+    }
+
     /// Whether there is thought to be a copy of `key` on disk.
     pub fn contains(&self, key: &str) -> bool {
         self.local.as_ref().is_some_and(|local| local.inventory.lock().contains(key))

@@ -30,6 +30,14 @@ impl Inventory {
         self.entries.keys().cloned().collect()
     }
 
+    pub fn sizes(&self) -> Vec<(String, u64)> {
+        self.entries.iter().map(|(key, entry)| (key.clone(), entry.bytes)).collect()
+    }
+
+    pub fn has_any(&mut self, prefix: &str) -> bool {
+        self.under(prefix).next().is_some()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

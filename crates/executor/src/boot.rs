@@ -10,6 +10,7 @@ use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::OVERLOADED_LAG;
 use driftwood_protocol::{Boot, FormatRange, Tag, UnsupportedFormat};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -20,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Executor;
 use crate::audit::Auditor;
 use crate::connections::Connections;
-use crate::drafts::{DraftStore, Senders};
+use crate::holder::{Calls, Holders, Peers};
 use crate::incarnation::Ports;
 use crate::layers::Layers;
 use crate::log::Log;
@@ -29,7 +30,6 @@ use crate::mail::{News, Outbox};
 use crate::meters::Meters;
 use crate::modules::{Modules, Templates};
 use crate::monitor::Probe;
-use crate::pins::Pins;
 use crate::platform::Clock;
 use crate::progress::{PROBE_EVERY, Progress, Watch};
 use crate::restore::Restorer;
@@ -55,9 +55,9 @@ pub enum BootEnd {
 pub struct Node {
     pub executor: Executor,
     pub templates: Arc<Templates>,
-    pub drafts: Arc<DraftStore>,
-    /// Where other executors send those.
-    pub drafts_address: Option<String>,
+    pub calls: Option<Calls>,
+    /// Where other executors make those.
+    pub address: Option<String>,
     pub leave: CancellationToken,
 }
 
@@ -67,10 +67,10 @@ impl Node {
         let ((reports, outgoing), (news, incoming)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let ports = self.ports(boot, Outbox { news, reports, monitor: monitor.clone() });
-        let layers = ports.restorer.layers.clone();
-        let meters = layers.meters.clone();
+        let (holders, meters) =
+            (ports.restorer.holders.clone(), ports.restorer.layers.meters.clone());
 
-        let address = self.drafts_address.clone();
+        let address = self.address.clone();
         let vitals = Arc::new(Mutex::new(Vitals {
             address,
             memory: platform.memory(),
@@ -84,11 +84,11 @@ impl Node {
         let log = ports.log.clone();
         let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });
 
-        let (links, outbox, pins) = (ports.links.clone(), ports.outbox.clone(), Pins::new(layers));
+        let (links, outbox) = (ports.links.clone(), ports.outbox.clone());
         let connections =
             Connections::new(boot, network.clone(), links, outbox, platform.io_runtime());
-        let (pins, outbox) = (Arc::new(pins), ports.outbox.clone());
-        let supervisor = Supervisor::new(ports, &self.executor, pins.clone(), connections);
+        let outbox = ports.outbox.clone();
+        let supervisor = Supervisor::new(ports, &self.executor, connections);
         tokio::select! {
             biased;
             sealed = AbortOnDropHandle::new(writing) => {
@@ -96,7 +96,8 @@ impl Node {
                 BootEnd::Evicted
             }
             end = self.supervise(supervisor, &outbox, &vitals, orders, &followed, incoming) => end,
-            never = pins.run() => match never {},
+            never = holders.run() => match never {},
+            Some(never) = OptionFuture::from(self.calls.as_ref().map(|it| holders.answer(it))) => match never {},
             never = self.executor.cache.watch_disk() => match never {},
             never = self.executor.cache.renew_keys() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},
@@ -110,16 +111,14 @@ impl Node {
         let auditor =
             Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox: outbox.clone() };
         let meters = Arc::<Meters>::default();
+        let modules = Modules::new(self.templates.clone(), auditor.clone(), meters.clone());
+        let tag = Tag::of(boot);
+        let layers =
+            Layers { cache: cache.clone(), auditor, scheduler: scheduler.clone(), meters, tag };
         let restorer = Restorer {
-            modules: Modules::new(self.templates.clone(), auditor.clone(), meters.clone()),
-            layers: Layers {
-                cache: cache.clone(),
-                auditor,
-                scheduler: scheduler.clone(),
-                meters,
-                tag: Tag::of(boot),
-            },
-            drafts: self.drafts.clone(),
+            modules,
+            holders: Holders::new(layers.clone(), self.calls.is_some()),
+            layers,
             tails: Tails::new(journal.clone(), scheduler.clone(), platform.memory().capacity_bytes),
             scheduler,
             outbox: outbox.clone(),
@@ -130,7 +129,7 @@ impl Node {
             clock,
             links: Arc::default(),
             restorer: Arc::new(restorer),
-            senders: Senders::new(network.clone(), self.executor.cluster),
+            peers: Peers::new(network.clone(), self.executor.cluster),
             outbox,
             jobs: Handle::current(),
         })
@@ -194,6 +193,8 @@ impl Node {
                 commit_us: meters.commit_us.get(),
                 journal_bytes: meters.journal_bytes.get(),
                 checkpoint_bytes: meters.checkpoint_bytes.get(),
+                fed_bytes: meters.fed_bytes.get(),
+                held_bytes: meters.held_bytes.get(),
                 ..slow_figures
             }
         });

@@ -6,19 +6,18 @@
 //!      ▲                 │  │  ▲                                         │ starts, ends
 //!      └── link ◀─ gate ◀┘  │  └─ restore ◀─ tails of other logs         ▼
 //!                   │       │       ▲  ▲                            incarnations
-//!        journal ◀─ log     ▼       │  └─ drafts from other owners
-//!                  standby, store ──┘
+//!        journal ◀─ log     ▼       │  └─ chains from other owners
+//!                 standbys, store ──┘
 //! ```
 //!
 //! An executor does only what it is told. It must not know more of other executors than where to
-//! send drafts, nor decide where a program runs or what may be deleted.
+//! send its chains, nor decide where a program runs or what may be deleted.
 
 // Each module uses only those above it.
 mod flapping;
 mod idlers;
 mod platform;
 
-mod drafts;
 mod memory;
 mod meters;
 mod monitor;
@@ -41,12 +40,12 @@ mod connections;
 mod layers;
 mod log;
 mod modules;
-mod pins;
+
+mod holder;
 
 mod restore;
 mod stored_console;
 
-mod giving_way;
 mod incarnation;
 
 mod supervisor;
@@ -70,7 +69,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use self::boot::{BootEnd, Node};
-use self::drafts::DraftStore;
+use self::holder::Calls;
 pub use self::incarnation::{CheckpointLimits, TailLimit};
 pub use self::linux::Linux;
 pub use self::log::batch::{Chunk, decode as decode_entry};
@@ -116,7 +115,7 @@ pub struct Executor {
     pub monitor: Monitor,
 }
 
-/// Where an executor is sent drafts of the programs that it is the standby of.
+/// Where an executor is sent the chains of the programs that it is the standby of.
 pub struct DraftListener {
     /// Its end.
     pub listener: Box<dyn Listener>,
@@ -129,25 +128,21 @@ impl Executor {
     /// cluster at a format level that it cannot read.
     ///
     /// An executor that was taken for dead drops all that it has and joins again as a new boot.
-    /// Without a `listener` it neither takes drafts nor sends any, and failovers replay more.
+    /// Without a `listener` it has only the store to fill its chains from as a standby, and failovers to it replay more.
     pub async fn run(
         self,
         listener: Option<DraftListener>,
         leave: CancellationToken,
     ) -> Result<(), UnsupportedFormat> {
-        let drafts = Arc::new(DraftStore::new(self.platform.clone()));
-        let drafts_address =
-            listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
-        let receive = listener.map(|it| drafts::receive(it.listener, self.cluster, drafts.clone()));
-        let _receiving = receive.map(tokio::spawn).map(AbortOnDropHandle::new);
+        let address = listener.as_ref().map(|it| format!("{}:{}", it.host, it.listener.port()));
+        let calls = listener.map(|it| Calls::new(it.listener, self.cluster));
         let templates = Templates::new(
             self.engine.clone(),
             self.compiler.clone(),
             self.launcher.clone(),
             self.module_dir.clone(),
         );
-        let node =
-            Node { executor: self, templates: templates.into(), drafts, drafts_address, leave };
+        let node = Node { executor: self, templates: templates.into(), calls, address, leave };
 
         while let Some((boot, writer)) =
             node.leave.run_until_cancelled(node.executor.create_log()).await

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::clip::Clip;
-use driftwood_protocol::control::{Incarnation, Report, Standby, Status};
+use driftwood_protocol::control::{Incarnation, Report, Status};
+use driftwood_protocol::holding::Standbys;
 use driftwood_protocol::link::{Seen, Serials};
 use driftwood_protocol::permit::{AccessVersion, Permit};
 use driftwood_protocol::{
@@ -47,7 +48,7 @@ pub enum Mail {
     FormatLevel(FormatLevel),
     /// An operator's question, with the number that the answer must carry.
     Query(u64, Query),
-    Standby(Standby),
+    Feed(Standbys),
     /// Nobody has a good copy of this layer.
     LayerLost(Layer),
     /// Hand over to this code, if the program is between turns within so long. The driver takes the

@@ -104,11 +104,16 @@ impl Roster {
 
     pub fn handle_saved(&mut self, now: Duration, id: Incarnation, history: History) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);
-        entry.adoption.take_if(|_| history.latest.spans.iter().all(|span| span.epoch == id.epoch));
+        let confirmed =
+            entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);
+        entry.adoption.take_if(|shift| history.has_adopted(*shift));
         entry.confirmed = history;
-        entry.ask_at =
-            now + if entry.request(id).is_some() { REPEAT_AFTER } else { FALLBACK_KEPT_FOR };
+        entry.ask_at = match entry.request(id) {
+            // It has waited for the checkpoint, without which the spans that it drops would hold records.
+            Some(Report::Adopted(..)) if confirmed.is_some() => now,
+            Some(_) => now + REPEAT_AFTER,
+            None => now + FALLBACK_KEPT_FOR,
+        };
     }
 
     pub fn handle_forget(&mut self, id: Incarnation) {

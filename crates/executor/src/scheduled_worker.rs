@@ -69,12 +69,10 @@ impl ScheduledWorker {
     }
 
     pub fn capture(&mut self, work: Work, is_base: bool) {
-        // To wait for a second ticket would keep the first heap from being stored.
-        let work = if work == Work::Heap && self.heap.is_some() { Work::Bulk } else { work };
         self.capture = Some(self.job(work, Command::Capture { is_base }));
     }
 
-    /// What must be held until its captures so far have been stored, if one was of a whole heap.
+    /// What must be held until its last capture has left memory, if that was of a whole heap.
     pub fn take_heap_ticket(&mut self) -> Option<Ticket> {
         self.heap.take()
     }

@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use driftwood_protocol::control::Memory;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -23,6 +24,8 @@ const HEAPS_MAX: usize = 3;
 const MEMORY_PER_HUGE_LAYER: u64 = 16;
 /// More calls than this would time out and be sent again when the store is slow.
 const STORE_CALLS_MAX: usize = 8;
+/// Each has one piece on its way. A few fill a link, and more would only queue in front of users' traffic.
+const SEEDS_MAX: usize = 4;
 
 /// The kinds of work, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +40,7 @@ pub enum Work {
     Prefetch,
     /// Capturing much of a heap, merging drafts, or checking a download.
     Bulk,
-    /// Capturing a whole heap, and keeping it until it has been stored.
+    /// Capturing a whole heap, and keeping it until it is on disk or in the store.
     Heap,
     /// Merging or verifying stored layers, which needs them in memory.
     Maintenance,
@@ -45,6 +48,10 @@ pub enum Work {
     StoreCall,
     /// Uploading a heap.
     Upload,
+    /// Sending a base or a heap to a standby that its program cannot do without.
+    Seed,
+    /// The same for one that has another standby.
+    SpareSeed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,10 +59,11 @@ enum Resource {
     Cpu,
     Memory,
     Store,
+    Peers,
 }
 
 impl Work {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 11] = [
         Self::Restore,
         Self::Download,
         Self::Draft,
@@ -65,6 +73,8 @@ impl Work {
         Self::Maintenance,
         Self::StoreCall,
         Self::Upload,
+        Self::Seed,
+        Self::SpareSeed,
     ];
 
     /// What it uses, and how many of its kind may run at once.
@@ -79,6 +89,8 @@ impl Work {
             Self::Download => (Resource::Store, 6),
             Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
             Self::Upload => (Resource::Store, 2),
+            Self::Seed => (Resource::Peers, SEEDS_MAX),
+            Self::SpareSeed => (Resource::Peers, SEEDS_MAX / 2),
         }
     }
 }
@@ -132,6 +144,7 @@ impl RunQueue {
             Resource::Cpu => self.cores,
             Resource::Memory => HEAPS_MAX,
             Resource::Store => STORE_CALLS_MAX,
+            Resource::Peers => SEEDS_MAX,
         };
         let running = self.running[work as usize];
         work == Work::Restore || running == 0 || running < limit && in_use < capacity
@@ -159,6 +172,11 @@ impl Scheduler {
         let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
         let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
         Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform }
+    }
+
+    /// The executor's.
+    pub fn memory(&self) -> Memory {
+        self.platform.memory()
     }
 
     pub fn request(&self, work: Work) -> Ticket {

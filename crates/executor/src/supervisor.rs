@@ -20,9 +20,9 @@ use tracing::Instrument;
 
 use crate::connections::Connections;
 use crate::idlers::{Idlers, Pressure};
+use crate::holder::Holders;
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
-use crate::pins::Pins;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -56,7 +56,7 @@ pub struct Supervisor {
     journal: Journal,
     keys: Keys,
     limits: CheckpointLimits,
-    pins: Arc<Pins>,
+    holders: Holders,
     connections: Connections,
     anchors: Anchors,
     roster: Roster,
@@ -78,18 +78,13 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(
-        ports: Arc<Ports>,
-        executor: &Executor,
-        pins: Arc<Pins>,
-        connections: Connections,
-    ) -> Self {
+    pub fn new(ports: Arc<Ports>, executor: &Executor, connections: Connections) -> Self {
         Self {
+            holders: ports.restorer.holders.clone(),
             ports,
             journal: executor.journal.clone(),
             keys: executor.keys.clone(),
             limits: executor.limits,
-            pins,
             connections,
             anchors: Anchors::default(),
             roster: Roster::default(),
@@ -135,15 +130,12 @@ impl Supervisor {
             Order::Rescue(request, parent) => self.rescue(request, parent),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::Forget(id) => self.forget(id),
-            Order::Warm(program, layers) => {
-                let drafts = self.ports.restorer.drafts.handle_checkpoint(program, &layers);
-                self.pins.fetch(program, layers, drafts);
-            }
-            Order::Hold(..) | Order::StandDown(_) | Order::Feed(..) => {}
-            Order::Discard(program) => self.pins.discard(program),
+            Order::Hold(program, checkpoints) => self.holders.hold(program, checkpoints),
+            Order::StandDown(program) => self.holders.stand_down(program),
+            Order::Feed(program, standbys) => self.post(program, Mail::Feed(standbys)),
+            Order::Discard(program) => self.holders.discard(program),
             Order::Audit(subject, objects) => self.audit(subject, objects),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
-            Order::Standby(program, standby) => self.post(program, Mail::Standby(standby)),
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
             Order::ReadConsole { request, program, from } => {
@@ -210,7 +202,6 @@ impl Supervisor {
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
         self.ports.restorer.tails.expire();
-        self.ports.restorer.drafts.expire();
         self.connections.handle_tick(now, TICK);
         self.announce_anchors();
 
@@ -297,8 +288,7 @@ impl Supervisor {
         assignments.into_iter().for_each(|assignment| self.assign(assignment));
         self.preparations.clear();
         self.audits = JoinSet::new();
-        self.pins.stand_down();
-        self.pins.report_leftovers();
+        self.holders.report_all();
     }
 
     fn assign(&mut self, assignment: Assignment) {
@@ -315,7 +305,7 @@ impl Supervisor {
         }
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());
         self.report(reports);
-        self.pins.keep(id.program, assignment.history.layers().copied().collect());
+        self.holders.own(id, &assignment.history);
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
             return self.post_to(id, Mail::Permit(assignment.permit));
@@ -339,7 +329,7 @@ impl Supervisor {
 
     fn handle_saved(&mut self, id: Incarnation, history: History) {
         if self.slot(id).is_some() {
-            self.pins.keep(id.program, history.layers().copied().collect());
+            self.holders.own(id, &history);
         }
         self.roster.handle_saved(self.now(), id, history);
     }
@@ -354,7 +344,7 @@ impl Supervisor {
             self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
             self.idlers.forget(id);
-            self.pins.release(id.program);
+            self.holders.release(id.program);
         }
     }
 
@@ -392,7 +382,7 @@ impl Supervisor {
         // Others may drop their files on this answer, and the store's copy must not then be the only one.
         let is_running = |id| self.slots.get(&id).is_some_and(|it| self.roster.is_running(it.id));
         let (has_duty, is_in_memory) = match subject {
-            Subject::Program(id) => (self.pins.has_duty(id), is_running(id)),
+            Subject::Program(id) => (self.holders.has_duty(id), is_running(id)),
             Subject::Module(_) => (false, false),
         };
         let restorer = self.ports.restorer.clone();
@@ -431,7 +421,8 @@ impl Supervisor {
     fn preload(&mut self, page: Page<ModuleHash>) {
         let Some(modules) = self.module_pages.add(page) else { return };
         self.ports.restorer.modules.retain(&modules);
-        self.pins.keep_modules(&modules);
+        let keys: BTreeSet<_> = modules.iter().map(ModuleHash::key).collect();
+        self.ports.restorer.layers.cache.retain("modules/", |key| keys.contains(key));
         self.preloads.retain(|hash, _| modules.contains(hash));
         for hash in modules {
             let restorer = self.ports.restorer.clone();
@@ -440,6 +431,10 @@ impl Supervisor {
                     loop {
                         if let Err(error) = restorer.modules.template(&hash).await {
                             tracing::error!(%error, "a module is not ready for failovers");
+                        }
+                        // Every executor keeps a copy, in case the store's goes bad.
+                        if !restorer.layers.cache.contains(&hash.key()) {
+                            _ = restorer.layers.auditor.warm(&Object::Module(hash.clone())).await;
                         }
                         tokio::time::sleep(PRELOAD_EVERY).await;
                     }

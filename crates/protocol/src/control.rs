@@ -163,7 +163,7 @@ pub enum Down<M> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// Once per connection, after the first `ClusterInfo`: every program that it owns. It forgets
-    /// all others, every replica and every `Warm`, and reports on these afresh. A new leader of a large
+    /// all others and every replica, and reports on these afresh. A new leader of a large
     /// cluster gives other orders for some seconds first.
     Sync(Page<Assignment>),
     /// Sent whenever they change.
@@ -205,12 +205,6 @@ pub enum Order {
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
-    /// Keep these layers on disk, as the program's standby: it may come here in a hurry. With none,
-    /// the executor is no longer its standby, but keeps what it has until `Discard`.
-    ///
-    /// The last is the newest, and is made of drafts if those build on the one before it. So a new base
-    /// that comes after older layers is named twice.
-    Warm(ProgramId, Vec<Layer>),
     /// Be a standby: take the chain that the program's owner sends. These are the layers of its stored
     /// checkpoints, latest first, which are read from the store only while no owner is in touch.
     /// It stays in force when the leader changes. Answered by `Holding`.
@@ -227,9 +221,6 @@ pub enum Order {
     Audit(Subject, Vec<Object>),
     /// No good copy of this layer has been found, so write a checkpoint that does not build on it.
     Rebase(ProgramId, Layer),
-    /// Where one of its programs has its standby. An executor that takes no drafts sends none, and
-    /// is not told.
-    Standby(ProgramId, Standby),
     /// Build a replica of another executor's incarnation, or bring it up to date. The history is a
     /// copy, [closed](History::close) at a position known to be durable. A later `Assign` goes on
     /// from the replica if its latest checkpoint is the same.
@@ -256,17 +247,6 @@ pub enum Order {
     Evicted,
     /// After `Leaving`: nothing runs here any more, so the process may exit.
     Dismissed,
-}
-
-/// Where to send a program's drafts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standby {
-    /// To this address.
-    At(String),
-    /// Its standby takes none.
-    Unreachable,
-    /// It has no standby.
-    Nobody,
 }
 
 /// One life of a program on one executor.
@@ -374,9 +354,6 @@ pub enum Report {
     Rescued(u64, Result<(Checkpoint, Rescue), String>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
-    /// Whether it has the layers of a program that it is the standby of. Sent after the first `Warm`,
-    /// and then when it changes. A standby that is downloading the next checkpoint still has them.
-    Warmed(ProgramId, bool),
     /// How far it can restore programs that it owns or is a standby of. After `Sync` it reports on all
     /// of them, and then sends `Leftovers`.
     Holding(Vec<(ProgramId, Holding)>),
@@ -443,7 +420,7 @@ pub struct Vitals {
     pub store_refusal: Option<String>,
     /// Whether the metadata store has stopped answering it. It can then read no log.
     pub metadata_down: bool,
-    /// Whether it keeps copies of layers. One that does not says at once that it is `Warmed`.
+    /// Whether it keeps copies of layers. One that does not holds only what is newer than the stored checkpoint.
     #[serde(default)]
     pub has_cache: bool,
     /// Whether its own disk has stopped answering.
@@ -483,6 +460,10 @@ pub struct Vitals {
     pub journal_bytes: u64,
     /// Bytes written to the checkpoint store since it booted.
     pub checkpoint_bytes: u64,
+    /// Bytes of chains sent to standbys since then.
+    pub fed_bytes: u64,
+    /// Bytes of chains written to its own disk since then.
+    pub held_bytes: u64,
 }
 
 impl Vitals {

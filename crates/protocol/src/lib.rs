@@ -9,9 +9,9 @@ mod binding;
 pub mod clip;
 pub mod control;
 pub mod disk_room;
-pub mod drafts;
 pub mod egress;
 pub mod envelope;
+pub mod feed;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 pub mod fork;

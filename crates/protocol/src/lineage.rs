@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::fork::Parent;
+use crate::holding::Moment;
 use crate::{Boot, Epoch, Position, ProgramId, Tag};
 
 impl ProgramId {
@@ -97,6 +98,11 @@ pub struct Span {
 }
 
 impl Span {
+    /// Whether `moment` is one of its incarnation's captures.
+    pub fn has_taken(&self, moment: Moment) -> bool {
+        (self.epoch, Tag::of(self.log).capturer()) == (moment.epoch, moment.capturer)
+    }
+
     /// Its positions, without limit while it is open.
     pub fn range(&self) -> Range<Position> {
         self.from..self.to.unwrap_or(Position(u64::MAX))
@@ -257,11 +263,10 @@ impl History {
     /// Drops the spans of earlier incarnations, which the running one has found to hold no record
     /// after the latest checkpoint. Their logs can then be deleted.
     pub fn adopt(&mut self, shift: ClockShift) {
-        let Lineage { checkpoint, spans, clock_shift, .. } = &mut self.latest;
-        // If there are none, the checkpoint is the running incarnation's own, or this has been done.
-        if spans.first().is_none_or(|span| span.epoch >= shift.epoch) {
+        if self.has_adopted(shift) {
             return;
         }
+        let Lineage { checkpoint, spans, clock_shift, .. } = &mut self.latest;
         spans.retain(|span| span.epoch >= shift.epoch);
         *clock_shift = Some(shift);
         // The fallback needs the records that led to that checkpoint, and none that came after it.
@@ -269,6 +274,13 @@ impl History {
             fallback.spans.retain(|span| span.epoch <= top.epoch || span.epoch >= shift.epoch);
             fallback.clock_shift = Some(shift);
         }
+    }
+
+    /// Whether that has been done, or need not be because the checkpoint is the running incarnation's own.
+    pub fn has_adopted(&self, shift: ClockShift) -> bool {
+        let Lineage { checkpoint, spans, clock_shift, .. } = &self.latest;
+        let is_own = checkpoint.layers.last().is_none_or(|top| top.epoch >= shift.epoch);
+        spans.iter().all(|span| span.epoch >= shift.epoch) && (is_own || clock_shift.is_some())
     }
 
     /// Drops the span of an incarnation that has ended without writing a record, unless the span

@@ -30,6 +30,8 @@ impl Monitored for driftwood_executor::Monitor {
         page.counter("executor_journal_bytes", "Bytes appended to the log.", it.journal_bytes);
         page.counter("executor_commit_seconds", "Time that entries took to be durable.", commit);
         page.counter("executor_checkpoint_bytes", "Bytes of layers stored.", it.checkpoint_bytes);
+        page.counter("executor_fed_bytes", "Bytes of chains sent to standbys.", it.fed_bytes);
+        page.counter("executor_held_bytes", "Bytes of chains put on its disk.", it.held_bytes);
 
         let (stalled, unlinked) = (it.stalled_ms as f64 / 1e3, it.unreachable.len());
         page.gauge("executor_memory_bytes", "Linear memory of waking programs.", it.memory_bytes);

@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_image as image;
 use driftwood_protocol::control::{Outcome, Report};
+use driftwood_protocol::feed::Label;
+use driftwood_protocol::holding::Moment;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
@@ -13,8 +15,7 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position, Spe
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Command, Event, Inheritance, LinkId};
 
-use super::eviction::Eviction;
-use crate::drafts::Draft;
+use crate::holder::{Backlog, Point};
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Urgency};
 use crate::restore::{RestoreError, Restored};
@@ -30,9 +31,10 @@ pub enum Action {
         work: Work,
         is_base: bool,
     },
-    /// The program is live or asleep here: have the rest of its memory read from the disk, and drop the
-    /// drafts that this executor was sent as its standby.
-    Arrived,
+    /// The program is live or asleep here, and its chain goes on from this capture and these stored layers.
+    Arrived(Option<Moment>, Vec<Layer>),
+    /// Have the rest of its memory read from the disk.
+    Prefetch,
     /// Kill the worker, and cancel a restore.
     DropWorker,
 
@@ -45,21 +47,17 @@ pub enum Action {
     /// Answer with [`Input::Synced`] once every chunk so far is durable. Syncs end in order.
     Sync(Awaiting),
 
-    /// Give the standby whichever of these it lacks.
-    OfferDrafts(Vec<Draft>),
-    /// Make one layer of these, and answer with [`Input::Merged`].
-    Merge(Vec<Draft>),
-    /// Store `drafts` as one layer on top of `below`, and answer with [`Input::Stored`].
+    /// Add a draft to the chain, and so have it sent to the standbys.
+    Hold(Label, image::Source),
+    /// Store the chain up to `top` on top of `below`, and answer with [`Input::Stored`].
     Store {
         below: Vec<Layer>,
-        drafts: Vec<Draft>,
-        memory_bytes: u64,
+        top: Moment,
     },
-    /// Have the worker load its missing pages from the checkpoint that has just been stored, if it has
-    /// any or is to get some. Otherwise the files of the old one would stay open.
-    Back(Eviction),
-    /// Put the checkpoint on this disk, verify every byte, and answer with [`Input::Secured`].
-    Secure(Checkpoint),
+    /// The store has these layers of the chain.
+    BuildOn(Vec<Layer>),
+    /// Put the chain that ends here on this disk, verify every byte, and answer with [`Input::Secured`].
+    Secure(Moment),
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
     SaveConsole(Offset, Bytes),
     Tell(News),
@@ -86,13 +84,13 @@ pub enum Source {
     Lineage {
         lineage: Lineage,
         use_drafts: bool,
-        /// Give up if the store is down and this one can be had without it.
-        alternative: Option<Checkpoint>,
+        /// Give up if this one can be had without the store, and is the better for it.
+        alternative: Option<Box<Lineage>>,
         /// The same if this one, which lacked a layer, can be had again.
         damaged: Option<Checkpoint>,
     },
-    /// The checkpoint that it has been sleeping on.
-    Sleep(Checkpoint),
+    /// The checkpoint that it has been sleeping on, or a draft after that.
+    Sleep(Checkpoint, Option<Point>),
 }
 
 /// What waits for a sync.
@@ -117,11 +115,11 @@ pub enum Input {
     /// The sync is over. It waited for the entry at this position, and no earlier one had a record
     /// from after it was asked for.
     Synced(Awaiting, Position),
-    Merged(Result<image::Source, LayerError>),
-    /// The new checkpoint's layers.
-    Stored(Result<Vec<Layer>, LayerError>),
-    /// Holds the program as a sleeper, unless the checkpoint caught it with something to do.
-    Secured(Checkpoint, Result<Option<Box<Sleeper>>, LayerError>),
+    Backlog(Backlog),
+    /// The layers of the new checkpoint, which ends in this capture.
+    Stored(Moment, Result<Vec<Layer>, LayerError>),
+    /// Holds the program as a sleeper, unless the capture caught it with something to do.
+    Secured(Result<Option<Box<Sleeper>>, LayerError>),
     ConsoleSaved,
     /// It has done its step. Nothing that is appended from now on lies before this position.
     Successor(Result<Position, NotUpgraded>),

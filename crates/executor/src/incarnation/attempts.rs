@@ -62,7 +62,7 @@ impl Attempts {
         Source::Lineage {
             lineage: self.lineages[0].clone(),
             use_drafts: self.use_drafts,
-            alternative: alternative.map(|lineage| lineage.checkpoint.clone()),
+            alternative: alternative.cloned().map(Box::new),
             damaged: damaged.map(|lineage| lineage.checkpoint.clone()),
         }
     }
@@ -72,6 +72,7 @@ impl Attempts {
         self.is_first = false;
         match error {
             RestoreError::StoreDown => self.lineages.rotate_left(1),
+            RestoreError::DraftLost => {}
             RestoreError::Repaired => {
                 self.failures.pop();
                 self.lineages.push_front(self.damaged.take().expect("it was looked out for"));

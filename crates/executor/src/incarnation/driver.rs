@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood_image as image;
 use driftwood_protocol::control::{self, Assignment, Memory, Status};
+use driftwood_protocol::holding::Moment;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Position, Spec};
@@ -26,9 +27,7 @@ use super::eviction::Eviction;
 use super::gauges::Gauges;
 use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
-use super::policy::Standby;
-use crate::drafts::{Route, Senders};
-use crate::layers::Stored;
+use crate::holder::{Backlog, Ownership, Peers};
 use crate::link::Links;
 use crate::log::{Log, Output};
 use crate::mail::{Mail, News, Outbox, Urgency};
@@ -36,6 +35,7 @@ use crate::platform::{Clock, Platform};
 use crate::progress::{PROBE_EVERY, Watch};
 use crate::restore::{Bequest, Preparation, Replica, RestoreError, Restorer, Trial};
 use crate::scheduled_worker::ScheduledWorker;
+use crate::scheduler::{LARGE_BYTES, Ticket, Work};
 
 /// The parts of an executor that its incarnations act through.
 pub struct Ports {
@@ -44,7 +44,7 @@ pub struct Ports {
     pub log: Arc<Log>,
     pub links: Arc<Links>,
     pub restorer: Arc<Restorer>,
-    pub senders: Senders,
+    pub peers: Peers,
     pub outbox: Outbox,
     /// Where work goes that is too long for the I/O runtime.
     pub jobs: Handle,
@@ -53,11 +53,17 @@ pub struct Ports {
 /// The result of a job.
 enum Done {
     Input(Input),
-    Stored(Stored),
-    /// The layers of a checkpoint, if they are on this disk, and whether to evict pages to them.
-    Kept(Option<Vec<image::Source>>, bool),
+    /// The files of the chain, and whether to evict pages to them.
+    Backing(Option<Vec<image::Source>>, bool),
     Trial(Result<Box<Trial>, NotUpgraded>),
     Journaled(Box<Replica>),
+}
+
+/// Where the chain that a worker loads pages from ends. Until that is on disk, it holds drafts in memory.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+struct Backed {
+    top: Option<Moment>,
+    is_on_disk: bool,
 }
 
 /// A restore or a wake that is under way.
@@ -85,11 +91,15 @@ pub struct Driver {
     /// Whether new code may have records under the next epoch.
     has_journaled_successor: bool,
     jobs: JoinSet<Done>,
-    /// What has just been stored, until the incarnation has said what to do with it.
-    stored: Option<Stored>,
+    ownership: Ownership,
+    /// Turns the chain's changes into inputs.
+    _watching: AbortOnDropHandle<()>,
+    /// The newest capture that the worker has been given, to load its missing pages from.
+    backed: Backed,
+    /// The ticket of a heap that has been captured, and has yet to leave memory.
+    heap: Option<Ticket>,
+    eviction: Eviction,
     evict_above_percent: u8,
-    standby: Option<Route>,
-    is_alone: bool,
     alarm: Pin<Box<Sleep>>,
     /// The uptime for which the alarm is set.
     alarm_at: Duration,
@@ -106,6 +116,14 @@ impl Driver {
         gauges: Arc<Gauges>,
         mail: mpsc::UnboundedReceiver<Mail>,
     ) -> Self {
+        let ownership = Ownership::new(ports.restorer.holders.clone(), assignment.incarnation());
+        let (synced, mut changes) = (mpsc::unbounded_channel(), ownership.watch());
+        let inputs = synced.0.clone();
+        let watch = async move {
+            while changes.changed().await.is_ok() {
+                _ = inputs.send(Input::Backlog(*changes.borrow_and_update()));
+            }
+        };
         Self {
             id: assignment.incarnation(),
             spec: assignment.spec.clone(),
@@ -113,7 +131,7 @@ impl Driver {
             ports,
             gauges,
             mail,
-            synced: mpsc::unbounded_channel(),
+            synced,
             preparation,
             restore: None,
             worker: None,
@@ -121,10 +139,12 @@ impl Driver {
             bequest: None,
             has_journaled_successor: false,
             jobs: JoinSet::new(),
-            stored: None,
+            ownership,
+            _watching: AbortOnDropHandle::new(tokio::spawn(watch)),
+            backed: Backed::default(),
+            heap: None,
+            eviction: Eviction::default(),
             evict_above_percent: limits.evict_above_percent,
-            standby: None,
-            is_alone: false,
             alarm: Box::pin(sleep(Duration::ZERO)),
             alarm_at: Duration::ZERO,
         }
@@ -156,12 +176,8 @@ impl Driver {
     async fn run_until_ended(&mut self) {
         let mut now = self.ports.clock.uptime();
         while !self.incarnation.has_ended() {
-            self.incarnation.set_standby(match &self.standby {
-                Some(route) if route.is_open() => Standby::InSync,
-                None if self.is_alone => Standby::Nobody,
-                _ => Standby::Behind,
-            });
-            self.incarnation.set_executor_memory(self.ports.platform.memory());
+            self.incarnation
+                .set_conditions(self.ownership.standing(), self.ports.platform.memory());
             while self.incarnation.deadline().is_some_and(|deadline| deadline <= now) {
                 self.incarnation.handle_timeout(now);
             }
@@ -189,14 +205,21 @@ impl Driver {
     fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Option<Input>> {
         if let Poll::Ready(Some(mut mail)) = self.mail.poll_recv(cx) {
             match &mut mail {
-                Mail::Standby(standby) => self.connect_standby(standby),
+                Mail::Feed(standbys) => {
+                    let _runtime = self.ports.jobs.enter();
+                    self.ownership.set_standbys(std::mem::take(standbys), &self.ports.peers);
+                }
                 Mail::Upgrade(.., bequest) => self.bequest = bequest.take(),
                 _ => {}
             }
             return Poll::Ready(Some(Input::Mail(mail)));
         }
         if let Poll::Ready(input) = self.synced.1.poll_recv(cx) {
-            return Poll::Ready(input);
+            return Poll::Ready(match input {
+                // A draft may have been added since it was queued.
+                Some(Input::Backlog(_)) => Some(Input::Backlog(self.handle_backlog())),
+                input => input,
+            });
         }
         if let Poll::Ready(Some(done)) = self.jobs.poll_join_next(cx) {
             let done = done.unwrap_or_else(|bug| Done::Input(Input::WorkerLost(bug.to_string())));
@@ -214,12 +237,8 @@ impl Driver {
     fn handle_done(&mut self, done: Done) -> Option<Input> {
         match (done, &mut self.worker) {
             (Done::Input(input), _) => return Some(input),
-            (Done::Stored(stored), _) => {
-                return Some(Input::Stored(Ok(self.stored.insert(stored).layers.clone())));
-            }
-            (Done::Kept(Some(layers), evict), Some(worker)) => worker.back_with(layers, evict),
-            (Done::Kept(None, _), Some(worker)) => _ = worker.prefetch(Depth::Memory),
-            (Done::Kept(..), None) => {}
+            (Done::Backing(Some(files), evict), Some(worker)) => worker.back_with(files, evict),
+            (Done::Backing(..), _) => {}
             (Done::Trial(trial), _) => {
                 let outcome = trial.map(|trial| self.successor = Some(trial));
                 return Some(Input::Successor(outcome.map(|()| self.ports.log.next())));
@@ -234,15 +253,27 @@ impl Driver {
         None
     }
 
-    fn back_worker(&mut self, eviction: Eviction) {
-        let (Some(stored), Some(worker)) = (self.stored.take(), &self.worker) else { return };
+    fn handle_backlog(&mut self) -> Backlog {
+        let backlog = self.ownership.backlog();
+        self.heap.take_if(|_| backlog.bytes <= LARGE_BYTES);
+        self.back_worker(backlog.on_disk);
+        backlog
+    }
+
+    fn back_worker(&mut self, on_disk: Option<Moment>) {
+        let Some(worker) = &self.worker else { return };
+        let settled = Backed { top: on_disk, is_on_disk: true };
+        let Some(top) = on_disk.filter(|_| settled > self.backed) else { return };
+        self.backed = settled;
+        let (holders, program) = (self.ports.restorer.holders.clone(), self.id.program);
+        let (now, memory_bytes) =
+            (self.ports.clock.uptime(), self.incarnation.usage().memory_bytes);
         let Memory { capacity_bytes, used_bytes } = self.ports.platform.memory();
-        let is_wanted = used_bytes > capacity_bytes / 100 * u64::from(self.evict_above_percent);
-        let eviction = if is_wanted { eviction } else { Eviction::No };
-        if eviction != Eviction::No || worker.needs_layers() {
-            let (layers, program) = (self.ports.restorer.layers.clone(), self.id.program);
-            let evict = eviction == Eviction::Now;
-            self.spawn(async move { Done::Kept(layers.keep_stored(program, stored).await, evict) });
+        let evict = self.eviction.handle_settled(now, &holders.labels(program, top), memory_bytes)
+            && used_bytes > capacity_bytes / 100 * u64::from(self.evict_above_percent);
+        // Otherwise the files and drafts that it was restored from would stay open.
+        if evict || worker.needs_layers() {
+            self.spawn(async move { Done::Backing(holders.backing(program, top).await, evict) });
         }
     }
 
@@ -291,27 +322,16 @@ impl Driver {
         })
     }
 
-    fn connect_standby(&mut self, standby: &control::Standby) {
-        // First, as the new route may well share its entry in a sender's queue.
-        self.standby = None;
-        self.is_alone = *standby == control::Standby::Nobody;
-        if let control::Standby::At(address) = standby {
-            let _runtime = self.ports.jobs.enter();
-            self.standby = Some(self.ports.senders.route(self.id, address.clone()));
-        }
-    }
-
     fn act(&mut self) {
         // Before any append, so that the log's watermarks never pass a chunk that is not counted.
         self.gauges.set(self.incarnation.usage());
         while let Some(action) = self.incarnation.poll_action() {
             self.perform(action);
         }
-        self.stored = None;
     }
 
     fn perform(&mut self, action: Action) {
-        let (ports, program) = (&*self.ports, self.id.program);
+        let (ports, id) = (&*self.ports, self.id);
         let layers = || ports.restorer.layers.clone();
         match action {
             Action::Restore(source) => self.start_restore(source),
@@ -321,12 +341,18 @@ impl Driver {
                 }
             }
             Action::Capture { work, is_base } => {
+                // To wait for a second ticket might keep the first heap from being stored.
+                let work =
+                    if work == Work::Heap && self.heap.is_some() { Work::Bulk } else { work };
                 self.worker.iter_mut().for_each(|worker| worker.capture(work, is_base));
             }
-            Action::Arrived => {
-                self.worker.iter_mut().for_each(|worker| _ = worker.prefetch(Depth::Cache));
-                ports.restorer.drafts.discard(program);
+            Action::Arrived(tip, stored) => {
+                let _runtime = ports.jobs.enter();
+                self.ownership.begin(tip, stored, &ports.peers);
+                self.backed =
+                    Backed { top: tip, is_on_disk: self.ownership.backlog().on_disk == tip };
             }
+            Action::Prefetch => self.worker.iter_mut().for_each(|it| _ = it.prefetch(Depth::Cache)),
             Action::DropWorker => {
                 (self.worker, self.restore, self.preparation) = (None, None, None)
             }
@@ -343,34 +369,37 @@ impl Driver {
                     .hold(Output::Call(Box::new(move || outbox.report(report))), Urgency::AtOnce);
             }
             Action::Sync(awaiting) => self.sync(awaiting),
-            Action::OfferDrafts(drafts) => self.standby.iter().for_each(|it| it.offer(&drafts)),
-            Action::Merge(drafts) => {
-                let layers = layers();
-                self.spawn(
-                    async move { Done::Input(Input::Merged(layers.merge_drafts(drafts).await)) },
-                );
-            }
-            Action::Store { below, drafts, memory_bytes } => {
-                self.standby.iter().for_each(|it| it.offer(self.incarnation.drafts_on_offer()));
-                let (layers, log) = (layers(), ports.log.clone());
+            Action::Hold(label, object) => {
                 let heap = self.worker.as_mut().and_then(|worker| worker.take_heap_ticket());
+                self.heap = heap.or(self.heap.take());
+                self.ownership.add(label, object, self.incarnation.usage().memory_bytes);
+            }
+            Action::Store { below, top } => {
+                let (holders, log) = (ports.restorer.holders.clone(), ports.log.clone());
+                holders.begin_upload(id, top);
                 self.spawn(async move {
-                    let _until_stored = heap;
                     // Only drafts are to do without it, and not the checkpoints that are made of them.
                     if Safeguard::DraftGate.is_disabled() {
                         log.sync().await;
                     }
-                    let stored = layers.store(program, below, drafts, memory_bytes).await;
-                    stored.map_or_else(|error| Done::Input(Input::Stored(Err(error))), Done::Stored)
+                    Done::Input(Input::Stored(top, holders.store(id, below, top).await))
                 });
             }
-            Action::Back(eviction) => self.back_worker(eviction),
-            Action::Secure(checkpoint) => {
-                let (layers, spec) = (layers(), self.spec.clone());
-                self.spawn(async move {
-                    let sleeper = layers.secure(&spec, &checkpoint.layers).await;
-                    Done::Input(Input::Secured(checkpoint, sleeper))
-                });
+            Action::BuildOn(stored) => {
+                self.ownership.build_on(stored);
+                // No newer files will come, and the old ones must not stay open.
+                if self.ownership.backlog().is_out_of_room {
+                    self.worker.iter_mut().for_each(|it| _ = it.prefetch(Depth::Memory));
+                }
+            }
+            Action::Secure(tip) => {
+                let (restorer, spec, backlog) =
+                    (ports.restorer.clone(), self.spec.clone(), self.ownership.watch());
+                let secure = async move {
+                    let top = restorer.holders.secure(id, tip, backlog).await?;
+                    Ok(restorer.layers.sleeper(&spec, &top).await)
+                };
+                self.spawn(secure.map(Input::Secured).map(Done::Input));
             }
             Action::SaveConsole(from, bytes) => {
                 let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());
@@ -415,14 +444,14 @@ impl Driver {
         let progress = preparation.as_ref().map(Preparation::progress).unwrap_or_default();
         let restore = async move {
             let restored = match source {
-                Source::Sleep(checkpoint) => restorer.wake(&spec, checkpoint).await,
+                Source::Sleep(checkpoint, draft) => restorer.wake(&spec, checkpoint, draft).await,
                 Source::Lineage { lineage, use_drafts, alternative, damaged } => {
                     let rebuild = restorer.take_over(&spec, &lineage, use_drafts, preparation);
-                    let (wanted, program) = (&lineage.checkpoint, spec.id);
+                    let program = spec.id;
                     tokio::select! {
                         biased;
                         rebuilt = rebuild => rebuilt,
-                        () = restorer.layers.until_only_left(program, wanted, alternative.as_ref()) => {
+                        () = restorer.holders.until_better(program, &lineage, alternative.as_deref()) => {
                             Err(RestoreError::StoreDown)
                         }
                         () = restorer.layers.until_repaired(program, damaged.as_ref()) => {

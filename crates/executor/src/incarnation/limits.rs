@@ -9,7 +9,8 @@ use crate::restore::Cost;
 pub struct CheckpointLimits {
     /// For what a standby has to replay after its last draft.
     pub draft: TailLimit,
-    /// For what anyone else has to replay after the last checkpoint.
+    /// For what is replayed after the last checkpoint if every holder is gone. `journal/holders.md`
+    /// has the measurements.
     pub checkpoint: TailLimit,
     /// The same, while the standby gets no drafts and would start from there too.
     pub sole_checkpoint: TailLimit,
@@ -42,7 +43,7 @@ impl Default for CheckpointLimits {
         };
         Self {
             draft: limit(30, 512 << 10, 2_000, 500),
-            checkpoint: limit(1_500, 16 << 20, 40_000, 2_000),
+            checkpoint: limit(4_000, 32 << 20, 180_000, 2_000),
             sole_checkpoint: limit(150, 2 << 20, 15_000, 2_000),
             sleep_after: Duration::from_secs(20),
             store_only_after: Duration::from_hours(1),

@@ -39,8 +39,11 @@ pub enum RestoreError {
     /// Its worker died or was stuck, which says nothing about the program.
     #[error("{0}")]
     WorkerLost(String),
+    /// The draft that it slept on has gone from this machine. The journal has all that was in it.
+    #[error("the draft that it slept on is no longer on this executor")]
+    DraftLost,
     /// It needs the store, and another lineage does not.
-    #[error("the checkpoint store is down")]
+    #[error("its checkpoint is only in the store, and the one before is here")]
     StoreDown,
     /// It waits for the store, and a lineage that was damaged is no longer.
     #[error("its other checkpoint has been repaired")]
@@ -77,6 +80,7 @@ impl From<LayerError> for RestoreError {
             LayerError::Store(why @ driftwood_checkpoint::Error::Unsupported(..)) => {
                 Self::Unsupported(why.to_string())
             }
+            LayerError::NotHeld => Self::DraftLost,
             _ if error.is_damage() => Self::Damaged(error.to_string()),
             _ => Self::Host(error.to_string()),
         }

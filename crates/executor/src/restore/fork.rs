@@ -12,7 +12,7 @@ use futures::StreamExt;
 
 use super::trial::Trial;
 use super::{Failed, Replica, RestoreError, Restorer};
-use crate::drafts::Draft;
+use crate::holder::Point;
 use crate::log::batch::Chunk;
 use crate::platform::Clock;
 use crate::progress::{Wait, waiting_for};
@@ -39,7 +39,7 @@ impl Restorer {
             None => self.rebuild_parent(&parents, &lineage).await?,
         };
         past.send(Command::Fork(spec.clone()));
-        let mut child = Replica::new(spec, Checkpoint::default(), Vec::new());
+        let mut child = Replica::new(spec, Checkpoint::default(), None);
         (child.worker, child.restored.is_fresh_fork) = (past.worker, true);
         child.restored.stopped_at = past.restored.stopped_at;
         child.restored.recovery = past.restored.recovery;
@@ -48,20 +48,18 @@ impl Restorer {
 
     async fn rebuild_parent(&self, spec: &Arc<Spec>, lineage: &Lineage) -> Result<Replica, Failed> {
         // The parent has run on since, and its later drafts are no part of the fork.
-        let is_before_fork = |Draft { label, .. }: &Draft| {
-            let mut spans = lineage.spans.iter().filter(|span| span.epoch == label.layer.epoch);
-            spans.any(|span| label.from < span.range().end)
+        let is_before_fork = |Point { moment, resume }: &Point| {
+            let mut spans = lineage.spans.iter().filter(|span| span.epoch == moment.epoch);
+            spans.any(|span| resume.from < span.range().end)
         };
-        let drafts = self.drafts.after(spec.id, lineage).into_iter().take_while(is_before_fork);
-        let (drafts, checkpoint) = (Vec::from_iter(drafts), &lineage.checkpoint);
-        let build = async |drafts| {
-            let (layers, fetch_us) = self.fetch(spec, checkpoint).await?;
-            let loaded = self.load(spec, checkpoint.clone(), layers, drafts, fetch_us).await?;
+        let build = async |use_drafts: bool| {
+            let begun = self.begin(spec, lineage, |it| use_drafts && is_before_fork(it)).await?;
+            let loaded = if begun.worker.is_some() { begun } else { self.load(begun).await? };
             Box::pin(self.try_build(spec, lineage, false, Some(loaded))).await
         };
-        match build(drafts).await {
+        match build(true).await {
             Err(Failed { error: RestoreError::Diverged { with_drafts: true, .. }, .. }) => {
-                build(Vec::new()).await
+                build(false).await
             }
             built => built,
         }
@@ -178,9 +176,7 @@ impl Restorer {
         tail: &Tail,
         chunks: u64,
     ) -> Result<Replica, Failed> {
-        let (layers, fetch_us) = self.fetch(spec, &lineage.checkpoint).await?;
-        let mut replica =
-            self.load(spec, lineage.checkpoint.clone(), layers, Vec::new(), fetch_us).await?;
+        let mut replica = self.load(self.open(spec, &lineage.checkpoint, None).await??).await?;
         self.replay_more(spec, &mut replica, tail, chunks).await?;
         Ok(replica)
     }

@@ -16,10 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_image::Layer;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Epoch, Lineage, Position, Span, Spec};
+use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
 use futures::{Stream, StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -30,8 +29,8 @@ pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
 pub use self::trial::Trial;
-use crate::drafts::{Draft, DraftStore};
-use crate::layers::Layers;
+use crate::holder::{Holders, Opened, Point};
+use crate::layers::{LayerError, Layers};
 use crate::log::batch::Chunk;
 use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::mail::{News, Outbox};
@@ -51,7 +50,7 @@ const REPLAY_BATCH_BYTES: usize = 4 << 20;
 pub struct Restorer {
     pub modules: Modules,
     pub layers: Layers,
-    pub drafts: Arc<DraftStore>,
+    pub holders: Holders,
     pub tails: Tails,
     pub scheduler: Scheduler,
     pub outbox: Outbox,
@@ -133,7 +132,7 @@ impl Restorer {
         let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.restored.recovery.total_us());
         let mut replica = self.build(spec, lineage, use_drafts, earlier).await?;
         StopPoint::Replayed.reach("");
-        self.layers.keep(spec.id, &lineage.checkpoint.layers, &replica.layers);
+        self.holders.adopt(spec.id, std::mem::take(&mut replica.chain.fetched));
         let recovery = &mut replica.restored.recovery;
         recovery.ahead_us = ahead_us.min(recovery.total_us());
         Ok(replica)
@@ -144,11 +143,9 @@ impl Restorer {
         &self,
         spec: &Arc<Spec>,
         checkpoint: Checkpoint,
+        draft: Option<Point>,
     ) -> Result<Replica, RestoreError> {
-        let load = || async {
-            let (layers, fetch_us) = self.fetch(spec, &checkpoint).await?;
-            self.load(spec, checkpoint.clone(), layers, Vec::new(), fetch_us).await
-        };
+        let load = || async { self.load(self.open(spec, &checkpoint, draft).await??).await };
         let epoch = checkpoint.layers.last().map(|layer| layer.epoch).unwrap_or_default();
         self.or_with_fresh_copies(spec, epoch, load(), load).await
     }
@@ -205,7 +202,7 @@ impl Restorer {
             (Some(earlier), None) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
             (Some(earlier), _) => earlier,
             (None, Some(parent)) => self.inherit(spec, parent).await?,
-            (None, None) => self.begin(spec, lineage, use_drafts).await?,
+            (None, None) => self.begin(spec, lineage, |_| use_drafts).await?,
         };
         let mut tail = pin!(self.read(spec, lineage, replica.cursor));
         let mut stopwatch = Stopwatch::start();
@@ -216,11 +213,7 @@ impl Restorer {
             chunks.retain(|(_, chunk)| chunk.sequence >= replica.restored_chunks());
             if !chunks.is_empty() {
                 if replica.worker.is_none() {
-                    let Replica { restored: Restored { checkpoint, recovery, .. }, layers, .. } =
-                        replica;
-                    replica =
-                        self.load(spec, checkpoint, layers, Vec::new(), recovery.fetch_us).await?;
-                    replica.restored.recovery.read_us = recovery.read_us;
+                    replica = self.load(replica).await?;
                     stopwatch.lap_us();
                 }
                 self.replay(spec, &mut replica, span, chunks).await?;
@@ -252,12 +245,12 @@ impl Restorer {
         lineage: &Lineage,
         earlier: Replica,
     ) -> Result<Replica, Failed> {
-        let newest = self.drafts.after(spec.id, lineage).pop();
-        if newest.is_none_or(|draft| earlier.time_to_reach(draft.label.chunks) < FAR_BEHIND) {
+        let newest = self.holders.newest(spec.id, lineage, |_| true);
+        if newest.is_none_or(|draft| earlier.time_to_reach(draft.resume.chunks) < FAR_BEHIND) {
             return Ok(earlier);
         }
-        let mut fresh = self.begin(spec, lineage, true).await?;
-        // The drafts may have a gap, and those after it are of no use.
+        let mut fresh = self.begin(spec, lineage, |_| true).await?;
+        // The newest draft may have turned out to be of no use.
         if fresh.restored.chunks <= earlier.restored.chunks {
             return Ok(earlier);
         }
@@ -271,66 +264,64 @@ impl Restorer {
         Ok(fresh)
     }
 
-    /// Gets as far as the last draft, or finds that the program may be asleep.
+    /// Gets as far as the last draft that `is_wanted`, or finds that the program may be asleep.
     async fn begin(
         &self,
         spec: &Arc<Spec>,
         lineage: &Lineage,
-        use_drafts: bool,
+        is_wanted: impl Fn(&Point) -> bool,
     ) -> Result<Replica, Failed> {
-        let checkpoint = lineage.checkpoint.clone();
-        let drafts = if use_drafts { self.drafts.after(spec.id, lineage) } else { Vec::new() };
+        let mut draft = self.holders.newest(spec.id, lineage, &is_wanted);
         // Looking at the likely tail sets its reads going, to overlap with the restore.
-        let mut tail = pin!(self.read(spec, lineage, cursor_after(&drafts)));
+        let mut tail = pin!(self.read(spec, lineage, cursor_after(draft)));
         _ = futures::poll!(tail.next());
 
-        let (layers, fetch_us) = self.fetch(spec, &checkpoint).await?;
-        if let (Some(top), []) = (layers.last(), &drafts[..])
-            && let Some(sleeper) = self.layers.sleeper(spec, top).await
-        {
-            let mut replica = Replica { layers, ..Replica::new(spec, checkpoint, drafts) };
-            replica.restored.sleeper = Some(sleeper);
-            replica.restored.recovery.fetch_us = fetch_us;
-            return Ok(replica);
+        let mut replica = loop {
+            draft = match self.open(spec, &lineage.checkpoint, draft).await? {
+                Err(LayerError::NotHeld) if draft.is_some() => {
+                    self.holders.newest(spec.id, lineage, &is_wanted)
+                }
+                Err(LayerError::Unreadable) if draft.is_some() => None,
+                opened => break opened?,
+            };
+        };
+        if let Some(top) = replica.chain.layers.last().filter(|_| !replica.chain.is_unsettled) {
+            replica.restored.sleeper = self.layers.sleeper(spec, top).await;
         }
-        self.load(spec, checkpoint, layers, drafts, fetch_us).await
+        if replica.restored.sleeper.is_some() { Ok(replica) } else { self.load(replica).await }
     }
 
-    /// A checkpoint's layers, and how long it took to get them.
-    async fn fetch(
-        &self,
-        spec: &Spec,
-        checkpoint: &Checkpoint,
-    ) -> Result<(Vec<Layer>, u64), Failed> {
-        let mut stopwatch = Stopwatch::start();
-        // A sleeper must not be taken over by an executor that could not wake it.
-        let template = self.modules.template(&spec.module);
-        let (template, layers) =
-            tokio::join!(template, self.layers.fetch(spec.id, &checkpoint.layers));
-        template?;
-        Ok((layers?, stopwatch.lap_us()))
-    }
-
-    /// Starts a worker from a checkpoint's `layers`, and from as many of `drafts` as follow on.
-    async fn load(
+    /// A replica that has the layers of `checkpoint`, or of a `draft` after it, and no worker yet.
+    async fn open(
         &self,
         spec: &Arc<Spec>,
-        checkpoint: Checkpoint,
-        mut layers: Vec<Layer>,
-        mut drafts: Vec<Draft>,
-        fetch_us: u64,
-    ) -> Result<Replica, Failed> {
+        checkpoint: &Checkpoint,
+        draft: Option<Point>,
+    ) -> Result<Result<Replica, LayerError>, Failed> {
+        let mut stopwatch = Stopwatch::start();
+        let chain = async {
+            match draft.map(|it| it.moment).or(checkpoint.layers.last().map(Layer::moment)) {
+                Some(top) => self.holders.open(spec.id, top, &checkpoint.layers).await,
+                None => Ok(Opened::default()),
+            }
+        };
+        // A sleeper must not be taken over by an executor that could not wake it.
+        let (template, chain) = tokio::join!(self.modules.template(&spec.module), chain);
+        template?;
+        Ok(chain.map(|chain| {
+            let mut replica = Replica { chain, ..Replica::new(spec, checkpoint.clone(), draft) };
+            let recovery = &mut replica.restored.recovery;
+            (recovery.fetch_us, recovery.drafts) = (stopwatch.lap_us(), replica.chain.drafts);
+            replica
+        }))
+    }
+
+    /// Starts a worker from the replica's layers.
+    async fn load(&self, mut replica: Replica) -> Result<Replica, Failed> {
+        let (spec, layers) = (replica.spec.clone(), std::mem::take(&mut replica.chain.layers));
         let (mut stopwatch, template) =
             (Stopwatch::start(), self.modules.template(&spec.module).await?);
-        let below = layers.len();
-        for draft in &drafts {
-            let layer = Layer::reopen(draft.object.clone()).ok();
-            let Some(layer) = layer.filter(|layer| layer.follows(layers.last())) else { break };
-            layers.push(layer);
-        }
-        drafts.truncate(layers.len() - below);
-        let mut replica = Replica::new(spec, checkpoint, drafts);
-        replica.restored.recovery.fetch_us = fetch_us;
+        replica.restored.sleeper = None;
 
         let _ticket = self.scheduler.admit(Work::Restore).await;
         let worker = Worker::start(&*template)?;

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_image::Layer;
 use driftwood_protocol::control::Recovery;
 use driftwood_protocol::{Checkpoint, Epoch, Position, Spec};
 use driftwood_runtime::Sleeper;
 
-use crate::drafts::Draft;
+use crate::holder::{Opened, Point};
 use crate::scheduled_worker::ScheduledWorker;
 
 /// What replaying some records costs.
@@ -30,8 +29,8 @@ impl std::ops::Add for Cost {
 #[derive(Default)]
 pub struct Restored {
     pub checkpoint: Checkpoint,
-    /// What was restored on top of that.
-    pub drafts: Vec<Draft>,
+    /// The capture after that which was restored, if there was one.
+    pub draft: Option<Point>,
     /// The sequence number of the next chunk.
     pub chunks: u64,
     /// What was replayed on top of the drafts.
@@ -49,8 +48,8 @@ pub struct Replica {
     pub(super) spec: Arc<Spec>,
     pub(super) restored: Restored,
     pub(super) worker: Option<Box<ScheduledWorker>>,
-    /// A sleeper's layers, in case the log shows that it has run since.
-    pub(super) layers: Vec<Layer>,
+    /// What it was begun from. A sleeper keeps the layers, in case the log shows that it has run since.
+    pub(super) chain: Opened,
     /// The last incarnation that ran it.
     pub(super) last_live: Epoch,
     /// Everything before this position in this epoch's span has been replayed.
@@ -58,21 +57,19 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// A replica of `checkpoint` and `drafts`, with nothing loaded yet.
-    pub(super) fn new(spec: &Arc<Spec>, checkpoint: Checkpoint, drafts: Vec<Draft>) -> Self {
-        let label = drafts.last().map(|draft| draft.label);
-        let top = label.map(|label| label.layer).or(checkpoint.layers.last().copied());
+    /// A replica of `checkpoint`, or of a `draft` after it, with nothing loaded yet.
+    pub(super) fn new(spec: &Arc<Spec>, checkpoint: Checkpoint, draft: Option<Point>) -> Self {
+        let epoch = draft.map(|it| it.moment.epoch).or(checkpoint.layers.last().map(|it| it.epoch));
         Self {
             spec: spec.clone(),
-            last_live: top.map(|layer| layer.epoch).unwrap_or_default(),
-            cursor: cursor_after(&drafts),
+            last_live: epoch.unwrap_or_default(),
+            cursor: cursor_after(draft),
             worker: None,
-            layers: Vec::new(),
+            chain: Opened::default(),
             restored: Restored {
-                chunks: label.map_or(checkpoint.chunks, |label| label.chunks),
-                recovery: Recovery { drafts: drafts.len() as u64, ..Recovery::default() },
+                chunks: draft.map_or(checkpoint.chunks, |it| it.resume.chunks),
                 checkpoint,
-                drafts,
+                draft,
                 ..Restored::default()
             },
         }
@@ -84,8 +81,8 @@ impl Replica {
 
     /// How many chunks were before the moment that was restored.
     pub(super) fn restored_chunks(&self) -> u64 {
-        let Restored { checkpoint, drafts, .. } = &self.restored;
-        drafts.last().map_or(checkpoint.chunks, |draft| draft.label.chunks)
+        let Restored { checkpoint, draft, .. } = &self.restored;
+        draft.map_or(checkpoint.chunks, |it| it.resume.chunks)
     }
 
     /// How long replaying up to so many `chunks` would take, at its pace so far.
@@ -97,11 +94,11 @@ impl Replica {
     }
 
     pub(super) fn has_drafts(&self) -> bool {
-        !self.restored.drafts.is_empty()
+        self.restored.draft.is_some()
     }
 }
 
-/// Where replay begins after `drafts`.
-pub(super) fn cursor_after(drafts: &[Draft]) -> (Epoch, Position) {
-    drafts.last().map(|Draft { label, .. }| (label.layer.epoch, label.from)).unwrap_or_default()
+/// Where replay begins after `draft`.
+pub(super) fn cursor_after(draft: Option<Point>) -> (Epoch, Position) {
+    draft.map(|it| (it.moment.epoch, it.resume.from)).unwrap_or_default()
 }

@@ -42,7 +42,7 @@ impl Restorer {
         within: Duration,
         clock: Arc<Clock>,
     ) -> Result<Trial, NotUpgraded> {
-        let loaded = self.load(spec, Checkpoint::default(), Vec::new(), Vec::new(), 0).await;
+        let loaded = self.load(Replica::new(spec, Checkpoint::default(), None)).await;
         let replica = loaded.map_err(|failed| match failed.error {
             RestoreError::WorkerLost(why) => NotUpgraded::Interrupted(why),
             error => NotUpgraded::Refused(format!("the new code cannot be started: {error}")),

@@ -57,7 +57,6 @@ impl Incarnation {
             State::Ending(_, Step::ReadingConsole { .. }) => self.flush(),
             State::Ending(..) | State::Ended => {}
             _ => {
-                // Its standby has its layers and drafts, and this machine has only the drafts.
                 tracing::error!(why, "giving the program up");
                 self.begin_end(now, End::GivenUp(why));
             }

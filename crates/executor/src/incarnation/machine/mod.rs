@@ -25,7 +25,9 @@ use std::time::Duration;
 use driftwood_protocol::control::{self, Assignment, Memory, Outcome, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::permit::Permit;
-use driftwood_protocol::{Boot, ClockShift, FormatLevel, Frame, Layer, Position, Spec, StreamId};
+use driftwood_protocol::{
+    Boot, ClockShift, FormatLevel, Frame, Layer, Position, Span, Spec, StreamId,
+};
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::ending::Step;
@@ -36,10 +38,11 @@ use super::attempts::Attempts;
 use super::checkpointer::Checkpointer;
 use super::limits::CheckpointLimits;
 use super::linger::Linger;
-use super::policy::Standby;
+use super::policy::{Conditions, Guest};
 use super::rate_limiter::RateLimiter;
 use super::starvation::Starvation;
-use crate::drafts::Draft;
+use crate::holder::Standing;
+use crate::layers::LayerError;
 use crate::mail::{Mail, News, Query, Urgency};
 
 enum State {
@@ -108,7 +111,9 @@ pub struct Incarnation {
     /// cannot go on with, so later attempts would not hear what its peer had seen.
     first_seen: BTreeMap<Boot, Vec<Seen>>,
     format_level: FormatLevel,
-    standby: Standby,
+    around: Conditions,
+    /// Its own, as it was assigned.
+    span: Span,
     /// There is one from the first restore on.
     checkpointer: Option<Box<Checkpointer>>,
     /// The newest layer that nobody has a good copy of.
@@ -133,6 +138,8 @@ impl Incarnation {
         level: FormatLevel,
     ) -> Self {
         let id = assignment.incarnation();
+        let unopened = Span { epoch: id.epoch, log: Boot::default(), from: Position(0), to: None };
+        let span = assignment.history.latest.open_span().copied().unwrap_or(unopened);
         let attempts = Box::new(Attempts::new(assignment.history));
         Self {
             id,
@@ -145,7 +152,8 @@ impl Incarnation {
             anchors,
             first_seen: BTreeMap::new(),
             format_level: level,
-            standby: Standby::Behind,
+            around: Conditions::default(),
+            span,
             checkpointer: None,
             lost_layer: None,
             upgrade: None,
@@ -167,31 +175,22 @@ impl Incarnation {
             Input::Layer(layer) => {
                 self.checkpointing(|it, actions| it.handle_compressed(layer, actions));
             }
-            Input::Merged(layer) => {
-                self.checkpointing(|it, actions| it.handle_merged(layer, actions));
+            Input::Backlog(backlog) => {
+                self.around.backlog = backlog;
+                if backlog.is_broken {
+                    self.keeping(|it, _| it.handle_broken_chain(&LayerError::NotHeld));
+                }
             }
-            Input::Stored(stored) => {
-                self.checkpointing(|it, actions| it.handle_stored(stored, actions));
-            }
-            Input::Secured(checkpoint, sleeper) => self.handle_secured(now, &checkpoint, sleeper),
+            Input::Stored(top, stored) => self.handle_stored(top, stored),
+            Input::Secured(sleeper) => self.handle_secured(now, sleeper),
             Input::ConsoleSaved => self.flush(),
             Input::Successor(outcome) => self.handle_successor(outcome),
         }
     }
 
-    /// Says who would take the program over just now.
-    pub fn set_standby(&mut self, standby: Standby) {
-        self.standby = standby;
-    }
-
-    /// Says how full the executor is just now.
-    pub fn set_executor_memory(&mut self, memory: Memory) {
-        self.checkpointer.iter_mut().for_each(|it| it.set_executor_memory(memory));
-    }
-
-    /// What its standby should have.
-    pub fn drafts_on_offer(&self) -> &[Draft] {
-        self.checkpointer.as_ref().map_or(&[], |it| it.on_offer())
+    /// Says who would take the program over just now, and how full the executor is.
+    pub fn set_conditions(&mut self, standing: Standing, memory: Memory) {
+        (self.around.standing, self.around.memory) = (standing, memory);
     }
 
     /// When to call [`Self::handle_timeout`].
@@ -200,17 +199,22 @@ impl Incarnation {
             State::Agreeing(agreeing) => Some(agreeing.deadline()),
             State::Live(live) => {
                 let checkpointer = self.checkpointer.as_ref().filter(|_| live.linger.is_none());
-                // A program that is being upgraded must not fall asleep.
-                let idle_until = live.idle_until().filter(|_| self.upgrade.is_none());
+                let guest = live.guest(self.upgrade.is_some());
                 let deadlines = [
                     live.timer(),
                     live.linger.as_ref().and_then(Linger::deadline),
-                    checkpointer.and_then(|it| it.deadline(self.standby, idle_until)),
+                    checkpointer.and_then(|it| it.deadline(&self.around, guest)),
                     self.limiter.deadline(),
                 ];
                 deadlines.into_iter().flatten().min()
             }
-            State::Asleep(asleep) => asleep.deadline(),
+            State::Asleep(asleep) => {
+                let store_at = self
+                    .checkpointer
+                    .as_ref()
+                    .and_then(|it| it.deadline(&self.around, Guest::Asleep));
+                asleep.deadline().into_iter().chain(store_at).min()
+            }
             State::Ending(_, Step::ReadingConsole { until }) => *until,
             State::Restoring(_) | State::Ending(..) | State::Ended => None,
         }
@@ -221,7 +225,15 @@ impl Incarnation {
         let live = match &mut self.state {
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),
-            State::Asleep(_) => return self.wake(),
+            State::Asleep(asleep) if asleep.deadline().is_some_and(|at| at <= now) => {
+                return self.wake();
+            }
+            State::Asleep(_) => {
+                let (around, chunks) = (self.around, self.usage.chunks);
+                return self.keeping(|it, actions| {
+                    actions.extend(it.handle_timeout(now, &around, Guest::Asleep, chunks))
+                });
+            }
             State::Ending(..) => return self.flush(),
             State::Restoring(_) | State::Ended => return,
         };
@@ -230,13 +242,13 @@ impl Incarnation {
             live.activity = Activity::Busy;
             self.actions.push_back(Action::Command(Command::Run));
         }
-        let idle_until = live.idle_until().filter(|_| self.upgrade.is_none());
+        let guest = live.guest(self.upgrade.is_some());
         let chunks = self.usage.chunks;
         self.actions.extend(match (&mut live.linger, &mut self.checkpointer) {
             (Some(linger), _) => {
                 linger.handle_timeout(now).then_some(Action::Sync(Awaiting::Linger))
             }
-            (None, Some(it)) => it.handle_timeout(now, self.standby, idle_until, chunks),
+            (None, Some(it)) => it.handle_timeout(now, &self.around, guest, chunks),
             (None, None) => unreachable!("a live program has been restored"),
         });
     }
@@ -275,15 +287,11 @@ impl Incarnation {
                 self.command(Command::FormatLevel(level));
             }
             Mail::Query(request, query) => self.ask(request, query),
-            Mail::Standby(_) => self.offer_drafts(),
+            // The driver has taken it.
+            Mail::Feed(_) => {}
             Mail::LayerLost(layer) => {
                 self.lost_layer = self.lost_layer.max(Some(layer));
-                let Some(checkpointer) = &mut self.checkpointer else { return };
-                checkpointer.handle_loss(layer);
-                // Only a worker can write a new chain.
-                if checkpointer.is_lost() {
-                    self.wake();
-                }
+                self.keeping(|it, _| it.handle_loss(layer));
             }
             Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, now.saturating_add(wait)),
             Mail::Release => self.end(now, End::Released),
@@ -396,10 +404,14 @@ impl Incarnation {
         }
     }
 
-    fn offer_drafts(&mut self) {
-        self.checkpointing(|it, actions| {
-            actions.push_back(Action::OfferDrafts(it.on_offer().into()))
-        });
+    /// Uses the checkpointer for what goes on during sleep too, and wakes the program if it must be captured.
+    fn keeping(&mut self, step: impl FnOnce(&mut Checkpointer, &mut VecDeque<Action>)) {
+        let is_ending = matches!(self.state, State::Ending(..) | State::Ended);
+        let Some(checkpointer) = self.checkpointer.as_mut().filter(|_| !is_ending) else { return };
+        step(checkpointer, &mut self.actions);
+        if checkpointer.needs_worker() {
+            self.wake();
+        }
     }
 
     /// Uses the checkpointer, unless the program is no longer live.
@@ -440,9 +452,13 @@ impl Live {
         if let Activity::Blocked { until } = self.activity { until } else { None }
     }
 
-    /// If the guest is blocked, until when at most.
-    fn idle_until(&self) -> Option<Duration> {
-        let is_blocked = matches!(self.activity, Activity::Blocked { .. });
-        is_blocked.then(|| self.timer().unwrap_or(Duration::MAX))
+    /// A program that is being upgraded must not fall asleep.
+    fn guest(&self, is_upgrading: bool) -> Guest {
+        match self.activity {
+            Activity::Blocked { until } if !is_upgrading => {
+                Guest::Idle(until.unwrap_or(Duration::MAX))
+            }
+            _ => Guest::Busy,
+        }
     }
 }

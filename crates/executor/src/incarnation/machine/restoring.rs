@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use driftwood_protocol::control::{Status, micros};
-use driftwood_protocol::{Checkpoint, ClockShift};
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::{ClockShift, Layer};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Activity, Anchors, Command};
 
@@ -12,7 +13,7 @@ use crate::incarnation::action::{Action, End, Source};
 use crate::incarnation::asleep::Asleep;
 use crate::incarnation::attempts::Attempts;
 use crate::incarnation::checkpointer::Checkpointer;
-use crate::incarnation::policy::Policy;
+use crate::incarnation::policy::{Demand, Policy};
 use crate::incarnation::starvation::Starvation;
 use crate::layers::LayerError;
 use crate::mail::News;
@@ -39,7 +40,7 @@ impl Incarnation {
         };
         let Restored {
             checkpoint,
-            drafts,
+            draft,
             chunks,
             tail,
             stopped_at,
@@ -50,14 +51,15 @@ impl Incarnation {
             Ok(restored) => restored,
             Err(error) => return self.try_again(now, origin, error),
         };
-        let has_drafts = !drafts.is_empty();
+        let has_drafts = draft.is_some();
         if let Origin::Assignment(_) = &origin {
             self.usage.chunks = chunks;
             let mut policy = Policy::new(self.limits, tail, now);
             if is_fresh_fork {
-                policy.demand_checkpoint(now);
+                policy.demand(Demand::Checkpoint);
             }
-            let mut checkpointer = Checkpointer::new(self.id, policy, checkpoint, drafts);
+            let mut checkpointer =
+                Checkpointer::new(self.id.program, self.span, policy, checkpoint, draft);
             self.lost_layer.into_iter().for_each(|layer| checkpointer.handle_loss(layer));
             self.checkpointer = Some(Box::new(checkpointer));
         }
@@ -122,6 +124,7 @@ impl Incarnation {
         let State::Agreeing(agreeing) = &self.state else { return };
         let Agreeing { ref origin, began_at, stopped_at, mut recovery, .. } = **agreeing;
         recovery.attach_us = micros(now - began_at);
+        let has_arrived = matches!(origin, Origin::Assignment(_));
         let shift = match origin {
             Origin::Assignment(attempts) => attempts.clock_shift,
             Origin::Sleep(shift, _) => Some(*shift),
@@ -138,8 +141,10 @@ impl Incarnation {
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));
         self.command(Command::GoLive { stopped_at });
-        self.actions.push_back(Action::Arrived);
-        self.offer_drafts();
+        self.actions.push_back(Action::Prefetch);
+        if has_arrived {
+            self.arrive();
+        }
         self.repeat_queries();
         self.begin_upgrade();
     }
@@ -155,16 +160,20 @@ impl Incarnation {
         let theirs = stopped_at.unwrap_or_default().max(sleeper.uptime());
         let shift =
             *attempts.clock_shift.get_or_insert(ClockShift::between(self.id.epoch, now, theirs));
-        if attempts.is_first() {
-            attempts.adopt(shift);
-            self.tell(News::Adopted(self.id, shift));
+        match self.checkpointer.as_mut().filter(|it| it.draft().is_some()) {
+            _ if !attempts.is_first() => {}
+            Some(checkpointer) => checkpointer.store_inherited(now, shift),
+            None => {
+                attempts.adopt(shift);
+                self.tell(News::Adopted(self.id, shift));
+            }
         }
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
         let is_needed = self.is_needed(&asleep)
             || asleep.deadline().is_some_and(|at| at <= now)
-            || self.checkpointer.as_ref().is_some_and(|it| it.is_lost())
+            || self.checkpointer.as_ref().is_some_and(|it| it.needs_worker())
             || self.upgrade.is_some();
-        self.actions.push_back(Action::Arrived);
+        self.arrive();
         if is_needed {
             self.state = State::Asleep(asleep);
             self.wake();
@@ -173,15 +182,27 @@ impl Incarnation {
         }
     }
 
+    fn arrive(&mut self) {
+        let checkpointer = self.checkpointer();
+        let stored = checkpointer.checkpoint().layers.clone();
+        self.actions.push_back(Action::Arrived(checkpointer.tip(), stored));
+    }
+
+    pub(super) fn handle_stored(&mut self, top: Moment, stored: Result<Vec<Layer>, LayerError>) {
+        // The lineages that it was assigned name logs that may now be deleted.
+        if let (Ok(_), State::Asleep(asleep)) = (&stored, &mut self.state) {
+            asleep.attempts = None;
+        }
+        self.keeping(|it, actions| it.handle_stored(top, stored, actions));
+    }
+
     pub(super) fn handle_secured(
         &mut self,
         now: Duration,
-        checkpoint: &Checkpoint,
         sleeper: Result<Option<Box<Sleeper>>, LayerError>,
     ) {
         let (outcome, chunks) = (sleeper.as_ref().map(Option::is_some), self.usage.chunks);
-        let may_sleep =
-            self.checkpointing(|it, _| it.handle_secured(now, checkpoint, outcome, chunks));
+        let may_sleep = self.checkpointing(|it, _| it.handle_secured(now, outcome, chunks));
         if let (Some(true), Ok(Some(sleeper)), None) = (may_sleep, sleeper, &self.upgrade) {
             let asleep = Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now), None);
             // Its worker has been told, but may not have made a record of that yet. Unlike a frame,
@@ -210,12 +231,14 @@ impl Incarnation {
     pub(super) fn wake(&mut self) {
         let State::Asleep(asleep) = &mut self.state else { return };
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
-        self.actions.push_back(Action::Restore(Source::Sleep(self.checkpoint())));
+        let source =
+            Source::Sleep(self.checkpointer().checkpoint().clone(), self.checkpointer().draft());
+        self.actions.push_back(Action::Restore(source));
         self.announce_absence();
     }
 
-    fn checkpoint(&self) -> Checkpoint {
-        self.checkpointer.as_ref().expect("it has been restored").checkpoint().clone()
+    fn checkpointer(&self) -> &Checkpointer {
+        self.checkpointer.as_ref().expect("it has been restored")
     }
 }
 
@@ -293,7 +316,7 @@ mod tests {
             if has_died {
                 handle(Input::Mail(Mail::Anchors(Anchors::default())));
             }
-            handle(Input::Secured(Checkpoint::default(), Ok(Some(sleeper_with_a_user()))));
+            handle(Input::Secured(Ok(Some(sleeper_with_a_user()))));
             assert_eq!(matches!(incarnation.state, State::Live(_)), has_died);
         }
     }

@@ -1,0 +1,278 @@
+//! The parts that a holder has of one program, and what to merge, write and drop. It does no I/O.
+//!
+//! Each part leads from one moment to a later one, and a chain is a path through them:
+//!
+//! ```text
+//!            fallback      latest       settled             tip
+//!   ───base────▶●──────────▶●─────▶●─────▶●──▶●──▶●──▶●──▶●──▶●
+//!               └─────── on disk ─────────┘└─ drafts, in memory ┘
+//! ```
+//!
+//! A merge adds a part beside those that it was made of, which makes a shorter path. Only parts on no
+//! path that is needed are dropped, so the chain is whole at every moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use driftwood_protocol::Layer;
+use driftwood_protocol::feed::{Label, Outline};
+use driftwood_protocol::holding::Moment;
+
+use super::part::{Part, Place, Point, total_bytes};
+
+/// Parts are gathered into one only up to this size, unless that frees much.
+pub const RUN_BYTES_MAX: u64 = 64 << 20;
+/// Drafts that cannot go to disk are merged in memory once there are this many, or this much.
+pub const DRAFTS_MAX: usize = 128;
+pub const IN_MEMORY_BYTES_MAX: u64 = 32 << 20;
+
+#[derive(Default)]
+pub struct Chain {
+    /// In the order of their tops.
+    parts: Vec<Part>,
+    pub outline: Outline,
+    /// The top of the part that the owner sent last, on which its next will build.
+    pub received: Option<Moment>,
+    /// Where transfers to standbys will end. Were those merged away, they would have to start again.
+    pins: Vec<Weak<Moment>>,
+}
+
+/// Something to do with some parts in a row.
+#[derive(Debug)]
+pub enum Job {
+    /// Put them on disk, as one.
+    Write(Vec<Part>),
+    /// Make one of them, in memory.
+    Shrink(Vec<Part>),
+}
+
+/// The best way to each moment that can be restored.
+pub struct Paths(BTreeMap<Moment, (Cost, Part)>);
+
+/// The fields are in the order in which they count.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    stored_bytes: u64,
+    in_memory: usize,
+    parts: usize,
+}
+
+impl Paths {
+    /// The chain that ends in `top`, base first.
+    pub fn to(&self, top: Moment) -> Option<Vec<Part>> {
+        let mut path = Vec::from_iter(self.back_from(top).cloned());
+        path.reverse();
+        Some(path).filter(|path| !path.is_empty())
+    }
+
+    pub fn moments(&self) -> impl DoubleEndedIterator<Item = Moment> {
+        self.0.keys().copied()
+    }
+
+    pub fn contains(&self, moment: Moment) -> bool {
+        self.0.contains_key(&moment)
+    }
+
+    /// The newest capture that `is_wanted`, among those that say where replay goes on.
+    pub fn newest(&self, is_wanted: impl Fn(&Point) -> bool) -> Option<Point> {
+        let labels = self.0.values().rev().map(|(_, part)| part.label);
+        labels.filter_map(|it| Some(Point { moment: it.top, resume: it.resume? })).find(is_wanted)
+    }
+
+    /// Whether the chain that ends there needs nothing of the store.
+    pub fn is_here(&self, moment: Moment) -> bool {
+        self.0.get(&moment).is_some_and(|(cost, _)| cost.stored_bytes == 0)
+    }
+
+    pub fn is_on_disk(&self, moment: Moment) -> bool {
+        self.is_here(moment) && self.0[&moment].0.in_memory == 0
+    }
+
+    fn back_from(&self, top: Moment) -> impl Iterator<Item = &Part> {
+        let part = |moment: Option<Moment>| Some(&self.0.get(&moment?)?.1);
+        std::iter::successors(part(Some(top)), move |it| part(it.label.after))
+    }
+}
+
+impl Chain {
+    pub fn parts(&self) -> &[Part] {
+        &self.parts
+    }
+
+    /// Over its parts, and the layers of a `stored` checkpoint.
+    pub fn paths(&self, stored: &[Layer]) -> Paths {
+        let mut all = Vec::from_iter(self.parts.iter().cloned().chain(Part::stored(stored)));
+        all.sort_by_key(|part| part.label.top);
+        let mut best = BTreeMap::<_, (Cost, _)>::new();
+        for part in all {
+            let below = part.label.after.map(|after| best.get(&after).map(|(cost, _)| *cost));
+            let Some(mut cost) = below.unwrap_or(Some(Cost::default())) else { continue };
+            cost.parts += 1;
+            match part.place {
+                Place::Disk => {}
+                Place::Memory(_) => cost.in_memory += 1,
+                Place::Store(layer) => cost.stored_bytes += layer.bytes.max(1),
+            }
+            if best.get(&part.label.top).is_none_or(|(known, _)| cost < *known) {
+                best.insert(part.label.top, (cost, part));
+            }
+        }
+        Paths(best)
+    }
+
+    pub fn add(&mut self, part: Part) {
+        if part.is_on_disk() {
+            self.remove_file(&part.label);
+        }
+        let index = self.parts.partition_point(|it| it.label.top <= part.label.top);
+        self.parts.insert(index, part);
+    }
+
+    /// Forgets the part whose file has the name that goes with `label`.
+    pub fn remove_file(&mut self, label: &Label) {
+        self.parts
+            .retain(|it| !it.is_on_disk() || Label { bytes: label.bytes, ..it.label } != *label);
+    }
+
+    /// Keeps merges from going across `moment` until the result is dropped.
+    pub fn pin(&mut self, moment: Moment) -> Arc<Moment> {
+        let pin = Arc::new(moment);
+        self.pins.retain(|pin| pin.strong_count() > 0);
+        self.pins.push(Arc::downgrade(&pin));
+        pin
+    }
+
+    /// Whether it has all that the outline says, each part where that belongs.
+    pub fn is_whole(&self, paths: &Paths) -> bool {
+        let Outline { tip, settled, .. } = self.outline;
+        tip.is_none_or(|tip| paths.is_here(tip)) && self.unsettled_bytes(paths, settled) == 0
+    }
+
+    /// How much it has yet to put on its disk, as far as it knows.
+    pub fn lacking_bytes(&self, paths: &Paths) -> u64 {
+        self.unsettled_bytes(paths, self.outline.settled.max(self.stored_top()))
+    }
+
+    /// Drops the parts that are not needed, and returns those that have files. Unless the outline `is_final`,
+    /// which it is once a chain that is whole has replaced them, the newest chains are needed too.
+    pub fn prune(&mut self, paths: &Paths, is_final: bool) -> Vec<Label> {
+        let newest = [Paths::is_here, Paths::is_on_disk]
+            .map(|is_fit| paths.moments().rfind(|it| !is_final && is_fit(paths, *it)));
+        let tops = newest.into_iter().chain([self.outline.tip, self.received]).flatten();
+        let mut needed = BTreeSet::new();
+        for top in tops.chain(self.outline.keep.iter().copied()) {
+            _ = paths.back_from(top).all(|part| needed.insert(part.label.top));
+        }
+        let is_needed = |part: &Part, needed: &mut BTreeSet<_>| {
+            let is_best = paths.0.get(&part.label.top).is_some_and(|(_, best)| {
+                best.label == part.label && best.is_on_disk() == part.is_on_disk()
+            });
+            is_best && needed.remove(&part.label.top)
+        };
+        let dropped = self.parts.extract_if(.., |part| !is_needed(part, &mut needed));
+        let files = dropped.filter(Part::is_on_disk).map(|part| part.label).collect();
+        self.parts.shrink_to(2 * self.parts.len());
+        files
+    }
+
+    /// Forgets all but its files.
+    pub fn leave_memory(&mut self) {
+        self.parts.retain(Part::is_on_disk);
+        (self.outline, self.received) = Default::default();
+    }
+
+    /// Drops from memory what the store has too.
+    pub fn shed(&mut self) {
+        let stored = self.stored_top();
+        let leads_on =
+            self.outline.tip == stored || self.parts.iter().any(|it| it.label.after == stored);
+        self.parts.retain(|it| !(leads_on && it.is_in_memory() && Some(it.label.top) <= stored));
+    }
+
+    /// What to do next with a disk that has `room_bytes`.
+    pub fn next_job(&self, paths: &Paths, room_bytes: u64, may_download: bool) -> Option<Job> {
+        let has_room = self.lacking_bytes(paths) <= room_bytes;
+        [self.received, self.outline.tip].into_iter().flatten().find_map(|top| {
+            let path = paths.to(top)?;
+            let write = self.unsettled(&path, may_download).filter(|_| has_room);
+            let write = write.or_else(|| self.compactable(&path, room_bytes).filter(|_| has_room));
+            let shrink = || self.shrinkable(&path).map(|run| Job::Shrink(run.into()));
+            write.map(|run| Job::Write(run.into())).or_else(shrink)
+        })
+    }
+
+    /// The next parts for a standby that has `moments`, which are to be sent as one.
+    pub fn run_after(&self, paths: &Paths, moments: &[Moment]) -> Option<Vec<Part>> {
+        let path = paths.to(self.outline.tip?)?;
+        let had = path.iter().rposition(|part| moments.contains(&part.label.top));
+        let lacking = &path[had.map_or(0, |index| index + 1)..];
+        let mut runs = lacking.chunk_by(|below, _| {
+            !self.is_kept(below.label.top) && Some(below.label.top) != self.outline.settled
+        });
+        runs.next().map(|run| first_few(run).into())
+    }
+
+    fn unsettled_bytes(&self, paths: &Paths, settled: Option<Moment>) -> u64 {
+        let tops = [self.outline.tip, self.received, self.stored_top()].into_iter().flatten();
+        let top = tops.filter(|top| paths.contains(*top)).max();
+        let path = top.into_iter().flat_map(|top| paths.back_from(top));
+        total_bytes(path.filter(|part| !part.is_on_disk() && Some(part.label.top) <= settled))
+    }
+
+    fn unsettled<'a>(&'a self, path: &'a [Part], may_download: bool) -> Option<&'a [Part]> {
+        let due = &path[..path.partition_point(|it| Some(it.label.top) <= self.outline.settled)];
+        let is_wanted = |part: &Part| part.is_in_memory() || may_download && !part.is_on_disk();
+        self.runs(due, Part::is_in_memory).find(|run| is_wanted(&run[0])).map(first_few)
+    }
+
+    /// The last part on disk is left out, since a standby may have yet to get what follows the one before.
+    fn compactable<'a>(&'a self, path: &'a [Part], room_bytes: u64) -> Option<&'a [Part]> {
+        let memory_bytes = usize::try_from(self.outline.memory_bytes).unwrap_or(usize::MAX);
+        let older = &path[..path.iter().rposition(Part::is_on_disk)?];
+        self.runs(older, Part::is_on_disk).find_map(|run| {
+            let sizes = Vec::from_iter(run.iter().map(|part| part.label.bytes));
+            let run = &run[driftwood_image::compaction(&sizes, memory_bytes)?..];
+            let largest_bytes = run.iter().map(|part| part.label.bytes).max()?;
+            let bytes = total_bytes(run).min(self.outline.memory_bytes).max(largest_bytes);
+            (run.len() > 1 && bytes <= room_bytes).then_some(run)
+        })
+    }
+
+    /// Waiting until they have doubled keeps the work of merging in proportion to that of capturing.
+    fn shrinkable<'a>(&'a self, path: &'a [Part]) -> Option<&'a [Part]> {
+        self.runs(path, Part::is_in_memory).find(|run| {
+            let limit_bytes = IN_MEMORY_BYTES_MAX.max(2 * run[0].label.bytes);
+            run.len() >= DRAFTS_MAX || total_bytes(*run) >= limit_bytes
+        })
+    }
+
+    /// Splits a path into the runs of one kind of part that may be merged. Other parts stand alone.
+    fn runs<'a>(
+        &'a self,
+        path: &'a [Part],
+        is_of_kind: fn(&Part) -> bool,
+    ) -> impl Iterator<Item = &'a [Part]> {
+        path.chunk_by(move |below, above| {
+            let is_pinned =
+                || self.pins.iter().filter_map(Weak::upgrade).any(|it| *it == below.label.top);
+            is_of_kind(below)
+                && is_of_kind(above)
+                && !self.is_kept(below.label.top)
+                && (below.is_in_memory() || !is_pinned())
+        })
+    }
+
+    fn is_kept(&self, moment: Moment) -> bool {
+        self.outline.keep.contains(&moment)
+    }
+
+    pub fn stored_top(&self) -> Option<Moment> {
+        self.outline.stored.last().map(Layer::moment)
+    }
+}
+
+/// As many as are worth merging at once, and at least one.
+fn first_few(run: &[Part]) -> &[Part] {
+    let fitting = (1..=run.len()).take_while(|count| total_bytes(&run[..*count]) <= RUN_BYTES_MAX);
+    &run[..fitting.last().unwrap_or(1)]
+}

@@ -1,0 +1,223 @@
+//! Sends one standby whatever it lacks of one program's chain.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use driftwood_image::{Corrupt, Source};
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::feed::{Has, Label, Offer, Outline};
+use driftwood_protocol::holding::Moment;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::part::{Part, merged_label, total_bytes};
+use super::peer::{Answer, Peer};
+use super::{Backlog, Holders};
+use crate::layers::LayerError;
+use crate::scheduler::{LARGE_BYTES, Work};
+
+/// With the scheduler's seats, this bounds the bulk that is on its way, and so how long it holds others up.
+const PIECE_BYTES: usize = 256 << 10;
+/// A second standby is sent drafts once so many have gathered, or once the first has waited this long.
+const GATHERED_DRAFTS: usize = 4;
+const GATHER_FOR: Duration = Duration::from_secs(4);
+/// After a refusal or a failure. The standby may just have yet to get its order.
+const PAUSE_MIN: Duration = Duration::from_millis(25);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+
+/// How one feed is doing. Its incarnation reads this for every event.
+pub struct Gauge {
+    pub peer: Arc<Peer>,
+    /// Whether the standby takes what it is sent.
+    pub is_open: AtomicBool,
+    /// Whether it has had the whole chain since that began.
+    has_caught_up: AtomicBool,
+}
+
+/// All of a program's feeds, the first standby's first.
+pub type Gauges = Arc<Mutex<Vec<Arc<Gauge>>>>;
+
+pub struct Feed {
+    pub holders: Holders,
+    pub sender: Incarnation,
+    pub gauge: Arc<Gauge>,
+    pub all: Gauges,
+    pub changes: watch::Receiver<Backlog>,
+}
+
+/// What a standby lacks, by an outline that it is then sent.
+struct Lack {
+    outline: Outline,
+    run: Option<Vec<Part>>,
+}
+
+impl Gauge {
+    pub fn new(peer: Arc<Peer>) -> Self {
+        Self { peer, is_open: false.into(), has_caught_up: false.into() }
+    }
+}
+
+impl Feed {
+    pub async fn run(mut self) {
+        let mut pause = PAUSE_MIN;
+        loop {
+            self.gauge.peer.until_connected().await;
+            self.keep_fed().await;
+            self.gauge.is_open.store(false, Ordering::Relaxed);
+            let has_worked = self.gauge.has_caught_up.swap(false, Ordering::Relaxed);
+            pause = if has_worked { PAUSE_MIN } else { PAUSE_MAX.min(pause * 2) };
+            sleep(pause).await;
+        }
+    }
+
+    /// Returns once anything goes wrong.
+    async fn keep_fed(&mut self) -> Option<()> {
+        let mut told = self.lack(&[]).outline;
+        let mut answer = self.offer(&told, None).await?;
+        let mut gather_until = None;
+        loop {
+            self.changes.mark_unchanged();
+            let has = answer.has.as_ref()?;
+            let Lack { outline, run } = self.lack(&has.moments);
+            self.gauge.is_open.store(true, Ordering::Relaxed);
+            self.gauge.has_caught_up.fetch_or(run.is_none(), Ordering::Relaxed);
+            let wait_until = match &run {
+                Some(run) if self.gathers(run, &outline) => {
+                    Some(*gather_until.get_or_insert(Instant::now() + GATHER_FOR))
+                }
+                _ => None,
+            };
+            match run {
+                Some(run) if wait_until.is_none_or(|until| until <= Instant::now()) => {
+                    gather_until = None;
+                    // Most feeds are idle most of the time, and should not carry this one's size.
+                    (answer, told) = Box::pin(self.catch_up(answer, outline, run)).await?;
+                }
+                None if outline != told => {
+                    (answer, told) = (self.offer(&outline, None).await?, outline)
+                }
+                _ => tokio::select! {
+                    biased;
+                    _ = &mut answer.outdated => return None,
+                    changed = self.changes.changed() => changed.ok()?,
+                    () = sleep_until(wait_until.unwrap_or_else(Instant::now)), if wait_until.is_some() => {}
+                },
+            }
+        }
+    }
+
+    /// Sends `run`. If that is bulk it waits for a seat, which it keeps until the standby has all that
+    /// there was by then.
+    async fn catch_up(
+        &self,
+        mut answer: Answer,
+        outline: Outline,
+        run: Vec<Part>,
+    ) -> Option<(Answer, Outline)> {
+        if run[0].label.after.is_some() && total_bytes(&run) <= LARGE_BYTES {
+            return Some((self.send(answer, &outline, &run).await?, outline));
+        }
+        drop(run);
+        let has_caught_up = |it: &Arc<Gauge>| it.has_caught_up.load(Ordering::Relaxed);
+        let is_spare = match has_caught_up(&self.gauge) {
+            true => self.is_behind(has_caught_up),
+            false => {
+                self.all.lock().iter().any(has_caught_up)
+                    || self.is_behind(|it| it.is_open.load(Ordering::Relaxed))
+            }
+        };
+        let _turn = self.gauge.peer.seeding[usize::from(is_spare)].lock().await;
+        let work = if is_spare { Work::SpareSeed } else { Work::Seed };
+        let _seat = self.holders.layers.scheduler.admit(work).await;
+        let (mut told, mut goal, mut _pin) = (Outline::default(), None, None);
+        loop {
+            let Lack { outline, run } = self.lack(&answer.has.as_ref()?.moments);
+            let goal = *goal.get_or_insert(outline.tip);
+            let Some(run) = run.filter(|run| run[0].label.after < goal) else {
+                return Some((answer, told));
+            };
+            _pin = Some(self.pin(run[run.len() - 1].label.top));
+            (answer, told) = (self.send(answer, &outline, &run).await?, outline);
+        }
+    }
+
+    /// Sends `run` as one part, from where the standby has got to.
+    async fn send(&self, mut answer: Answer, outline: &Outline, run: &[Part]) -> Option<Answer> {
+        answer.has.as_ref().filter(|has| has.has_memory || has.partial.is_some())?;
+        let (program, holders) = (self.sender.program, &self.holders);
+        let object = match run {
+            [_] => holders.sources(program, run).await.map(|mut all| all.remove(0)),
+            _ => holders.merge(program, run).await,
+        };
+        let object = match object {
+            Err(LayerError::Replaced) => return Some(answer),
+            object => {
+                object.inspect_err(|error| tracing::warn!(%error, "cannot feed a standby")).ok()?
+            }
+        };
+        let label = merged_label(run, &object);
+        let offset_in =
+            |has: &Has| has.partial.filter(|(it, _)| *it == label).map(|(_, offset)| offset);
+        let mut offset = offset_in(answer.has.as_ref()?).or(Some(0));
+        while let Some(from) = offset {
+            let Ok(bytes) = self.read(&object, from).await else { break };
+            holders.layers.meters.fed_bytes.add(bytes.len());
+            answer = self.offer(outline, Some((label, from, bytes))).await?;
+            offset = offset_in(answer.has.as_ref()?).filter(|offset| *offset > from);
+        }
+        let has = answer.has.as_ref()?;
+        if has.moments.contains(&label.top) {
+            return Some(answer);
+        }
+        if has.has_memory && run[0].is_on_disk() {
+            holders.verify(program).await;
+        }
+        None
+    }
+
+    async fn read(&self, object: &Source, offset: u64) -> Result<bytes::Bytes, Corrupt> {
+        let from = usize::try_from(offset).unwrap_or(usize::MAX).min(object.size());
+        let (range, object) = (from..object.size().min(from + PIECE_BYTES), object.clone());
+        Ok(match object.in_memory() {
+            Some(_) => object.read(range)?,
+            None => {
+                self.holders.layers.scheduler.run(Work::Restore, move || object.read(range)).await?
+            }
+        })
+    }
+
+    async fn offer(
+        &self,
+        outline: &Outline,
+        piece: Option<(Label, u64, bytes::Bytes)>,
+    ) -> Option<Answer> {
+        self.gauge.peer.offer(Offer { sender: self.sender, outline: outline.clone(), piece }).await
+    }
+
+    fn lack(&self, moments: &[Moment]) -> Lack {
+        self.holders.look(self.sender.program, |held| {
+            let outline = held.chain.outline.clone();
+            Lack { run: held.chain.run_after(&held.chain.paths(&outline.stored), moments), outline }
+        })
+    }
+
+    fn pin(&self, moment: Moment) -> Arc<Moment> {
+        self.holders.change(self.sender.program, |entry| entry.held.chain.pin(moment))
+    }
+
+    /// Whether these are a few drafts that can wait for more, since another standby has them.
+    fn gathers(&self, run: &[Part], outline: &Outline) -> bool {
+        let has_caught_up = |it: &Arc<Gauge>| it.has_caught_up.load(Ordering::Relaxed);
+        run.len() < GATHERED_DRAFTS
+            && Some(run[0].label.top) > outline.settled
+            && has_caught_up(&self.gauge)
+            && self.is_behind(has_caught_up)
+    }
+
+    /// Whether a standby of which this is true comes before this one.
+    fn is_behind(&self, is_true: impl Fn(&Arc<Gauge>) -> bool) -> bool {
+        self.all.lock().iter().take_while(|it| !Arc::ptr_eq(it, &self.gauge)).any(is_true)
+    }
+}

@@ -1,0 +1,269 @@
+//! Why an executor holds a program, and what follows from that and from its chain. It does no I/O.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_image::{Source, Spool};
+use driftwood_protocol::feed::{Label, Outline, ToOwner};
+use driftwood_protocol::holding::{Holding, Moment, Supply};
+use driftwood_protocol::{Epoch, Layer};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::Backlog;
+use super::chain::{Chain, Job, Paths};
+use super::part::total_bytes;
+
+/// A standby reads the store once no owner has been in touch for this long.
+const STORE_AFTER: Duration = Duration::from_secs(3);
+/// One that has lacked its owner's tip for this long no longer counts as keeping up.
+const BEHIND_AFTER: Duration = Duration::from_secs(10);
+
+/// The way to an owner. Each of its programs has one offer under way, which bounds the answers.
+pub type Line = mpsc::UnboundedSender<ToOwner>;
+
+#[derive(Default)]
+pub struct Held {
+    pub chain: Chain,
+    pub duty: Duty,
+}
+
+#[derive(Default)]
+pub enum Duty {
+    /// Its files wait for `Order::Discard`.
+    #[default]
+    None,
+    Owner(Owner),
+    Standby(Standby),
+}
+
+pub struct Owner {
+    pub epoch: Epoch,
+    /// Until the program has been rebuilt, nobody knows which moment it will go on from.
+    pub is_restored: bool,
+    /// The tops of the checkpoints that the metadata store names for it, and for its forks.
+    pub saved: Vec<Moment>,
+    pub forked: Vec<Moment>,
+    /// The top of the last upload to begin.
+    pub uploading: Option<Moment>,
+}
+
+pub struct Standby {
+    /// Incarnations before this are zombies.
+    pub epoch: Epoch,
+    pub source: Supplier,
+    /// A part that is on its way. It outlasts a connection.
+    pub partial: Option<Box<(Label, Spool)>>,
+}
+
+pub enum Supplier {
+    Owner(Line, Pace),
+    /// These checkpoints, from this time on.
+    Store(Vec<Vec<Layer>>, Instant),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Seeding,
+    Current,
+    /// It was current until this time.
+    Behind(Instant),
+}
+
+/// How much the disk would take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    Bytes(u64),
+    /// The executor was given no cache, and is not expected to keep anything.
+    NoCache,
+}
+
+/// What follows from a change.
+pub struct Review {
+    /// Files to delete.
+    pub dropped: Vec<Label>,
+    pub job: Option<Job>,
+    pub holding: Holding,
+    pub backlog: Backlog,
+    /// Whether there is nothing left that time alone could change.
+    pub is_at_rest: bool,
+}
+
+impl Held {
+    /// Call it after every change. Nothing follows for a program to which the executor has no duty.
+    pub fn review(&mut self, now: Instant, room: Room) -> Option<Review> {
+        let may_download = match &mut self.duty {
+            Duty::None => return None,
+            Duty::Owner(owner) => owner.outline(&mut self.chain),
+            Duty::Standby(standby) => standby.outline(now, &mut self.chain),
+        };
+        let chain = &mut self.chain;
+        let mut paths = chain.paths(&chain.outline.stored);
+        let room_bytes = if let Room::Bytes(bytes) = room { bytes } else { 0 };
+        let is_out_of_room = room == Room::NoCache || chain.lacking_bytes(&paths) > room_bytes;
+        if is_out_of_room {
+            chain.shed();
+            paths = chain.paths(&chain.outline.stored);
+        }
+        let (tip, is_whole) = (chain.outline.tip, chain.is_whole(&paths));
+        let has_tip =
+            tip.is_none_or(|it| paths.is_here(it) || is_out_of_room && paths.contains(it));
+        let has_all = is_whole || has_tip && room == Room::NoCache;
+        let supply = match &mut self.duty {
+            Duty::None | Duty::Standby(Standby { source: Supplier::Store(..), .. }) => {
+                Supply::Unfed
+            }
+            _ if is_out_of_room && room != Room::NoCache => Supply::NoRoom,
+            Duty::Owner(it) if it.is_restored && has_tip => Supply::Current(it.epoch),
+            Duty::Owner(it) => Supply::Seeding(it.epoch),
+            Duty::Standby(Standby { epoch, source: Supplier::Owner(_, pace), .. }) => {
+                *pace = pace.next(now, has_tip, has_all);
+                if *pace == Pace::Seeding {
+                    Supply::Seeding(*epoch)
+                } else {
+                    Supply::Current(*epoch)
+                }
+            }
+        };
+        let is_final = is_whole && tip.is_some() && matches!(supply, Supply::Current(_));
+        let [reach, on_disk] = [Paths::is_here, Paths::is_on_disk].map(|is_fit| {
+            paths.moments().rfind(|it| is_fit(&paths, *it) && (!is_final || Some(*it) <= tip))
+        });
+        let (job, dropped) =
+            (chain.next_job(&paths, room_bytes, may_download), chain.prune(&paths, is_final));
+        let path = tip.and_then(|tip| paths.to(tip)).unwrap_or_default();
+        let backlog = Backlog {
+            bytes: total_bytes(chain.parts().iter().filter(|part| part.is_in_memory())),
+            is_out_of_room,
+            on_disk: path
+                .iter()
+                .take_while(|part| part.is_on_disk())
+                .last()
+                .map(|part| part.label.top),
+            is_broken: may_download && tip.is_some() && path.is_empty(),
+        };
+        Some(Review {
+            job,
+            dropped,
+            holding: Holding { supply, reach, on_disk },
+            backlog,
+            is_at_rest: has_all && (supply != Supply::Unfed || may_download),
+        })
+    }
+
+    /// A part's file has gone. Returns the owner that is to hear of it, if this is a standby.
+    pub fn handle_lost(&mut self, label: &Label) -> Option<Line> {
+        self.chain.remove_file(label);
+        let Duty::Standby(Standby { source: Supplier::Owner(line, pace), .. }) = &mut self.duty
+        else {
+            return None;
+        };
+        *pace = Pace::Seeding;
+        Some(line.clone())
+    }
+
+    /// The connection of the owner that feeds it.
+    pub fn line(&self) -> Option<&Line> {
+        match &self.duty {
+            Duty::Standby(Standby { source: Supplier::Owner(line, _), .. }) => Some(line),
+            _ => None,
+        }
+    }
+}
+
+impl Owner {
+    /// Brings the outline up to date, and returns whether missing parts are to be downloaded.
+    fn outline(&self, chain: &mut Chain) -> bool {
+        let named = self.saved.iter().chain(&self.forked).copied();
+        let mut keep = Vec::from_iter(named.chain(self.uploading).chain(chain.stored_top()));
+        keep.sort_unstable();
+        keep.dedup();
+        chain.outline.keep = keep;
+        self.is_restored
+    }
+}
+
+impl Standby {
+    pub fn new(now: Instant) -> Self {
+        let source = Supplier::Store(Vec::new(), now + STORE_AFTER);
+        Self { epoch: Epoch::default(), source, partial: None }
+    }
+
+    /// The controller has named these checkpoints. If no owner can call, there is nobody to wait for.
+    pub fn handle_order(&mut self, now: Instant, checkpoints: Vec<Vec<Layer>>, listens: bool) {
+        let epochs = checkpoints.iter().flatten().map(|layer| layer.epoch);
+        self.epoch = epochs.fold(self.epoch, Epoch::max);
+        if let Supplier::Store(named, from) = &mut self.source {
+            (*named, *from) = (checkpoints, if listens { *from } else { now });
+        }
+    }
+
+    /// Returns whether the offer counts. A zombie's drafts are of the true past, but its outline is stale.
+    pub fn handle_offer(&mut self, epoch: Epoch, line: &Line) -> bool {
+        if epoch < self.epoch {
+            return false;
+        }
+        let pace = match self.source {
+            Supplier::Owner(_, pace) if epoch == self.epoch => pace,
+            _ => Pace::Seeding,
+        };
+        self.partial.take_if(|_| epoch > self.epoch);
+        (self.epoch, self.source) = (epoch, Supplier::Owner(line.clone(), pace));
+        true
+    }
+
+    /// Returns the whole part, if this was its last piece. A piece that is out of turn is ignored.
+    pub fn handle_piece(&mut self, label: Label, offset: u64, bytes: &Bytes) -> Option<Source> {
+        if offset == 0 {
+            self.partial = Some(Box::new((label, Spool::default())));
+        }
+        let (_, spool) = self.partial.as_deref_mut().filter(|(awaited, spool)| {
+            *awaited == label && spool.size() as u64 == offset && label.after < Some(label.top)
+        })?;
+        spool.extend(bytes);
+        let (_, spool) = *self.partial.take_if(|it| it.1.size() as u64 >= label.bytes)?;
+        (spool.size() as u64 == label.bytes).then(|| spool.finish())
+    }
+
+    pub fn handle_owner_gone(&mut self, now: Instant) {
+        self.source = Supplier::Store(Vec::new(), now + STORE_AFTER);
+    }
+
+    /// The same as an owner's. Without one, it settles its drafts and gets one checkpoint after another.
+    fn outline(&mut self, now: Instant, chain: &mut Chain) -> bool {
+        let Supplier::Store(named, from) = &self.source else { return false };
+        let tops = named.iter().filter_map(|layers| Some(layers.last()?.moment()));
+        if !named.is_empty() {
+            chain.outline.keep = tops.collect();
+        }
+        if now < *from {
+            return false;
+        }
+        self.partial = None;
+        let paths = chain.paths(&[]);
+        let is_missing =
+            |it: &&Vec<Layer>| it.last().is_some_and(|top| !paths.is_here(top.moment()));
+        if let Some(layers) = named.iter().find(is_missing).or(named.first()) {
+            chain.outline = Outline {
+                tip: layers.last().map(Layer::moment),
+                stored: layers.clone(),
+                ..chain.outline.clone()
+            };
+        }
+        chain.outline.settled = chain.outline.tip.max(chain.received);
+        chain.received.take_if(|it| chain.outline.tip.is_some_and(|tip| *it < tip));
+        true
+    }
+}
+
+impl Pace {
+    fn next(self, now: Instant, has_tip: bool, has_all: bool) -> Self {
+        match self {
+            _ if has_all => Self::Current,
+            Self::Current | Self::Behind(_) if has_tip => Self::Current,
+            Self::Current => Self::Behind(now),
+            Self::Behind(since) if now < since + BEHIND_AFTER => self,
+            _ => Self::Seeding,
+        }
+    }
+}

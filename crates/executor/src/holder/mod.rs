@@ -1,0 +1,309 @@
+//! The chains that this executor holds, as a program's owner or as its standby.
+//!
+//! ```text
+//!   worker ─ captures ─▶ owner ─┬─ base, drafts ────────▶ first standby
+//!                               ├─ base, merged drafts ─▶ second standby
+//!                               └─ a checkpoint, seldom ▶ store ─▶ whoever no holder answers
+//! ```
+//!
+//! A draft joins a chain only once the records that led to it are durable, so it is a moment of the
+//! program's true past whatever becomes of its owner. No lineage names a holder's parts, and losing them
+//! costs time. But they may be the last good copy of a checkpoint. So a file goes only when it has been
+//! replaced, when the controller says to discard it, or when it [gives way](giving_way) on a full disk.
+
+mod chain;
+mod feed;
+mod giving_way;
+mod held;
+mod listener;
+mod ownership;
+mod part;
+mod peer;
+mod reading;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::audit::Subject;
+use driftwood_protocol::control::{Incarnation, LIST_ITEMS_MAX, Report};
+use driftwood_protocol::feed::ToOwner;
+use driftwood_protocol::holding::{Holding, Supply};
+use driftwood_protocol::{History, Layer, ProgramId};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+pub use self::chain::IN_MEMORY_BYTES_MAX;
+use self::chain::Job;
+use self::held::{Duty, Held, Owner, Room, Standby};
+pub use self::listener::Calls;
+pub use self::ownership::{Backlog, Ownership, Standing};
+pub use self::part::{Part, Place, Point};
+pub use self::peer::Peers;
+pub use self::reading::Opened;
+use crate::layers::Layers;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// Reports that come this close together share a message.
+const REPORT_GAP: Duration = Duration::from_millis(20);
+/// Drafts outlast a duty by this much, since one is often followed by another.
+const DRAFTS_LINGER: Duration = Duration::from_secs(5);
+const WRITES_MAX: usize = 4;
+
+/// One boot's. Clones share everything.
+#[derive(Clone)]
+pub struct Holders {
+    layers: Layers,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    book: Mutex<Book>,
+    has_reports: Notify,
+    has_jobs: Notify,
+    /// Each is held until its write has ended, so a disk that hangs keeps only so many in memory.
+    writes: Arc<Semaphore>,
+    /// Whether owners can call this executor.
+    listens: bool,
+}
+
+#[derive(Default)]
+struct Book {
+    entries: BTreeMap<ProgramId, Box<Entry>>,
+    /// Those that are to be reviewed as time passes.
+    restless: BTreeSet<ProgramId>,
+    reports: BTreeMap<ProgramId, Holding>,
+    jobs: Vec<(ProgramId, Job)>,
+    /// What standbys have in memory, or are being sent.
+    standby_bytes: u64,
+}
+
+#[derive(Default)]
+struct Entry {
+    held: Held,
+    upkeep: Upkeep,
+    reported: Option<Holding>,
+    duty_seen_at: Option<Instant>,
+    standby_bytes: u64,
+    is_out_of_room: bool,
+    /// Tells an owner's incarnation and its feeds of each change.
+    watchers: Option<watch::Sender<Backlog>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Upkeep {
+    #[default]
+    Idle,
+    Running,
+    /// The last job could not read its parts. There is no other until this time.
+    Failed(Instant),
+    /// The disk did not take the last part, and counts as full until this time.
+    Refused(Instant),
+}
+
+impl Holders {
+    /// Begins with the files that earlier boots have left.
+    pub fn new(layers: Layers, listens: bool) -> Self {
+        let mut book = Book::default();
+        for (key, bytes) in layers.cache.sizes() {
+            if let Some(Subject::Program(program)) = Subject::of_key(&key) {
+                let chain = &mut book.entries.entry(program).or_default().held.chain;
+                if let Some(label) = part::parse_key(&key, bytes) {
+                    chain.add(Part { label, place: Place::Disk });
+                }
+            }
+        }
+        let (has_reports, has_jobs) = Default::default();
+        let writes = Arc::new(Semaphore::new(WRITES_MAX));
+        let shared = Shared { book: Mutex::new(book), has_reports, has_jobs, writes, listens };
+        Self { layers, shared: Arc::new(shared) }
+    }
+
+    /// Looks after the chains, and reports on them.
+    pub async fn run(&self) -> Infallible {
+        let review = async {
+            loop {
+                sleep(REVIEW_EVERY).await;
+                let restless = self.shared.book.lock().restless.clone();
+                restless.into_iter().for_each(|program| self.change(program, |_| ()));
+            }
+        };
+        let report = async {
+            loop {
+                self.shared.has_reports.notified().await;
+                self.send_reports();
+                sleep(REPORT_GAP).await;
+            }
+        };
+        tokio::join!(review, report, self.run_jobs(), self.tend_disk()).0
+    }
+
+    /// Is the program's standby. See `Order::Hold`.
+    pub fn hold(&self, program: ProgramId, checkpoints: Vec<Vec<Layer>>) {
+        self.change(program, |entry| {
+            if let Duty::None = entry.held.duty {
+                entry.held.duty = Duty::Standby(Standby::new(Instant::now()));
+            }
+            if let Duty::Standby(standby) = &mut entry.held.duty {
+                standby.handle_order(Instant::now(), checkpoints, self.shared.listens);
+            }
+            entry.reported = None;
+        });
+    }
+
+    pub fn stand_down(&self, program: ProgramId) {
+        self.change(program, |Entry { held, .. }| {
+            held.line().into_iter().for_each(|line| _ = line.send(ToOwner::Changed(program)));
+            if let Duty::Standby(_) = held.duty {
+                held.duty = Duty::None;
+            }
+        });
+    }
+
+    /// Is the owner of a program for which the metadata store holds `history`.
+    pub fn own(&self, Incarnation { program, epoch }: Incarnation, history: &History) {
+        let tops = history.lineages().filter_map(|it| Some(it.checkpoint.layers.last()?.moment()));
+        self.change(program, |Entry { held, .. }| match &mut held.duty {
+            Duty::Owner(owner) if owner.epoch == epoch => owner.saved = tops.collect(),
+            duty => {
+                // Forks' checkpoints are among those that it has kept so far.
+                let (saved, forked) = (tops.collect(), held.chain.outline.keep.clone());
+                held.chain.outline.stored.clone_from(&history.latest.checkpoint.layers);
+                *duty = Duty::Owner(Owner {
+                    epoch,
+                    is_restored: false,
+                    saved,
+                    forked,
+                    uploading: None,
+                });
+            }
+        });
+    }
+
+    /// Is no longer the program's owner.
+    pub fn release(&self, program: ProgramId) {
+        self.change(program, |entry| (entry.held.duty, entry.watchers) = (Duty::None, None));
+    }
+
+    /// Whether it is the program's owner or standby.
+    pub fn has_duty(&self, program: ProgramId) -> bool {
+        self.look(program, |held| !matches!(held.duty, Duty::None))
+    }
+
+    /// Deletes a program's files, unless it has come to need them again.
+    pub fn discard(&self, program: ProgramId) {
+        if !self.has_duty(program) {
+            self.shared.book.lock().entries.remove(&program);
+            self.layers.cache.retain(&program.prefix(), |_| false);
+        }
+    }
+
+    /// Tells a new leader of all that it holds.
+    pub fn report_all(&self) {
+        let programs = Vec::from_iter(self.shared.book.lock().entries.keys().copied());
+        programs.into_iter().for_each(|program| self.change(program, |it| it.reported = None));
+        self.send_reports();
+        self.report_leftovers();
+    }
+
+    /// The programs that it has files of and no duty to. It says so even if there are none.
+    fn report_leftovers(&self) {
+        let book = self.shared.book.lock();
+        let idle = book.entries.iter().filter(|(_, entry)| matches!(entry.held.duty, Duty::None));
+        let programs = Vec::from_iter(idle.map(|(program, _)| *program));
+        for page in programs.chunks(LIST_ITEMS_MAX).chain(programs.is_empty().then_some(&[][..])) {
+            self.layers.auditor.outbox.report(Report::Leftovers(page.to_vec()));
+        }
+    }
+
+    fn send_reports(&self) {
+        let reports = Vec::from_iter(std::mem::take(&mut self.shared.book.lock().reports));
+        for page in reports.chunks(LIST_ITEMS_MAX) {
+            self.layers.auditor.outbox.report(Report::Holding(page.to_vec()));
+        }
+    }
+
+    fn look<T>(&self, program: ProgramId, look: impl FnOnce(&Held) -> T) -> T {
+        let book = self.shared.book.lock();
+        look(book.entries.get(&program).map_or(&Held::default(), |entry| &entry.held))
+    }
+
+    /// Every change goes through here, and so does all that follows from one.
+    fn change<T>(&self, program: ProgramId, change: impl FnOnce(&mut Entry) -> T) -> T {
+        let (book, cache, now) =
+            (&mut *self.shared.book.lock(), &self.layers.cache, Instant::now());
+        let entry = book.entries.entry(program).or_default();
+        if !matches!(entry.held.duty, Duty::None) {
+            entry.duty_seen_at = Some(now);
+        }
+        let result = change(entry);
+        if matches!(entry.upkeep, Upkeep::Failed(until) | Upkeep::Refused(until) if until <= now) {
+            entry.upkeep = Upkeep::Idle;
+        }
+        let room = match entry.upkeep {
+            _ if !cache.keeps_copies() => Room::NoCache,
+            Upkeep::Refused(_) => Room::Bytes(0),
+            _ => Room::Bytes(if cache.hangs() { 0 } else { cache.free_bytes() }),
+        };
+        let review = entry.held.review(now, room);
+        book.standby_bytes -= std::mem::take(&mut entry.standby_bytes);
+        let Some(review) = review else {
+            entry.reported = None;
+            if entry.duty_seen_at.is_some_and(|at| now < at + DRAFTS_LINGER) {
+                book.restless.insert(program);
+            } else {
+                entry.held.chain.leave_memory();
+                if entry.upkeep != Upkeep::Running && !cache.has_any(&program.prefix()) {
+                    book.entries.remove(&program);
+                }
+                book.restless.remove(&program);
+            }
+            book.reports.remove(&program);
+            return result;
+        };
+
+        for key in review.dropped.iter().map(|label| part::key(program, label)) {
+            cache.retain(&key, |other| other != key);
+        }
+        let Backlog { bytes, is_out_of_room, .. } = review.backlog;
+        if let Duty::Standby(standby) = &entry.held.duty {
+            entry.standby_bytes = bytes + standby.partial.as_ref().map_or(0, |it| it.0.bytes);
+            book.standby_bytes += entry.standby_bytes;
+        }
+        if std::mem::replace(&mut entry.is_out_of_room, is_out_of_room) && !is_out_of_room {
+            entry.held.line().into_iter().for_each(|line| _ = line.send(ToOwner::Changed(program)));
+        }
+        if let Some(watchers) = &entry.watchers {
+            watchers.send_replace(review.backlog);
+        }
+        match review.is_at_rest && review.job.is_none() {
+            true => book.restless.remove(&program),
+            false => book.restless.insert(program),
+        };
+        if let (Some(job), Upkeep::Idle) | (Some(job @ Job::Shrink(_)), Upkeep::Refused(_)) =
+            (review.job, entry.upkeep)
+        {
+            entry.upkeep = Upkeep::Running;
+            book.jobs.push((program, job));
+            self.shared.has_jobs.notify_one();
+        }
+        if entry.reported.is_none_or(|reported| is_news(reported, review.holding)) {
+            entry.reported = Some(review.holding);
+            book.reports.insert(program, review.holding);
+            self.shared.has_reports.notify_one();
+        }
+        result
+    }
+}
+
+fn is_news(old: Holding, new: Holding) -> bool {
+    old.supply != new.supply
+        || old.on_disk.is_some() != new.on_disk.is_some()
+        || new.supply == Supply::Unfed && old != new
+}
+
+#[cfg(test)]
+mod tests;

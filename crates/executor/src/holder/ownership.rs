@@ -1,0 +1,321 @@
+//! What an incarnation does with its program's chain: adds to it, feeds it to standbys, and stores it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use driftwood_checkpoint::Error;
+use driftwood_image::{self as image, Source};
+use driftwood_protocol::audit::Object;
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::feed::{Label, Outline};
+use driftwood_protocol::holding::{Moment, Standbys};
+use driftwood_protocol::{Boot, Layer, ProgramId, Tag};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::chain::Chain;
+use super::feed::{Feed, Gauge, Gauges};
+use super::held::{Duty, Owner};
+use super::part::{Part, Place, total_bytes};
+use super::peer::Peers;
+use super::{Holders, REVIEW_EVERY};
+use crate::layers::LayerError;
+use crate::scheduler::{LARGE_BYTES, Work};
+
+/// Drafts go to disk, as one, once they are this heavy or this old. Less of either would write the pages
+/// that always change more often. More would take memory on every holder.
+const SETTLE_BYTES: u64 = 4 << 20;
+const SETTLE_AFTER: Duration = Duration::from_secs(30);
+
+/// How far an owner's chain is from being on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// What is in memory.
+    pub bytes: u64,
+    /// Whether only the store can take that.
+    pub is_out_of_room: bool,
+    /// Up to here all of it is on disk.
+    pub on_disk: Option<Moment>,
+    /// Whether a part that the store does not have has been lost, so that only a new base can help.
+    pub is_broken: bool,
+}
+
+/// Who would take a program over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// A standby that is being fed.
+    Fed,
+    /// A standby that has only checkpoints, for all that we know.
+    Unfed,
+    /// There is no other executor, so a long tail holds up nothing but a restart.
+    Alone,
+}
+
+/// One incarnation's.
+pub struct Ownership {
+    holders: Holders,
+    id: Incarnation,
+    backlog: watch::Receiver<Backlog>,
+    /// Nothing until the controller has said.
+    addresses: Option<Vec<Option<String>>>,
+    gauges: Gauges,
+    feeds: Vec<Feeding>,
+    /// When the drafts that are in memory go to disk. Nothing until the program has been restored.
+    settle_at: Option<Instant>,
+}
+
+struct Feeding {
+    sender: Incarnation,
+    gauge: Arc<Gauge>,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Drop for Feeding {
+    fn drop(&mut self) {
+        self.task.abort();
+        self.gauge.peer.withdraw(self.sender);
+    }
+}
+
+impl Ownership {
+    pub fn new(holders: Holders, id: Incarnation) -> Self {
+        let (watchers, backlog) = watch::channel(Backlog::default());
+        holders.change(id.program, |entry| {
+            if matches!(&entry.held.duty, Duty::Owner(owner) if owner.epoch == id.epoch) {
+                entry.watchers = Some(watchers);
+            }
+        });
+        let (addresses, gauges, feeds, settle_at) = Default::default();
+        Self { holders, id, backlog, addresses, gauges, feeds, settle_at }
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        *self.backlog.borrow()
+    }
+
+    /// Changes with the chain.
+    pub fn watch(&self) -> watch::Receiver<Backlog> {
+        self.backlog.clone()
+    }
+
+    pub fn standing(&self) -> Standing {
+        match &self.addresses {
+            _ if self.feeds.iter().any(|it| it.gauge.is_open.load(Ordering::Relaxed)) => {
+                Standing::Fed
+            }
+            Some(addresses) if addresses.is_empty() => Standing::Alone,
+            _ => Standing::Unfed,
+        }
+    }
+
+    /// The program has been rebuilt from the capture `tip`, which is the top of `stored` or comes after it.
+    pub fn begin(&mut self, tip: Option<Moment>, stored: Vec<Layer>, peers: &Peers) {
+        self.holders.as_owner(self.id, |owner, chain| {
+            owner.is_restored = true;
+            let path = tip.and_then(|tip| chain.paths(&stored).to(tip)).unwrap_or_default();
+            let on_disk = path.iter().rfind(|part| part.is_on_disk()).map(|part| part.label.top);
+            let settled =
+                on_disk.max(stored.last().map(Layer::moment)).max(chain.outline.settled).min(tip);
+            chain.outline = Outline { tip, settled, stored, ..chain.outline.clone() };
+            chain.received = None;
+        });
+        self.settle_at = Some(Instant::now() + SETTLE_AFTER);
+        self.connect(peers);
+    }
+
+    pub fn set_standbys(&mut self, Standbys { addresses, forked }: Standbys, peers: &Peers) {
+        self.holders.as_owner(self.id, |owner, _| owner.forked = forked);
+        self.addresses = Some(addresses);
+        self.connect(peers);
+    }
+
+    /// Adds a capture whose records are durable.
+    pub fn add(&mut self, label: Label, object: Source, memory_bytes: u64) {
+        let (now, settle_at) = (Instant::now(), &mut self.settle_at);
+        self.holders.as_owner(self.id, |_, chain| {
+            chain.add(Part { label, place: Place::Memory(object) });
+            let drafts =
+                chain.parts().iter().filter(|it| Some(it.label.top) > chain.outline.settled);
+            if label.after.is_none()
+                || total_bytes(drafts) >= SETTLE_BYTES
+                || Some(now) >= *settle_at
+            {
+                (chain.outline.settled, *settle_at) = (Some(label.top), Some(now + SETTLE_AFTER));
+            }
+            (chain.outline.tip, chain.outline.memory_bytes) = (Some(label.top), memory_bytes);
+        });
+    }
+
+    /// The chain passes through this stored checkpoint.
+    pub fn build_on(&self, stored: Vec<Layer>) {
+        self.holders.as_owner(self.id, |_, chain| chain.outline.stored = stored);
+    }
+
+    fn connect(&mut self, peers: &Peers) {
+        let mut old = std::mem::take(&mut self.feeds);
+        for address in
+            self.addresses.iter().flatten().flatten().filter(|_| self.settle_at.is_some())
+        {
+            let known = old.iter().position(|it| it.gauge.peer.address == *address);
+            self.feeds.push(known.map(|index| old.swap_remove(index)).unwrap_or_else(|| {
+                let (sender, gauge) = (self.id, Arc::new(Gauge::new(peers.get(address))));
+                let (holders, all) = (self.holders.clone(), self.gauges.clone());
+                let feed = Feed {
+                    holders,
+                    sender,
+                    gauge: gauge.clone(),
+                    all,
+                    changes: self.backlog.clone(),
+                };
+                let task = AbortOnDropHandle::new(tokio::spawn(feed.run().in_current_span()));
+                Feeding { sender, gauge, task }
+            }));
+        }
+        *self.gauges.lock() = self.feeds.iter().map(|it| it.gauge.clone()).collect();
+    }
+}
+
+impl Holders {
+    /// Stores the chain up to `top` as one layer on top of `layers`, merged with some of them if it is time
+    /// for that. Returns the new checkpoint's layers once it has been read back.
+    pub async fn store(
+        &self,
+        id: Incarnation,
+        layers: Vec<Layer>,
+        top: Moment,
+    ) -> Result<Vec<Layer>, LayerError> {
+        let until_disk_hangs = async {
+            while !self.layers.cache.hangs() || !self.needs_disk(id.program, top) {
+                sleep(REVIEW_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            stored = self.upload(id.program, layers, top) => stored,
+            () = until_disk_hangs => Err(LayerError::Unreadable),
+        }
+    }
+
+    /// Keeps merges from going across `top`. Call it before any later draft is added, and then [`Self::store`].
+    pub fn begin_upload(&self, id: Incarnation, top: Moment) {
+        self.as_owner(id, |owner, chain| {
+            (owner.uploading, chain.outline.settled) =
+                (Some(top), chain.outline.settled.max(Some(top)));
+        });
+    }
+
+    async fn upload(
+        &self,
+        program: ProgramId,
+        mut layers: Vec<Layer>,
+        top: Moment,
+    ) -> Result<Vec<Layer>, LayerError> {
+        let (Outline { stored, memory_bytes, .. }, path) = self.path(program, top)?;
+        let is_held = path.iter().all(|part| part.stored_layer().is_none());
+        // Its drafts must be able to leave memory while the store is out.
+        let labels = Vec::from_iter(path.into_iter().map(|part| part.label));
+        // A holder can write again whatever the store loses. Anyone else must find out while there is memory.
+        if !layers.is_empty() && !is_held {
+            self.layers.check_listed(program, &layers).await?;
+        }
+        let bytes_after = |layers: &[Layer]| {
+            let first =
+                labels.iter().position(|it| it.after == layers.last().map(Layer::moment))?;
+            let sizes = labels[first..].iter().map(|label| label.bytes);
+            Some((sizes.clone().max()?, sizes.sum::<u64>()))
+        };
+        let new_bytes = bytes_after(&layers).map(|(at_least, _)| at_least);
+        let sizes = Vec::from_iter(layers.iter().map(|layer| layer.bytes).chain(new_bytes));
+        let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
+        layers.truncate(image::compaction(&sizes, memory_bytes).unwrap_or(layers.len()));
+        // The chain here may have been merged across that layer's top.
+        while bytes_after(&layers).is_none() && layers.pop().is_some() {}
+        let is_large = bytes_after(&layers).is_some_and(|(_, at_most)| at_most > LARGE_BYTES);
+        let _ticket = self
+            .layers
+            .scheduler
+            .admit(if is_large { Work::Upload } else { Work::StoreCall })
+            .await;
+        let object = match self.span(program, layers.last().map(Layer::moment), top, &stored).await
+        {
+            // It has been merged across meanwhile.
+            Err(LayerError::NotHeld) => {
+                layers.clear();
+                self.span(program, None, top, &stored).await
+            }
+            object => object,
+        }?;
+        let tag = match self.layers.tag {
+            own if own.capturer() == top.capturer => own,
+            _ => Tag::of(Boot(top.capturer.into())).rewritten(self.layers.tag.0),
+        };
+        let layer =
+            Layer { epoch: top.epoch, serial: top.serial, tag, bytes: object.size() as u64 };
+        self.layers.put(program, layer, &object.read_all().map_err(image::Corrupt::from)?).await;
+        layers.push(layer);
+        Ok(layers)
+    }
+
+    /// Puts the chain on this disk, so that waking does not depend on the store, and returns its top.
+    /// Memory is about to be given up for it, so every byte is checked, here or else in the store.
+    pub async fn secure(
+        &self,
+        id: Incarnation,
+        tip: Moment,
+        mut backlog: watch::Receiver<Backlog>,
+    ) -> Result<image::Layer, LayerError> {
+        self.as_owner(id, |_, chain| chain.outline.settled = chain.outline.settled.max(Some(tip)));
+        let is_written =
+            |it: &Backlog| it.is_out_of_room || it.bytes == 0 || it.on_disk >= Some(tip);
+        _ = backlog.wait_for(is_written).await;
+        let ticket = self.layers.scheduler.admit(Work::Maintenance).await;
+        if !self.verify(id.program).await {
+            return Err(LayerError::Unreadable);
+        }
+        let (_, path) = self.path(id.program, tip)?;
+        if path.iter().any(Part::is_in_memory) {
+            return Err(Error::Unavailable("its chain has yet to leave memory".into()).into());
+        }
+        for layer in path.iter().filter_map(Part::stored_layer) {
+            self.layers.auditor.check_stored(&Object::Layer(id.program, layer)).await?;
+        }
+        drop(ticket);
+        let top = self.sources(id.program, &path[path.len() - 1..]).await?.remove(0);
+        Ok(self.layers.scheduler.run(Work::Restore, || image::Layer::reopen(top)).await?)
+    }
+
+    /// What each part of the chain that ends in `top` holds. There are none unless all are here.
+    pub fn labels(&self, program: ProgramId, top: Moment) -> Vec<Label> {
+        let path = self.look(program, |held| held.chain.paths(&[])).to(top);
+        path.iter().flatten().map(|part| part.label).collect()
+    }
+
+    /// Those parts, for a worker to load pages from.
+    pub async fn backing(&self, program: ProgramId, top: Moment) -> Option<Vec<Source>> {
+        let path = self.look(program, |held| held.chain.paths(&[])).to(top)?;
+        self.sources(program, &path).await.ok()
+    }
+
+    fn path(&self, program: ProgramId, top: Moment) -> Result<(Outline, Vec<Part>), LayerError> {
+        self.look(program, |held| {
+            let outline = held.chain.outline.clone();
+            let path = held.chain.paths(&outline.stored).to(top).ok_or(LayerError::NotHeld)?;
+            Ok((outline, path))
+        })
+    }
+
+    fn needs_disk(&self, program: ProgramId, top: Moment) -> bool {
+        self.path(program, top).is_ok_and(|(_, path)| path.iter().any(Part::is_on_disk))
+    }
+
+    /// Does nothing once the incarnation has been forgotten.
+    fn as_owner(&self, id: Incarnation, change: impl FnOnce(&mut Owner, &mut Chain)) {
+        self.change(id.program, |entry| match &mut entry.held.duty {
+            Duty::Owner(owner) if owner.epoch == id.epoch => change(owner, &mut entry.held.chain),
+            _ => {}
+        });
+    }
+}

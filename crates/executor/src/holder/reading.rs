@@ -1,0 +1,297 @@
+//! Opens, merges and verifies the parts of a chain, wherever each is.
+
+use std::time::Duration;
+
+use driftwood_checkpoint::Trust;
+use driftwood_image::{self as image, Merger, Source};
+use driftwood_protocol::feed::{Label, ToOwner};
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::{Layer, Lineage, ProgramId};
+use tokio::time::sleep;
+
+use super::Holders;
+use super::chain::RUN_BYTES_MAX;
+use super::part::{self, Part, Place, Point, total_bytes};
+use crate::layers::LayerError;
+use crate::progress::{Wait, waiting_for};
+use crate::retry::{PAUSE_MAX, PAUSE_MIN};
+use crate::scheduler::{LARGE_BYTES, Work};
+
+/// A chain that ends this few chunks before a checkpoint is quicker to replay from than the store is to read.
+const NEAR_CHUNKS: u64 = 2_000;
+/// A file that cannot be read, and is not known to be bad, is tried for this long before it is done without.
+const UNREADABLE_FOR: Duration = Duration::from_millis(200);
+
+/// A chain that a worker can be started from.
+#[derive(Default)]
+pub struct Opened {
+    /// Base first.
+    pub layers: Vec<image::Layer>,
+    /// How many of them are newer than the stored checkpoint.
+    pub drafts: u64,
+    /// Those that came from elsewhere, for [`Holders::adopt`].
+    pub fetched: Vec<Part>,
+    /// Whether the last is a draft that was to stay in memory, which a sleeper's never is.
+    pub is_unsettled: bool,
+}
+
+impl Holders {
+    /// The newest capture here that is later than the checkpoint of `lineage`, and `is_wanted`. Those of
+    /// any incarnation that has no span in it are of a life that it does not know.
+    pub fn newest(
+        &self,
+        program: ProgramId,
+        lineage: &Lineage,
+        is_wanted: impl Fn(&Point) -> bool,
+    ) -> Option<Point> {
+        let stored = &lineage.checkpoint.layers;
+        let is_within = |Point { moment, .. }: &Point| {
+            let age = |it: Moment| (it.epoch, it.serial);
+            stored.last().is_none_or(|top| age(*moment) > age(top.moment()))
+                && lineage.spans.iter().any(|span| span.has_taken(*moment))
+        };
+        self.look(program, |it| it.chain.paths(stored)).newest(|it| is_within(it) && is_wanted(it))
+    }
+
+    /// Whether the chain that ends in `top` is here.
+    pub fn has(&self, program: ProgramId, top: Moment) -> bool {
+        self.look(program, |it| it.chain.paths(&[])).contains(top)
+    }
+
+    /// Returns once `alternative` is the better lineage to restore: it can be had without the store and
+    /// `wanted` cannot, and either the store is down or little lies between the two.
+    pub async fn until_better(
+        &self,
+        program: ProgramId,
+        wanted: &Lineage,
+        alternative: Option<&Lineage>,
+    ) {
+        let chunks_here = |lineage: &Lineage| {
+            let (layers, newest) =
+                (&lineage.checkpoint.layers, self.newest(program, lineage, |_| true));
+            let top = newest.map(|it| it.moment).or(layers.last().map(Layer::moment));
+            let has_copies = layers.iter().all(|it| self.layers.cache.contains(&it.key(program)));
+            let chunks = newest.map_or(lineage.checkpoint.chunks, |it| it.resume.chunks);
+            (has_copies || top.is_some_and(|top| self.has(program, top)))
+                .then_some((chunks, newest))
+        };
+        let (None, Some((chunks, draft))) =
+            (chunks_here(wanted), alternative.and_then(chunks_here))
+        else {
+            return std::future::pending().await;
+        };
+        let is_near = draft.is_some() && wanted.checkpoint.chunks <= chunks + NEAR_CHUNKS;
+        while !is_near && !self.layers.meters.is_store_down() {
+            sleep(PAUSE_MIN).await;
+        }
+    }
+
+    /// Opens the chain that ends in `top`. Whatever is missing here is taken from the `stored` checkpoint.
+    pub async fn open(
+        &self,
+        program: ProgramId,
+        top: Moment,
+        stored: &[Layer],
+    ) -> Result<Opened, LayerError> {
+        let from_here = || async {
+            loop {
+                let path = self.look(program, |it| it.chain.paths(stored)).to(top);
+                match self.open_path(program, &path.ok_or(LayerError::NotHeld)?, stored).await {
+                    Err(LayerError::Replaced) => {}
+                    opened => return opened,
+                }
+            }
+        };
+        match from_here().await {
+            Err(LayerError::Unreadable) if stored.last().map(Layer::moment) == Some(top) => {}
+            opened => return opened,
+        }
+        // A file may be readable again before the store is back, and may be the only good copy.
+        let once_readable = async {
+            sleep(UNREADABLE_FOR / 2).await;
+            loop {
+                match from_here().await {
+                    Err(LayerError::Unreadable) => sleep(PAUSE_MAX).await,
+                    opened => return opened,
+                }
+            }
+        };
+        let from_store = async {
+            sleep(UNREADABLE_FOR).await;
+            self.open_path(program, &Vec::from_iter(Part::stored(stored)), stored).await
+        };
+        tokio::select! {
+            biased;
+            opened = once_readable => opened,
+            opened = from_store => opened,
+        }
+    }
+
+    /// Takes in parts that a restore has fetched, so that they go to this disk.
+    pub fn adopt(&self, program: ProgramId, parts: Vec<Part>) {
+        self.change(program, |entry| parts.into_iter().for_each(|part| entry.held.chain.add(part)));
+    }
+
+    /// Reads every byte of the program's files, and drops those that are bad. Returns whether all were good.
+    pub async fn verify(&self, program: ProgramId) -> bool {
+        let files = self.look(program, |it| {
+            Vec::from_iter(it.chain.parts().iter().filter(|part| part.is_on_disk()).cloned())
+        });
+        self.open_files(program, &files, |source, _| image::Layer::open(source)).await.is_ok()
+    }
+
+    /// One layer that holds all from `after` up to `top`. It is in memory, and has been verified.
+    pub async fn span(
+        &self,
+        program: ProgramId,
+        after: Option<Moment>,
+        top: Moment,
+        stored: &[Layer],
+    ) -> Result<Source, LayerError> {
+        loop {
+            let path = self.look(program, |it| it.chain.paths(stored)).to(top).unwrap_or_default();
+            let first = path.iter().position(|part| part.label.after == after);
+            match self.merge(program, &path[first.ok_or(LayerError::NotHeld)?..]).await {
+                Err(LayerError::Replaced) => {}
+                merged => return merged,
+            }
+        }
+    }
+
+    /// The same for some parts in a row. It goes from the top down, so that few stored ones are in memory at once.
+    pub(super) async fn merge(
+        &self,
+        program: ProgramId,
+        mut run: &[Part],
+    ) -> Result<Source, LayerError> {
+        let work = if total_bytes(run) > LARGE_BYTES { Work::Bulk } else { Work::Draft };
+        if let [Part { place: Place::Memory(object), .. }] = run {
+            let object = object.clone();
+            let verify = move || image::Layer::open(object.clone()).map(|_| object);
+            return Ok(self.layers.scheduler.run(work, verify).await?);
+        }
+        let mut merger = None::<Merger>;
+        while !run.is_empty() {
+            let stored_bytes =
+                |parts: &[Part]| total_bytes(parts.iter().filter(|it| it.stored_layer().is_some()));
+            let first = (0..run.len()).find(|first| stored_bytes(&run[*first..]) <= RUN_BYTES_MAX);
+            let parts;
+            (run, parts) = run.split_at(first.unwrap_or(run.len() - 1));
+            let sources = self.sources(program, parts).await?;
+            let add = move || match merger {
+                Some(merger) => merger.add_below(&sources),
+                None => Merger::new(&sources),
+            };
+            merger = match self.layers.scheduler.run(work, add).await {
+                // A merge verifies what it reads, but does not say which part was bad.
+                Err(_) if !self.verify(program).await => {
+                    return Err(self.why_unread(program, parts));
+                }
+                added => Some(added?),
+            };
+        }
+        let merger = merger.ok_or(LayerError::NotHeld)?;
+        Ok(self.layers.scheduler.run(work, || merger.finish()).await?)
+    }
+
+    /// The bytes of each part, which the reader is to check.
+    pub(super) async fn sources(
+        &self,
+        program: ProgramId,
+        parts: &[Part],
+    ) -> Result<Vec<Source>, LayerError> {
+        let verify_once = |source: Source, trust| match trust {
+            Trust::Verified => Ok(source),
+            Trust::Unknown => image::Layer::open(source.clone()).map(|_| source),
+        };
+        let mut files = self.open_files(program, parts, verify_once).await?.into_iter();
+        let mut fetched = self.fetch(program, parts).await?.into_iter();
+        let sources = parts.iter().filter_map(|part| match &part.place {
+            Place::Disk => files.next(),
+            Place::Memory(object) => Some(object.clone()),
+            Place::Store(_) => fetched.next().map(|layer| layer.source().clone()),
+        });
+        Ok(sources.collect())
+    }
+
+    async fn open_path(
+        &self,
+        program: ProgramId,
+        path: &[Part],
+        stored: &[Layer],
+    ) -> Result<Opened, LayerError> {
+        let mut files = self.open_files(program, path, crate::layers::open).await?.into_iter();
+        let mut fetched = self.fetch(program, path).await?.into_iter();
+        let mut opened = Opened::default();
+        for Part { label, place } in path {
+            let layer = match place {
+                Place::Disk => files.next().expect("each was opened"),
+                Place::Memory(object) => image::Layer::reopen(object.clone())?,
+                Place::Store(_) => {
+                    let layer = fetched.next().expect("each was fetched");
+                    opened
+                        .fetched
+                        .push(Part { label: *label, place: Place::Memory(layer.source().clone()) });
+                    layer
+                }
+            };
+            opened.layers.push(layer);
+            opened.drafts += u64::from(Some(label.top) > stored.last().map(Layer::moment));
+        }
+        opened
+            .fetched
+            .retain(|it| matches!(&it.place, Place::Memory(it) if it.in_memory().is_some()));
+        let (settled, top) =
+            (self.look(program, |it| it.chain.outline.settled), &path[path.len() - 1]);
+        opened.is_unsettled =
+            opened.drafts > 0 && top.is_in_memory() && Some(top.label.top) > settled;
+        Ok(opened)
+    }
+
+    async fn fetch(
+        &self,
+        program: ProgramId,
+        parts: &[Part],
+    ) -> Result<Vec<image::Layer>, LayerError> {
+        match &Vec::from_iter(parts.iter().filter_map(Part::stored_layer))[..] {
+            [] => Ok(Vec::new()),
+            layers => self.layers.fetch(program, layers).await,
+        }
+    }
+
+    /// Opens those of `parts` that are on disk. The chain forgets any that has gone, or has gone bad.
+    async fn open_files<T: Send + 'static>(
+        &self,
+        program: ProgramId,
+        parts: &[Part],
+        open: fn(Source, Trust) -> Result<T, image::Corrupt>,
+    ) -> Result<Vec<T>, LayerError> {
+        let keys = Vec::from_iter(files(parts).map(|label| part::key(program, label)));
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let opened = waiting_for(Wait::Disk, self.layers.cache.open_copies(&keys, open)).await;
+        opened.into_iter().collect::<Option<_>>().ok_or_else(|| self.why_unread(program, parts))
+    }
+
+    fn why_unread(&self, program: ProgramId, parts: &[Part]) -> LayerError {
+        let is_gone = |label: &&Label| !self.layers.cache.contains(&part::key(program, label));
+        let gone = Vec::from_iter(files(parts).filter(is_gone));
+        gone.iter().for_each(|label| self.forget_file(program, label));
+        if gone.is_empty() { LayerError::Unreadable } else { LayerError::Replaced }
+    }
+
+    pub(super) fn forget_file(&self, program: ProgramId, label: &Label) {
+        self.change(program, |entry| {
+            if entry.held.chain.parts().iter().any(|it| it.is_on_disk() && it.label == *label)
+                && let Some(line) = entry.held.handle_lost(label)
+            {
+                _ = line.send(ToOwner::Changed(program));
+            }
+        });
+    }
+}
+
+fn files(parts: &[Part]) -> impl Iterator<Item = &Label> {
+    parts.iter().filter(|part| part.is_on_disk()).map(|part| &part.label)
+}

@@ -1,0 +1,103 @@
+//! Carries out the merges and writes that chains ask for.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use driftwood_checkpoint::Trust;
+use driftwood_image::Source;
+use driftwood_protocol::ProgramId;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use super::chain::Job;
+use super::part::{self, Part, Place, merged_label, total_bytes};
+use super::{Holders, Upkeep};
+use crate::layers::LayerError;
+use crate::scheduler::{LARGE_BYTES, Work};
+
+/// A job that has failed is not tried again sooner. Each try may download a corrupt layer.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// A disk that takes longer over one part counts as full, so that drafts are merged and stored instead.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Holders {
+    pub(super) async fn run_jobs(&self) -> Infallible {
+        let mut running = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = running.join_next() => {}
+                () = self.shared.has_jobs.notified() => {
+                    for (program, job) in std::mem::take(&mut self.shared.book.lock().jobs) {
+                        running.spawn(self.clone().run_job(program, job));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn run_job(self, program: ProgramId, job: Job) {
+        let made = self.make_part(program, job).await;
+        self.change(program, |entry| {
+            entry.upkeep = match made {
+                Ok(Some(part)) => {
+                    entry.held.chain.add(part);
+                    Upkeep::Idle
+                }
+                Ok(None) => Upkeep::Refused(Instant::now() + RETRY_AFTER),
+                Err(LayerError::Replaced) => Upkeep::Idle,
+                Err(error) => {
+                    tracing::warn!(%program, %error, "cannot put part of a chain on this disk");
+                    Upkeep::Failed(Instant::now() + RETRY_AFTER)
+                }
+            };
+            // Version 0.3.0 kept copies of the store's objects, which `Layers::fetch` still reads.
+            let chain = &entry.held.chain;
+            if chain.stored_top().is_some_and(|top| chain.paths(&[]).is_on_disk(top)) {
+                self.layers.cache.retain(&format!("{}layer-", program.prefix()), |_| false);
+            }
+        });
+    }
+
+    /// Returns nothing if the disk does not take it.
+    async fn make_part(&self, program: ProgramId, job: Job) -> Result<Option<Part>, LayerError> {
+        let (Job::Write(run) | Job::Shrink(run)) = &job;
+        let takes_memory = !matches!(&run[..], [part] if part.is_in_memory());
+        let _ticket = match takes_memory && total_bytes(run) > LARGE_BYTES {
+            true => Some(self.layers.scheduler.admit(Work::Maintenance).await),
+            false => None,
+        };
+        let object = match run[0].stored_layer() {
+            Some(layer) => self.layers.fetch_once(program, layer).await?,
+            None => self.merge(program, run).await?,
+        };
+        let label = merged_label(run, &object);
+        Ok(match job {
+            Job::Shrink(_) => Some(Part { label, place: Place::Memory(object) }),
+            Job::Write(_) => {
+                let is_written = self.write(part::key(program, &label), &object).await;
+                is_written.then_some(Part { label, place: Place::Disk })
+            }
+        })
+    }
+
+    async fn write(&self, key: String, object: &Source) -> bool {
+        let (cache, writes) = (self.layers.cache.clone(), self.shared.writes.clone());
+        let Some(object) = object.in_memory().cloned() else { return false };
+        self.layers.meters.held_bytes.add(object.len());
+        let (done, written) = tokio::sync::oneshot::channel();
+        let write = async {
+            let turn = writes.acquire_owned().await;
+            tokio::spawn(async move {
+                cache.insert(&key, object, Trust::Verified).await;
+                // No chain would know of a file that comes too late.
+                if done.send(cache.contains(&key)).is_err() {
+                    cache.retain(&key, |other| other != key);
+                }
+                drop(turn);
+            });
+            written.await == Ok(true)
+        };
+        timeout(WRITE_TIMEOUT, write).await == Ok(true)
+    }
+}
