@@ -40,3 +40,8 @@ pub use metadata_writer::cluster_format;
 pub use older_cluster::wait_until_raised;
 pub use records::{App, Unreadable};
 pub use vault::Vault;
+
+/// The history in the value of a `programs/ID` record, for whoever checks the metadata store from outside.
+pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
+    Some(records::decode::<records::ProgramRecord>(value).ok()?.history)
+}

@@ -43,6 +43,7 @@ mod modules;
 
 mod holder;
 
+mod repair;
 mod restore;
 mod stored_console;
 

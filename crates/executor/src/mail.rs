@@ -51,6 +51,8 @@ pub enum Mail {
     Feed(Standbys),
     /// Nobody has a good copy of this layer.
     LayerLost(Layer),
+    /// A saved lineage begins with this layer, which may be a repair of some that the incarnation builds on.
+    Base(Layer),
     /// Hand over to this code, if the program is between turns within so long. The driver takes the
     /// bequest.
     Upgrade(Arc<Spec>, Duration, Option<Bequest>),

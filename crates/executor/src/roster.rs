@@ -104,8 +104,9 @@ impl Roster {
 
     pub fn handle_saved(&mut self, now: Duration, id: Incarnation, history: History) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let confirmed =
-            entry.unconfirmed.take_if(|(checkpoint, _)| *checkpoint == history.latest.checkpoint);
+        let confirmed = entry
+            .unconfirmed
+            .take_if(|(checkpoint, _)| checkpoint.is_same_capture(&history.latest.checkpoint));
         entry.adoption.take_if(|shift| history.has_adopted(*shift));
         entry.confirmed = history;
         entry.ask_at = match entry.request(id) {
@@ -182,10 +183,6 @@ impl Roster {
     pub fn is_live(&self, id: Incarnation) -> bool {
         let status = self.entries.get(&id).map(|entry| &entry.status);
         matches!(status, Some(Status::Running(_) | Status::Sleeping))
-    }
-
-    pub fn is_running(&self, id: Incarnation) -> bool {
-        self.entries.get(&id).is_some_and(|entry| matches!(entry.status, Status::Running(_)))
     }
 
     /// Reports that are due. `chunks` counts what each incarnation's program has written.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
-use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::audit::{Check, Object};
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Vitals, micros,
 };
@@ -23,6 +23,7 @@ use crate::idlers::{Idlers, Pressure};
 use crate::holder::Holders;
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
+use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
@@ -70,7 +71,8 @@ pub struct Supervisor {
     preparations: BTreeMap<ProgramId, Preparation>,
     preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
     /// The controller asks for a few at a time.
-    audits: JoinSet<()>,
+    checks: JoinSet<()>,
+    repairer: Repairer,
     /// An operator is waiting for each.
     errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
@@ -80,6 +82,7 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn new(ports: Arc<Ports>, executor: &Executor, connections: Connections) -> Self {
         Self {
+            repairer: Repairer::new(ports.restorer.clone()),
             holders: ports.restorer.holders.clone(),
             ports,
             journal: executor.journal.clone(),
@@ -96,7 +99,7 @@ impl Supervisor {
             drivers: Succession::new(),
             preparations: BTreeMap::new(),
             preloads: BTreeMap::new(),
-            audits: JoinSet::new(),
+            checks: JoinSet::new(),
             errands: JoinSet::new(),
             assignment_pages: Pages::default(),
             module_pages: Pages::default(),
@@ -134,7 +137,7 @@ impl Supervisor {
             Order::StandDown(program) => self.holders.stand_down(program),
             Order::Feed(program, standbys) => self.post(program, Mail::Feed(standbys)),
             Order::Discard(program) => self.holders.discard(program),
-            Order::Audit(subject, objects) => self.audit(subject, objects),
+            Order::Check(check) => self.check(check),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
@@ -287,7 +290,7 @@ impl Supervisor {
         }
         assignments.into_iter().for_each(|assignment| self.assign(assignment));
         self.preparations.clear();
-        self.audits = JoinSet::new();
+        self.checks = JoinSet::new();
         self.holders.report_all();
     }
 
@@ -308,6 +311,7 @@ impl Supervisor {
         self.holders.own(id, &assignment.history);
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
+            assignment.history.bases().for_each(|base| self.post(id.program, Mail::Base(base)));
             return self.post_to(id, Mail::Permit(assignment.permit));
         }
 
@@ -330,6 +334,7 @@ impl Supervisor {
     fn handle_saved(&mut self, id: Incarnation, history: History) {
         if self.slot(id).is_some() {
             self.holders.own(id, &history);
+            history.bases().for_each(|base| self.post(id.program, Mail::Base(base)));
         }
         self.roster.handle_saved(self.now(), id, history);
     }
@@ -377,21 +382,13 @@ impl Supervisor {
             .spawn(async move { errand.await.into_iter().for_each(|it| outbox.report(it)) });
     }
 
-    fn audit(&mut self, subject: Subject, objects: Vec<Object>) {
-        while self.audits.try_join_next().is_some() {}
-        // Others may drop their files on this answer, and the store's copy must not then be the only one.
-        let is_running = |id| self.slots.get(&id).is_some_and(|it| self.roster.is_running(it.id));
-        let (has_duty, is_in_memory) = match subject {
-            Subject::Program(id) => (self.holders.has_duty(id), is_running(id)),
-            Subject::Module(_) => (false, false),
-        };
-        let restorer = self.ports.restorer.clone();
-        self.audits.spawn(async move {
-            let auditor = &restorer.layers.auditor;
-            // Memory is a copy of a kind, so sleepers and standbys have first call on the disk.
-            let keeps = has_duty && (!is_in_memory || auditor.has_room_to_spare(&objects).await);
-            let findings = auditor.audit_all(objects, keeps, &restorer.modules).await;
-            auditor.outbox.report(Report::Audited(subject, findings));
+    fn check(&mut self, check: Check) {
+        while self.checks.try_join_next().is_some() {}
+        let (repairer, ports) = (self.repairer.clone(), self.ports.clone());
+        self.checks.spawn(async move {
+            ports
+                .outbox
+                .report(Report::Checked(repairer.check(check, ports.platform.random()).await));
         });
     }
 

@@ -23,16 +23,64 @@ pub enum Subject {
     Program(ProgramId),
 }
 
+/// Has an executor read the store's copies of some objects, and replace those that are bad.
+///
+/// Any executor can be asked, at any time, and any number at once: no layer is ever overwritten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// Echoed in the answer. Later checks have higher ones.
+    pub ticket: Ticket,
+    /// Whose objects they are.
+    pub subject: Subject,
+    /// What to read.
+    pub objects: Vec<Object>,
+    /// The layers of each checkpoint that a lineage names, latest first.
+    pub checkpoints: Vec<Vec<Layer>>,
+    /// Whether to read its own copy of the latest too, because another executor's is to be dropped.
+    pub reads_own_copy: bool,
+}
+
+/// Orders the checks of one leader, and whatever it has heard between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// The answer to a [`Check`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The check's.
+    pub ticket: Ticket,
+    /// Likewise.
+    pub subject: Subject,
+    /// One for each of its objects.
+    pub conditions: Vec<(Object, Condition)>,
+    /// Checkpoints that had a layer which is bad or under an old key, each with the base that the executor
+    /// has written in its place, and read back.
+    pub rewritten: Vec<(Vec<Layer>, Layer)>,
+    /// What it has itself.
+    pub own_copy: OwnCopy,
+}
+
 /// The state of the store's copy of an object, as one executor has left it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     /// Every byte was read and checked.
     Sound,
-    /// It was missing or corrupt, and has been written again from the executor's own copy, and read back.
+    /// A module that was missing or corrupt has been written again, and read back.
     Restored,
-    /// It is missing or corrupt, and the executor has no good copy.
+    /// It is missing or corrupt. Unless it has rewritten the checkpoint, the executor has no good copy.
     Damaged,
-    /// The store did not answer, or did not keep what was written.
+    /// The store did not answer.
+    Unknown,
+}
+
+/// What an executor has of a program on its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnCopy {
+    /// The latest checkpoint or a later one, of which it has just read every byte.
+    Verified,
+    /// Not that, and it has no room for it.
+    NoRoom,
+    /// Not that as yet, or it was not asked.
     Unknown,
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Condition, Object, Subject};
+use crate::audit::{Check, Findings, Object};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
@@ -216,9 +216,8 @@ pub enum Order {
     /// Delete the layers of a program that it is neither the owner nor the standby of. The store's
     /// copies have been verified, or are not needed.
     Discard(ProgramId),
-    /// Read the store's copy of each object and the local one, and replace whichever is bad with
-    /// the other. Answered by `Audited`.
-    Audit(Subject, Vec<Object>),
+    /// Answered by `Checked`.
+    Check(Check),
     /// No good copy of this layer has been found, so write a checkpoint that does not build on it.
     Rebase(ProgramId, Layer),
     /// Build a replica of another executor's incarnation, or bring it up to date. The history is a
@@ -359,8 +358,8 @@ pub enum Report {
     Holding(Vec<(ProgramId, Holding)>),
     /// The store's copy of this was found to be missing or corrupt.
     Damaged(Object),
-    /// The answer to `Audit`.
-    Audited(Subject, Vec<(Object, Condition)>),
+    /// The answer to `Check`.
+    Checked(Findings),
     /// Programs whose layers it has on disk, without being their owner or standby. Sent after
     /// `Sync`, and now and then. Answered by `Discard`.
     Leftovers(Vec<ProgramId>),

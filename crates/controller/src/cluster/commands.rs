@@ -428,14 +428,16 @@ impl Cluster {
         if self.keys.begin_census(&self.fleet) {
             let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
             let logs = writers.map(|it| it.boot).collect();
-            let objects = self.subjects_after(None).flat_map(|it| self.named(&it)).collect();
+            let objects = self.audit_facts().all_named();
             self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
         }
     }
 
     pub(super) fn handle_census(&mut self, mut census: Result<Census, String>) {
         if let Ok(census) = &mut census {
-            census.unseen.retain(|object| self.named(&object.subject()).contains(object));
+            census
+                .unseen
+                .retain(|object| self.audit_facts().named(&object.subject()).contains(object));
         }
         self.keys.handle_census(census, self.now);
         self.progressed = true;

@@ -9,7 +9,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, Page};
 
-use super::fleet::{Deferred, Departure, Executor, Holding, is_log_moving};
+use super::fleet::{Deferred, Departure, Executor, is_log_moving};
 use super::restatements::Restate;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
 
@@ -92,7 +92,7 @@ impl Cluster {
                 self.advance_history(incarnation.program);
             }
             Report::DropFallback(incarnation) if self.fleet.is_current(boot, incarnation) => {
-                self.handle_drop_fallback(incarnation);
+                self.handle_drop_fallback(incarnation.program);
             }
             Report::LongComputation(incarnation, at)
                 if self.fleet.is_current(boot, incarnation) =>
@@ -136,11 +136,11 @@ impl Cluster {
                 let text = format!("refused machine code for module {:.12}: {why}", module.0);
                 self.record_event(self.name_of(boot), text);
             }
-            Report::Holding(_) => {}
-            Report::Warmed(id, true) => self.handle_holding(boot, id, Holding::Ready),
-            Report::Warmed(id, false) => self.handle_holding(boot, id, Holding::Unable),
-            Report::Damaged(object) => self.handle_damaged(&[object]),
-            Report::Audited(subject, findings) => self.handle_audited(boot, subject, findings),
+            Report::Holding(all) => {
+                all.into_iter().for_each(|(id, holding)| self.handle_holding(boot, id, holding))
+            }
+            Report::Damaged(object) => self.handle_damaged(object),
+            Report::Checked(findings) => self.handle_checked(boot, &findings),
             Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
             Report::Modules(page) => {
                 self.progressed |=

@@ -139,7 +139,7 @@ impl Cluster {
         let event =
             self.events.handle_eviction(executor, cause, self.detector.heard_at(boot), self.now);
         self.end_boot(boot);
-        self.audit.handle_eviction(boot, self.now);
+        self.audit.handle_hang_up(boot, self.now);
         self.fleet.handle_eviction(boot, cause, event);
         self.lose_standby(boot);
         self.relieve(boot);

@@ -59,6 +59,10 @@ impl Forks {
         released
     }
 
+    pub fn of(&self, parent: ProgramId) -> impl Iterator<Item = &ProgramId> {
+        self.0.get(&parent).into_iter().flatten()
+    }
+
     /// The layers of `id` that its forks need, whether or not it still exists.
     pub fn inherited_layers(&self, id: ProgramId, fleet: &Fleet) -> Option<BTreeSet<Layer>> {
         let records = fleet.each(self.0.get(&id)?).flat_map(Program::records);
@@ -190,16 +194,11 @@ impl Cluster {
         record.history.latest.parent = Some(Box::new(Parent::new(&parents, lineage, rescue)));
         self.record_event(spec.name.clone(), format!("was forked from {}", parents.name));
         let child = self.launch(spec, record, owner);
+        self.tell_holders(parents.id);
         let changed = self.accesses.handle_fork(parents.id, child);
         self.save_accesses(changed);
         self.fork_children(parents.id, child, *is_rescue);
         Ok(child)
-    }
-
-    /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
-    pub(super) fn dependants(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
-        let forks = self.fleet.each(self.forks.0.get(&id).into_iter().flatten());
-        self.fleet.program(id).into_iter().chain(forks)
     }
 
     /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
@@ -210,7 +209,7 @@ impl Cluster {
         for parent in self.forks.remove(id) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);
-            self.tell_standbys(parent);
+            self.tell_holders(parent);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Tag, Watermarks};
+use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag, Watermarks};
 
 use super::anchor_states::AnchorStates;
 use super::apps::Apps;
@@ -273,7 +273,9 @@ impl Housekeeping {
                 let mut named: BTreeSet<_> = saved.history.layers().copied().collect();
                 // Newer ones are spared anyway, and naming one would condemn those in between.
                 let newest = named.last().copied();
-                named.extend(inherited.into_iter().flatten().filter(|it| Some(*it) < newest));
+                let is_at_risk =
+                    |it: &Layer| newest.is_some_and(|newest| !it.is_newer_than(&newest));
+                named.extend(inherited.into_iter().flatten().filter(is_at_risk));
                 return Some(Job::Collect(id, Layers::Superseded(named)));
             }
         }

@@ -58,8 +58,7 @@ impl Job {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Layers {
     All,
-    /// Those older than the newest of these, and not among them. Newer ones may belong to a
-    /// checkpoint that is about to be reported.
+    /// Those that these have [superseded](driftwood_protocol::is_superseded).
     Superseded(BTreeSet<Layer>),
 }
 

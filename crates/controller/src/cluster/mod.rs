@@ -42,6 +42,7 @@ mod policies;
 mod presence;
 mod problems;
 mod program;
+mod repairs;
 mod replicas;
 mod restatements;
 mod retirements;
@@ -280,6 +281,7 @@ impl Cluster {
             keys: Keys::new(None, &mut leader),
             restatements: Restatements::new(leader.policy.restated_per_tick),
             detector: Detector::new(leader.policy.evict_after, now),
+            audit: Audit::new(now, leader.term, None),
             leader,
             now,
             elected_at: now,
@@ -300,7 +302,6 @@ impl Cluster {
             progressed: false,
             policies: Policies::new(now),
             housekeeping: Housekeeping::new(now, tag),
-            audit: Audit::new(now, None),
             events: Events::default(),
         }
     }
@@ -336,7 +337,9 @@ impl Cluster {
             Input::JobDone(job, finding) => {
                 self.keep_house(|it, facts| it.handle_job_done(&job, finding, facts))
             }
-            Input::Missing(objects) => self.handle_missing(objects),
+            Input::Missing(objects) => {
+                self.run_audit(|it, facts| it.handle_missing(objects, facts))
+            }
             Input::Lost(keys) => keys.iter().for_each(|key| self.handle_lost(key)),
             Input::Census(census) => self.handle_census(census),
         }
@@ -362,7 +365,9 @@ impl Cluster {
         self.remove_dismissed();
         self.run_policies();
         self.keep_house(Housekeeping::handle_tick);
-        self.audit_store();
+        if self.knows_node_states() {
+            self.run_audit(Audit::handle_tick);
+        }
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.policies.wakes.handle_tick(self.now);
         self.fleet.pack();

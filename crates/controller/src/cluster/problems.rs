@@ -23,7 +23,7 @@ impl Cluster {
             self.executor_problems(),
             self.journal_problems(),
             self.housekeeping.problems(),
-            self.store_problems(),
+            self.audit.problems(&self.audit_facts(), nodes),
             self.program_problems(),
         ]
         .concat()

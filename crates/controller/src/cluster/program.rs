@@ -7,7 +7,7 @@ use driftwood_protocol::control::{Assignment, Order, Outcome, Status};
 use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose};
+use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose, Readiness};
 use crate::records::{Key, ProgramRecord};
 use crate::view::Ending;
 
@@ -31,7 +31,7 @@ impl Cluster {
         program.needs_owner_at = (is_unassigned && !program.is_settled()).then_some(self.now);
         let is_up = |it: &Boot| self.membership.is_live(*it) && self.fleet.executor(*it).is_some();
         for host in std::mem::take(&mut program.record.standbys).into_iter().filter(is_up) {
-            program.appoint(host, self.now);
+            program.appoint(host, Readiness::Unknown, self.now);
         }
         // Until its owner says otherwise, so that no sleeper gets a second standby from a new leader.
         program.asleep_since = program.saved.is_some().then_some(self.now);
@@ -106,7 +106,6 @@ impl Cluster {
             self.release_module(&spec.module);
         }
         self.review_standbys(id);
-        self.tell_standbys(id);
         self.record_event(spec.name.clone(), text);
         self.unsaved.urgently(Key::Program(id));
     }
@@ -150,7 +149,7 @@ impl Cluster {
             Status::GivenUp(at, why) => self.handle_given_up(owner, id, at, &why),
             Status::Unreadable(at, why) => self.handle_unreadable(owner, id, at, why),
             Status::NoRoom(at, bytes) => self.handle_no_room(owner, id, at, bytes),
-            Status::Unrestorable(at, why) => self.handle_unrestorable(id, at, why),
+            Status::Unrestorable(at, _) => self.handle_unrestorable(owner, id, at),
             Status::Ended(at, outcome) => {
                 let ending = match outcome {
                     Outcome::Exited(_) | Outcome::Stopped => Ending::Exited,
@@ -186,7 +185,7 @@ impl Cluster {
             if let Some(program) = self.fleet.program(id) {
                 self.events.handle_live(program, self.name_of(owner), failover, self.now);
             }
-            self.tell_owner(id);
+            self.fleet.change(id, |program| program.renew_patience(self.now));
         }
     }
 
@@ -269,12 +268,13 @@ impl Cluster {
         }
         let History { latest, fallback } = &program.record.history;
         let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
-        // A damaged checkpoint must not take a good one's place as the fallback.
-        let spared = fallback.as_ref().filter(|it| is_damaged(latest) && !is_damaged(it)).cloned();
+        // A damaged checkpoint must not take the fallback's place, which may be good or about to be repaired.
+        let spared = fallback.as_ref().filter(|_| is_damaged(latest)).cloned();
         let may_drop_fallback = drop_fallback && !is_damaged(latest);
         let history = &mut program.record.history;
         adoption.into_iter().for_each(|shift| history.adopt(shift));
-        let is_new = checkpoint.is_some_and(|(checkpoint, from)| history.advance(checkpoint, from));
+        let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
+        let is_new = advanced == Some(Ok(true));
         if may_drop_fallback || spared.is_some() {
             history.fallback = spared;
         }
@@ -283,8 +283,10 @@ impl Cluster {
         }
         drop(program);
         self.save_history(id, owner);
-        if is_new {
-            self.tell_standbys(id);
+        match advanced {
+            Some(Ok(true)) => self.tell_unfed_standbys(id),
+            Some(Err(replaced)) => self.order(owner, Order::Rebase(id, replaced)),
+            _ => {}
         }
     }
 

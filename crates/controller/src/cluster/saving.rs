@@ -117,7 +117,8 @@ impl Cluster {
                 (access.map(|it| self.leader.encrypt(it)), Copy::Access(id, access.cloned()))
             }
             Key::Damage(subject) => {
-                (self.audit.damage_record(subject).map(|it| encode(format, it)), Copy::Unneeded)
+                let damage = Vec::from_iter(self.audit.damage(subject));
+                ((!damage.is_empty()).then(|| encode(format, &damage)), Copy::Unneeded)
             }
         };
         writes.push(Write { path: key.path(), value });
@@ -195,7 +196,7 @@ impl Cluster {
 
         if !is_same_incarnation && let Some(owner) = old.owner() {
             self.order(owner, Order::Forget(old.incarnation(id)));
-            self.discard_once_verified(owner, Subject::Program(id));
+            self.discard_once_verified(owner, id);
         }
         if let Some(owner) = new.owner() {
             if !is_same_incarnation {
@@ -214,8 +215,10 @@ impl Cluster {
             }
         }
         let [before, after] = [&old, &new].map(|it| &it.history.latest.checkpoint.layers);
-        if !is_same_incarnation || !after.starts_with(before) {
-            self.tell_standbys(id);
+        if !is_same_incarnation {
+            self.tell_holders(id);
+        } else if !after.starts_with(before) {
+            self.tell_unfed_standbys(id);
         }
         self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
         self.release_parent(id, Some(&new));

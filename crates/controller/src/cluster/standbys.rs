@@ -1,11 +1,13 @@
 //! Appoints and dismisses standbys, as their [policy](super::policies::standbys) proposes, and tells the holders.
 
-use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::{Order, Standby};
-use driftwood_protocol::{Boot, ProgramId};
+use std::collections::BTreeSet;
+
+use driftwood_protocol::control::Order;
+use driftwood_protocol::holding::{Holding, Standbys, Supply};
+use driftwood_protocol::{Boot, Layer, ProgramId};
 
 use super::Cluster;
-use super::fleet::{Executor, Holding, Program};
+use super::fleet::{Executor, Program, Readiness, Standby};
 use super::policies::standbys::{self, Step};
 use crate::records::Key;
 
@@ -31,8 +33,7 @@ impl Cluster {
     /// They are saved so that a new leader does not shuffle the whole fleet's disks.
     fn announce_standbys(&mut self, id: ProgramId) {
         self.unsaved.routinely(Key::Program(id));
-        self.tell_standbys(id);
-        self.tell_owner(id);
+        self.tell_holders(id);
     }
 
     /// Tells nobody, so a new incarnation's commit can name them without delay. Returns whether there were any.
@@ -41,7 +42,7 @@ impl Cluster {
         while let Some(wish) = self.fleet.program(id).and_then(standbys::missing)
             && let Ok(host) = self.place(&wish)
         {
-            self.fleet.change(id, |program| program.appoint(host, self.now));
+            self.fleet.change(id, |program| program.appoint(host, Readiness::Seeding, self.now));
             has_changed = true;
         }
         has_changed
@@ -56,10 +57,31 @@ impl Cluster {
     }
 
     pub(super) fn handle_holding(&mut self, host: Boot, id: ProgramId, holding: Holding) {
-        self.fleet.change(id, |program| program.handle_holding(host, holding, self.now));
-        if self.fleet.program(id).is_some_and(|it| {
-            holding == Holding::Unable || it.standbys().len() > it.standbys_needed()
-        }) {
+        let Some(executor) = self.fleet.executor(host) else { return };
+        let standby =
+            self.fleet.program(id).and_then(|it| it.standbys().iter().find(|it| it.host == host));
+        let Some(&Standby { is_fed: was_fed, .. }) = standby else {
+            // An earlier leader may have appointed it, and not have saved that.
+            if !executor.owned().contains(&id) && !executor.assigned().contains(&id) {
+                self.order(host, Order::StandDown(id));
+            }
+            return;
+        };
+        let (listens, has_cache) = (executor.vitals.address.is_some(), executor.vitals.has_cache);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
+        match holding.supply {
+            // With no cache and no owner to hear from, it has all that it can have.
+            Supply::Unfed if !has_cache && (!listens || program.record.outcome.is_some()) => {
+                program.set_readiness(host, Readiness::Ready, false, self.now);
+            }
+            _ => program.handle_holding(host, holding, listens, self.now),
+        }
+        let has_spare = program.standbys().len() > program.standbys_needed();
+        drop(program);
+        if was_fed && holding.supply == Supply::Unfed {
+            self.tell_standby(id, host);
+        }
+        if has_spare || holding.supply == Supply::NoRoom {
             self.review_standbys(id);
         }
     }
@@ -78,7 +100,9 @@ impl Cluster {
         let (program, now) = (self.fleet.program(id)?, self.now);
         match standbys::next_step(program, &self.fleet, now)? {
             Step::Replace(wish, old) => match self.place(&wish) {
-                Ok(host) => self.fleet.change(id, |program| program.appoint(host, now)),
+                Ok(host) => {
+                    self.fleet.change(id, |program| program.appoint(host, Readiness::Seeding, now))
+                }
                 Err(why) if why.is_passing() => None,
                 // It must go even though nobody can take its place.
                 Err(_) if standbys::is_leaving(self.fleet.executor(old)?) => {
@@ -89,7 +113,7 @@ impl Cluster {
             Step::Improve(wish, old) => {
                 let new = self.place(&wish).ok()?;
                 standbys::is_better(program, [new, old], &self.fleet, now).then_some(())?;
-                self.fleet.change(id, |program| program.appoint(new, now))
+                self.fleet.change(id, |program| program.appoint(new, Readiness::Seeding, now))
             }
             Step::Dismiss { host, has_failed } => {
                 if has_failed {
@@ -103,8 +127,8 @@ impl Cluster {
 
     fn dismiss_standby(&mut self, id: ProgramId, host: Boot) -> Option<()> {
         self.fleet.change(id, |program| program.dismiss(host))?;
-        self.order(host, Order::Warm(id, Vec::new()));
-        self.discard_once_verified(host, Subject::Program(id));
+        self.order(host, Order::StandDown(id));
+        self.discard_once_verified(host, id);
         self.progressed = true;
         Some(())
     }
@@ -112,44 +136,52 @@ impl Cluster {
 
 /// Telling.
 impl Cluster {
-    /// Tells the owner where to send drafts.
-    pub(super) fn tell_owner(&mut self, id: ProgramId) {
-        let Some(program) = self.fleet.program(id) else { return };
-        let owner = self.fleet.owner_of(program).filter(|it| it.vitals.address.is_some());
-        let standby = self.fleet.standbys_of(program).next().map_or(Standby::Nobody, |(it, _)| {
-            it.vitals.address.clone().map_or(Standby::Unreachable, Standby::At)
-        });
-        if let Some(owner) = owner {
-            self.order(owner.boot, Order::Standby(id, standby));
-        }
-    }
-
-    pub(super) fn tell_standbys(&mut self, id: ProgramId) {
+    pub(super) fn tell_holders(&mut self, id: ProgramId) {
         let hosts = self.fleet.program(id).map(|it| it.record.standbys.clone());
         hosts.into_iter().flatten().for_each(|host| self.tell_standby(id, host));
+        self.tell_owner(id);
     }
 
-    /// Tells it which layers a failover would start from. It does not wait for them to be
-    /// saved: in a large fleet, a checkpoint is often superseded before its record is committed.
-    ///
-    /// A next leader would start from the saved layers, or from those in the commit in flight, so the
-    /// standby keeps those too until then. So it does those that only a fork names, unless they are lost.
-    /// And so it does the fallback of a program that has failed, since no owner keeps that any more.
-    pub(super) fn tell_standby(&mut self, id: ProgramId, standby: Boot) {
-        let Some(program @ Program { record, .. }) = self.fleet.program(id) else { return };
-        let latest = &record.history.latest.checkpoint.layers;
-        if latest.is_empty() {
-            return;
+    /// Tells it whom to feed.
+    pub(super) fn tell_owner(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.program(id) else { return };
+        let addresses =
+            self.fleet.standbys_of(program).map(|(it, _)| it.vitals.address.clone()).collect();
+        let parents =
+            self.fleet.each(self.forks.of(id)).filter_map(|it| it.record.history.parent());
+        let forked = BTreeSet::from_iter(
+            parents.filter_map(|it| Some(it.checkpoint.layers.last()?.moment())),
+        );
+        if let Some(owner) = program.record.owner() {
+            self.order(
+                owner,
+                Order::Feed(id, Standbys { addresses, forked: Vec::from_iter(forked) }),
+            );
         }
-        let named = program.records().flat_map(|it| &it.history.latest.checkpoint.layers);
-        let mut older = self.forks.inherited_layers(id, &self.fleet).unwrap_or_default();
-        let fallback = record.history.fallback.iter().filter(|_| record.outcome.is_some());
-        older.extend(fallback.flat_map(|it| &it.checkpoint.layers));
-        older.retain(|layer| !self.audit.is_lacked_by(standby, &Object::Layer(id, *layer)));
-        older.extend(named);
-        older.retain(|layer| !latest.contains(layer));
-        let base_again = latest.iter().filter(|_| latest.len() == 1 && !older.is_empty());
-        let layers = older.iter().chain(base_again).chain(latest).copied().collect();
-        self.order(standby, Order::Warm(id, layers));
+    }
+
+    /// The others hear of a new checkpoint from the owner.
+    pub(super) fn tell_unfed_standbys(&mut self, id: ProgramId) {
+        let standbys = self.fleet.program(id).map(|it| it.standbys().to_vec()).unwrap_or_default();
+        standbys.iter().filter(|it| !it.is_fed).for_each(|it| self.tell_standby(id, it.host));
+    }
+
+    /// Tells it which checkpoints to keep while no owner feeds it. It does not wait for the latest to be saved,
+    /// and so also names those that a next leader would start from.
+    pub(super) fn tell_standby(&mut self, id: ProgramId, standby: Boot) {
+        let Some(program) = self.fleet.program(id) else { return };
+        let mut checkpoints = self.audit_facts().checkpoints(id);
+        for saved in program.records().map(|it| &it.history.latest.checkpoint.layers) {
+            // After an upgrade, the saved one is of the old code.
+            if program.has_layers()
+                && !saved.is_empty()
+                && !checkpoints
+                    .iter()
+                    .any(|it| it.last().map(Layer::moment) == saved.last().map(Layer::moment))
+            {
+                checkpoints.push(saved.clone());
+            }
+        }
+        self.order(standby, Order::Hold(id, checkpoints));
     }
 }

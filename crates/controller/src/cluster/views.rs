@@ -102,6 +102,9 @@ impl Cluster {
             started_at_ms: saved.started_at_ms,
             standby: program.record.standbys.first().map(|&boot| self.name_of(boot)),
             standbys: program.record.standbys.iter().map(|&boot| self.name_of(boot)).collect(),
+            ready_standbys: (program.standbys().iter().filter(|it| it.is_ready()))
+                .map(|it| self.name_of(it.host))
+                .collect(),
             recovery: program.recovery,
             slow_replay: program.slow_replay.clone(),
             past: saved.past.clone(),

@@ -1,6 +1,6 @@
 //! The I/O that the state machine asks for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::ops::Range;
@@ -12,7 +12,9 @@ use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
-use driftwood_protocol::{Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term};
+use driftwood_protocol::{
+    Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term, is_superseded,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Finding, Job, Layers};
@@ -148,10 +150,7 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
             delete(store, &id.prefix(), |key| !id.is_console_key(key)).await?;
         }
         Job::Collect(id, Layers::Superseded(named)) => {
-            let named: BTreeSet<_> = named.iter().map(|layer| layer.key(*id)).collect();
-            let is_older = |key: &str| named.last().is_some_and(|newest| key < newest.as_str());
-            let is_unneeded = |key: &str| !id.is_console_key(key) && !named.contains(key);
-            delete(store, &id.prefix(), |key| is_older(key) && is_unneeded(key)).await?;
+            delete(store, &id.prefix(), |key| is_superseded(key, *id, named)).await?;
         }
         Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
         Job::DeleteMachineCode(module) => {

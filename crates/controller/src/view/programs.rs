@@ -89,6 +89,9 @@ pub struct Inspection {
     /// That one, and any others.
     #[serde(default)]
     pub standbys: Vec<String>,
+    /// Those of them that have all of it, and keep up.
+    #[serde(default)]
+    pub ready_standbys: Vec<String>,
     /// What it took to bring the running incarnation to life.
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, if that is what it waits for.

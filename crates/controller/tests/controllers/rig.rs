@@ -8,8 +8,9 @@ use driftwood_controller::{Config, Controller, Handle, Leadership, Policy, Store
 use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
-use driftwood_protocol::audit::Condition;
+use driftwood_protocol::audit::{Check, Condition, Findings, OwnCopy};
 use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
+use driftwood_protocol::holding::{Holding, Supply};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -148,9 +149,14 @@ fn answer(order: Order) -> Vec<Report> {
             let statuses = page.items.iter().map(|it| running(it.incarnation()));
             statuses.chain(page.is_last.then(|| Report::Leftovers(Vec::new()))).collect()
         }
-        Order::Audit(subject, objects) => {
-            let findings = objects.into_iter().map(|object| (object, Condition::Sound));
-            vec![Report::Audited(subject, findings.collect())]
+        Order::Hold(id, _) => {
+            let supply = Supply::Current(Default::default());
+            vec![Report::Holding(vec![(id, Holding { supply, reach: None, on_disk: None })])]
+        }
+        Order::Check(Check { ticket, subject, objects, .. }) => {
+            let conditions = objects.into_iter().map(|object| (object, Condition::Sound)).collect();
+            let (rewritten, own_copy) = (Vec::new(), OwnCopy::Verified);
+            vec![Report::Checked(Findings { ticket, subject, conditions, rewritten, own_copy })]
         }
         Order::Assign(it) => vec![running(it.incarnation())],
         Order::Modules(page) => vec![Report::Modules(page)],

@@ -20,6 +20,7 @@ mod ownership;
 mod part;
 mod peer;
 mod reading;
+mod scrub;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -138,7 +139,7 @@ impl Holders {
                 sleep(REPORT_GAP).await;
             }
         };
-        tokio::join!(review, report, self.run_jobs(), self.tend_disk()).0
+        tokio::join!(review, report, self.run_jobs(), self.tend_disk(), self.scrub()).0
     }
 
     /// Is the program's standby. See `Order::Hold`.

@@ -7,7 +7,7 @@ use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{Position, Span};
 use tokio::time::sleep;
 
-use crate::rig::{PROGRAM, Rig};
+use crate::rig::Rig;
 
 /// Moves a program whose user asks so many `questions` after the replica's only round. Returns how
 /// it was recovered.

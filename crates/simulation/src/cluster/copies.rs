@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use driftwood_checkpoint::{Cache, Disk};
 use driftwood_protocol::audit::Subject;
+use driftwood_protocol::{History, Layer, ProgramId};
 
 use super::Cluster;
+use super::chains::{Age, age_of_key, ends_of_chains};
 use crate::guest::BUILD;
 use crate::history::Impairment;
 use crate::stores::CacheDisk;
-use crate::world::{Host, chance, now, sleep, tally};
+use crate::world::{Host, chance, now, sleep, tally, violate};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
 const OUTAGE_STEP: Duration = Duration::from_secs(1);
@@ -34,7 +36,7 @@ impl Cluster {
     /// Corrupts or deletes many of an executor's files.
     pub fn damage_cache(&self, executor: Host) {
         let disk = self.cache_disk(executor);
-        for key in disk.keys().iter().filter(|it| self.objects.is_sound(it) && chance::one_in(2)) {
+        for key in disk.keys().iter().filter(|it| self.is_all_stored(it) && chance::one_in(2)) {
             tally("cached files damaged");
             self.expect_revocations(key);
             if chance::one_in(4) { disk.remove(key) } else { disk.corrupt(key) }
@@ -54,24 +56,98 @@ impl Cluster {
     fn expendable_objects(&self) -> Vec<String> {
         let mut keys = self.objects.keys("programs");
         keys.push(BUILD.hash.key());
-        keys.retain(|key| self.objects.is_sound(key) && !self.cached_copies(key).is_empty());
+        keys.retain(|key| self.objects.is_sound(key) && self.can_be_made_again(key));
         keys
     }
 
-    /// Who has a good copy on disk, and since when. One that is being deleted does not count, but one
-    /// whose executor is down does.
-    fn cached_copies(&self, key: &str) -> Vec<(Host, Duration)> {
-        let copy = |host| {
-            self.on(host, |computer| {
-                let cache = computer.cache.as_ref().filter(|_| computer.process.is_some());
-                let is_kept = cache.is_none_or(|cache: &Cache| cache.contains(key));
-                Some((host, computer.cache_disk.good_since(key).filter(|_| is_kept)?))
-            })
+    /// What the metadata store holds.
+    fn histories(&self) -> Vec<(ProgramId, History)> {
+        let history = |key: String| {
+            let Subject::Program(id) = Subject::of_key(&key)? else { return None };
+            Some((id, driftwood_controller::history_in_record(&self.metadata.value(&key)?)?))
         };
+        self.metadata.keys("programs").into_iter().filter_map(history).collect()
+    }
+
+    /// The layers of each checkpoint that is made of the program's, for a fork too.
+    fn checkpoints(&self, of: ProgramId) -> Vec<Vec<Layer>> {
+        let histories = self.histories();
+        let all = histories.iter().flat_map(|(id, history)| history.checkpoints_of(*id, of));
+        all.map(|it| it.layers.clone()).collect()
+    }
+
+    /// Whether the store has a good copy of all that the file at `key` may hold of a checkpoint.
+    fn is_all_stored(&self, key: &str) -> bool {
+        let Some(Subject::Program(program)) = Subject::of_key(key) else {
+            return self.objects.is_sound(key);
+        };
+        !self.objects.damaged_keys(&program.prefix()).iter().any(|key| self.may_be_needed(key))
+    }
+
+    /// Whether the object is named, or is newer than all that are.
+    fn may_be_needed(&self, key: &str) -> bool {
+        let Some(Subject::Program(program)) = Subject::of_key(key) else { return true };
+        let named =
+            Vec::from_iter(self.checkpoints(program).concat().iter().map(|it| it.key(program)));
+        named.iter().any(|it| it == key)
+            || (named.iter().all(|it| it.as_str() < key)
+                && self.histories().iter().any(|it| it.0 == program))
+    }
+
+    /// Whether some disk has each checkpoint that the object is, or may be about to be, part of.
+    fn can_be_made_again(&self, key: &str) -> bool {
+        let Some(Subject::Program(program)) = Subject::of_key(key) else {
+            return !self.cached_copies(key).is_empty();
+        };
+        let mut checkpoints = self.checkpoints(program);
+        checkpoints.retain(|layers| layers.iter().any(|it| it.key(program) == key));
+        let tops = checkpoints.iter().filter_map(|it| age_of_key(&it.last()?.key(program)));
+        let newest =
+            self.objects.keys(&program.prefix()).iter().filter_map(|it| age_of_key(it)).max();
+        age_of_key(key).is_some()
+            && tops.chain(newest).all(|top| !self.chains(program, |end| end == top).is_empty())
+    }
+
+    /// Who has on disk a good copy of the module, or a whole chain that goes as far as the layer, and since when.
+    fn cached_copies(&self, key: &str) -> Vec<(Host, Duration)> {
+        if let Some(Subject::Program(program)) = Subject::of_key(key) {
+            return self.chains(program, |end| Some(end) >= age_of_key(key));
+        }
+        let copy =
+            |host| Some((host, self.good_files(host, key).into_iter().find(|it| it.0 == key)?.1));
         self.all(Host::Executor).into_iter().filter_map(copy).collect()
     }
 
-    /// An owner or a standby keeps what it verifies, before others drop their copies. One that has no
+    fn chains(&self, program: ProgramId, is_end: impl Fn(Age) -> bool) -> Vec<(Host, Duration)> {
+        let chain = |host| {
+            let mut ends = ends_of_chains(&self.good_files(host, &program.prefix())).into_iter();
+            Some((host, ends.find(|(end, _)| is_end(*end))?.1))
+        };
+        self.all(Host::Executor).into_iter().filter_map(chain).collect()
+    }
+
+    /// With when each was written. One that is being deleted does not count, but one whose executor is down does.
+    fn good_files(&self, host: Host, prefix: &str) -> Vec<(String, Duration)> {
+        self.on(host, |computer| {
+            let cache = computer.cache.as_ref().filter(|_| computer.process.is_some());
+            let mut keys = computer.cache_disk.keys();
+            keys.retain(|key| {
+                key.starts_with(prefix) && cache.is_none_or(|it: &Cache| it.contains(key))
+            });
+            keys.into_iter()
+                .filter_map(|key| computer.cache_disk.good_since(&key).map(|since| (key, since)))
+                .collect()
+        })
+    }
+
+    fn is_in_latest(&self, key: &str) -> bool {
+        let has_it = |(id, history): &(ProgramId, History)| {
+            history.latest.checkpoint.layers.iter().any(|layer| layer.key(*id) == key)
+        };
+        self.histories().iter().any(has_it)
+    }
+
+    /// A holder verifies its own copy too, before others drop theirs. One that has no
     /// cache cannot, and the store's copy is then the only one by design. So where there is such an
     /// executor, damage between the two steps is undone before anybody can look again. If the store's
     /// copy was not verified after the others were made, or if the cluster has since tried to repair
@@ -91,10 +167,16 @@ impl Cluster {
         }
         let cluster = self.clone();
         tokio::spawn(async move {
-            while cluster.objects.is_damaged(&key) {
+            while cluster.objects.is_damaged(&key) && cluster.may_be_needed(&key) {
                 let copies = cluster.cached_copies(&key);
                 if copies.is_empty() {
-                    return cluster.objects.undo_due_damage();
+                    cluster.objects.undo_due_damage();
+                    if cluster.objects.is_damaged(&key) && cluster.is_in_latest(&key) {
+                        violate(format!(
+                            "lost redundancy: the last good copy of `{key}` was dropped"
+                        ));
+                    }
+                    return;
                 }
                 cluster.note_if_out_of_reach(&copies);
                 sleep(WATCH_EVERY).await;

@@ -1,6 +1,7 @@
 //! The machines, which are started, killed and started again.
 
 mod anchors;
+mod chains;
 mod copies;
 mod nodes;
 mod workers;

@@ -33,6 +33,10 @@ impl Metadata {
         let answer = self.service.call(move || work(table)).await;
         answer.unwrap_or_else(|| Err(Error::Unavailable("no answer".into())))
     }
+
+    pub fn value(&self, key: &str) -> Option<bytes::Bytes> {
+        Some(at_once(self.table.get(key)).ok()??.value)
+    }
 }
 
 #[async_trait]

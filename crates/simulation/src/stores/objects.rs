@@ -104,6 +104,10 @@ impl Objects {
         self.truth.lock().damaged.contains_key(key)
     }
 
+    pub fn damaged_keys(&self, prefix: &str) -> Vec<String> {
+        self.truth.lock().damaged.keys().filter(|key| key.starts_with(prefix)).cloned().collect()
+    }
+
     pub fn has_damage(&self) -> bool {
         !self.truth.lock().damaged.is_empty()
     }
@@ -129,7 +133,11 @@ impl Objects {
     /// A store that has damaged an object once may do so again, so some repairs are bad writes too.
     fn handle_written(&self, key: &str) {
         let mut truth = self.truth.lock();
-        let is_repair = truth.damaged.remove(key).is_some();
+        let capture = |key: &str| {
+            key.rsplit_once('-').filter(|_| key.contains("layer")).map(|it| it.0.to_owned())
+        };
+        let replaces = |old: &String| capture(old).is_some() && capture(old) == capture(key);
+        let is_repair = truth.damaged.remove(key).is_some() || truth.damaged.keys().any(replaces);
         truth.undo_when.remove(key);
         let is_new = truth.written.insert(key.to_owned());
         let is_new_layer = is_new && key.contains("layer");

@@ -1,343 +1,324 @@
 //! Sees to it that the checkpoint store has a good copy of all that histories and apps name.
 //!
 //! ```text
-//!   a listing, an executor's report ─▶ damaged ────┐          ┌─▶ sound or restored: drop the copy
-//!                                                  ├─▶ Audit ─┤
-//!   the scrub, a copy to be dropped ─▶ unverified ─┘          └─▶ no holder has it: Rebase, or wait
+//!   a listing, a failed read ─▶ damage ─┐                      ┌─▶ rewritten: the lineage adopts the new base
+//!                                       ├─▶ a case ─▶ Check ───┼─▶ sound: what has waited goes ahead
+//!   the scrub, a copy to drop ─▶ a wait ┘                      └─▶ neither, or no answer: ask the next executor
 //! ```
 //!
-//! Executors do the reading and writing. Only the damage is saved, since a new leader would take
-//! hours to find corruption again. Executors tell it what they are keeping.
-//!
-//! Unlike the leader's other parts, it works on the whole `Cluster`. It has no private state but its own, and it
-//! changes a program only by ending its incarnation, offering it to the placer, dropping its fallback, or
-//! warming its standby. Keep it to that.
+//! A repair is a layer under a new name, so any number of executors may be at work on one checkpoint, and an
+//! answer may take any time. Each answer is judged by itself, and counts only for what was known when it was asked for.
+//! Only damage is saved, since a new leader would take hours to find corruption again.
 //!
 //! No program is ended because its layers cannot be found. A disk that is not mounted looks just like
 //! one that has lost them, so the program waits until they turn up or an operator stops it.
 
-mod hedges;
-mod object_states;
+mod case;
+mod facts;
+mod listing;
 mod problems;
-mod repair;
-mod schedule;
-mod search;
+mod scrub;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::{Boot, Checkpoint, ModuleHash, Position, ProgramId};
+use driftwood_protocol::audit::{Check, Condition, Findings, Object, Subject, Ticket};
+use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, ProgramId, Term};
 
-use self::hedges::Hedging;
-use self::object_states::ObjectStates;
-use self::schedule::Schedule;
-use super::Cluster;
-use super::fleet::Executor;
-use super::fleet::Program;
-use crate::records::Key;
-use crate::view::Ending;
+use self::case::Case;
+pub use self::case::Wait;
+pub use self::facts::Facts;
+use self::listing::Listings;
+use self::scrub::Scrub;
+use super::TICK;
 
-/// Each audit holds one object in memory, and competes with restores for the store.
-const AUDITS_PER_EXECUTOR_MAX: usize = 2;
+/// Each check holds one object in memory, and competes with restores for the store.
+const CHECKS_PER_EXECUTOR_MAX: usize = 4;
+const CASES_PER_TICK: usize = 256;
+/// The next executor is asked too once a check has taken this long, and a second more for each so many bytes.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_BYTES_PER_S: u64 = 8 << 20;
 
 pub struct Audit {
-    tasks: BTreeMap<Subject, AuditTask>,
-    /// When to look at each that awaits no answer.
+    cases: BTreeMap<Subject, Case>,
+    /// When to look at each.
     due: BTreeSet<(Duration, Subject)>,
-    /// The unanswered audits of each executor. An executor appears here only once it has reported
-    /// its `Leftovers`.
-    asked: BTreeMap<Boot, BTreeMap<Subject, Question>>,
+    /// Each executor's unanswered checks, and when they are overdue. It is asked only once it has reported its `Leftovers`.
+    checks: BTreeMap<Boot, BTreeMap<Subject, (Ticket, Duration)>>,
+    /// That of the last check, and who got it.
+    ticket: Ticket,
+    asked_last: Boot,
     /// Retiring executors whose modules are, or have been, being verified.
     retiring: BTreeSet<Boot>,
-    schedule: Schedule,
-    /// What the scrub is waiting for, and until when.
-    scrubbing: BTreeMap<Subject, Duration>,
-    /// How many objects have been repaired since the store was last whole, unless it is now.
-    repaired: Option<usize>,
+    listings: Listings,
+    scrub: Scrub,
+    /// The subjects with damage, and how many objects have been repaired since there were none.
+    damaged: BTreeSet<Subject>,
+    repaired: usize,
+    decisions: VecDeque<Decision>,
 }
 
-struct Question {
-    asked_at: Duration,
-    is_hedge: bool,
-}
-
-/// The audit of one subject, and whatever waits for its result.
-#[derive(Default)]
-struct AuditTask {
-    states: ObjectStates,
-    /// The damaged objects that the metadata store knows of, or is about to.
-    recorded: Vec<Object>,
-    due_at: Option<Duration>,
-    /// Whom to ask first, because its own copies are to be scrubbed.
-    first: Option<Boot>,
-    /// Whether the last to be asked has been a [keeper](Cluster::keepers) ever since.
-    has_asked_keeper: bool,
-    /// Its owner has asked to drop the fallback, which would leave only this checkpoint.
-    dropping_fallback: Option<(Incarnation, Checkpoint)>,
-    /// Why the program could not be restored. It has no owner meanwhile.
-    unrestorable: Option<String>,
-    has_retried_fallback: bool,
-    hedging: Hedging,
+pub enum Decision {
+    Check(Boot, Check),
+    List(Vec<Object>),
+    SaveDamage(Subject),
+    /// Something that has happened to the store.
+    Announce(String),
+    /// No executor can write the program's latest checkpoint again, so its owner must store another without this layer.
+    Rebase(ProgramId, Layer),
+    /// What has waited for the program's layers may go ahead.
+    Proceed(ProgramId, Wait),
 }
 
 impl Audit {
-    pub fn new(now: Duration, scrubbed: Option<Subject>) -> Self {
+    /// If the scrub begins at a random program, leaders whose terms are shorter than a pass cover all between them.
+    pub fn new(now: Duration, term: Term, scrubbed: Option<Subject>) -> Self {
         Self {
-            tasks: BTreeMap::new(),
+            cases: BTreeMap::new(),
             due: BTreeSet::new(),
-            asked: BTreeMap::new(),
+            checks: BTreeMap::new(),
+            ticket: Ticket(term.0 << 40),
+            asked_last: Boot(0),
             retiring: BTreeSet::new(),
-            schedule: Schedule::new(now, scrubbed),
-            scrubbing: BTreeMap::new(),
-            repaired: None,
+            listings: Listings::new(now),
+            scrub: Scrub::new(now, scrubbed),
+            damaged: BTreeSet::new(),
+            repaired: 0,
+            decisions: VecDeque::new(),
         }
     }
 
-    /// The task for `subject`, created if there is none, and due no later than `at`.
-    fn open(&mut self, subject: Subject, at: Duration) -> &mut AuditTask {
-        let task = self.tasks.entry(subject.clone()).or_default();
-        if task.due_at.is_none_or(|due_at| at < due_at) {
-            if let Some(later) = task.due_at.replace(at) {
-                self.due.remove(&(later, subject.clone()));
-            }
-            self.due.insert((at, subject));
-        }
-        task
-    }
-
-    /// The store has gone back in time, so it may lack anything.
-    pub fn handle_setback(&mut self) {
-        self.schedule.handle_setback();
-    }
-
-    /// Makes the task for a subject that has changed due now, if there is one.
-    pub fn reconsider(&mut self, subject: Subject, now: Duration) {
-        if self.tasks.contains_key(&subject) {
-            self.open(subject, now);
-        }
-    }
-
-    /// `executor` has reconnected or gone, so its audits will not be answered, and it must report
-    /// its `Leftovers` again.
-    pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
-        for subject in self.asked.remove(&executor).unwrap_or_default().into_keys() {
-            self.open(subject, now).states.handle_hang_up(executor);
-        }
-    }
-
-    pub fn handle_eviction(&mut self, executor: Boot, now: Duration) {
-        self.handle_hang_up(executor, now);
-        self.tasks.values_mut().for_each(|it| it.states.handle_eviction(executor));
-        self.retiring.remove(&executor);
-    }
-
-    /// When the audit was ordered that `executor` must answer before it is asked about `subject`.
-    fn busy_since(&self, executor: Boot, subject: &Subject) -> Option<Duration> {
-        let asked = self.asked.get(&executor)?;
-        let newest = asked.values().map(|it| it.asked_at).max();
-        let own = asked.get(subject).map(|it| it.asked_at);
-        own.or(newest.filter(|_| asked.len() >= AUDITS_PER_EXECUTOR_MAX))
+    pub fn poll_decision(&mut self) -> Option<Decision> {
+        self.decisions.pop_front()
     }
 
     /// Whether a retiring executor's disk holds nothing that the store may lack.
     pub fn can_do_without(&self, executor: Boot) -> bool {
-        self.asked.contains_key(&executor)
+        self.checks.contains_key(&executor)
             && self.retiring.contains(&executor)
-            && !self.tasks.values().any(|it| it.states.former_holders().contains(&executor))
+            && !self.cases.values().any(|it| it.has(Wait::Discard(executor)))
     }
 
     /// Whether the store is known to lack a good copy of some layer of `checkpoint`.
     pub fn is_damaged(&self, id: ProgramId, checkpoint: &Checkpoint) -> bool {
-        let task = self.tasks.get(&Subject::Program(id));
-        let mut damaged = task.into_iter().flat_map(|it| it.states.damaged());
+        let mut damaged = self.damage(&Subject::Program(id));
         damaged.any(|it| matches!(it, Object::Layer(_, layer) if checkpoint.layers.contains(layer)))
     }
 
-    /// Whether neither the store nor `executor` has a good copy of `object`.
-    pub fn is_lacked_by(&self, executor: Boot, object: &Object) -> bool {
-        self.tasks.get(&object.subject()).is_some_and(|it| it.states.is_lacked_by(executor, object))
-    }
-
-    /// What the metadata store should hold for `subject`.
-    pub fn damage_record(&self, subject: &Subject) -> Option<&Vec<Object>> {
-        self.tasks.get(subject).map(|task| &task.recorded).filter(|it| !it.is_empty())
+    pub fn damage(&self, subject: &Subject) -> impl Iterator<Item = &Object> + use<'_> {
+        self.cases.get(subject).into_iter().flat_map(Case::damage)
     }
 
     pub fn lacks_module(&self, module: &ModuleHash) -> bool {
-        let task = self.tasks.get(&Subject::Module(module.clone()));
-        task.is_some_and(|it| it.states.is_damaged())
+        self.damaged.contains(&Subject::Module(module.clone()))
     }
 }
 
-impl Cluster {
-    pub(super) fn audit_store(&mut self) {
-        if self.knows_node_states() {
-            self.list_store();
-            self.scrub_store();
-            self.verify_modules_of_the_retiring();
-            self.advance_audit_tasks();
+/// What it is told.
+impl Audit {
+    /// The store has gone back in time, so it may lack anything.
+    pub fn handle_setback(&mut self) {
+        self.listings.handle_setback();
+    }
+
+    /// What `subject` names has changed.
+    pub fn reconsider(&mut self, subject: Subject, now: Duration) {
+        if self.cases.contains_key(&subject) {
+            self.open(subject, now).hasten();
         }
     }
 
-    /// Takes over the objects of one subject that an earlier leader knew to be damaged.
-    pub(super) fn inherit_damage(&mut self, objects: Vec<Object>) {
-        let Some(subject) = objects.first().map(Object::subject) else { return };
-        self.handle_damaged(&objects);
-        self.audit.open(subject, self.now).recorded = objects;
-    }
-
-    fn save_damage(&mut self, subject: &Subject) {
-        let Some(task) = self.audit.tasks.get_mut(subject) else { return };
-        if !task.states.damaged().eq(&task.recorded) {
-            task.recorded = task.states.damaged().cloned().collect();
-            self.unsaved.routinely(Key::Damage(subject.clone()));
+    /// `executor` has reconnected or gone, so its checks will not be answered.
+    pub fn handle_hang_up(&mut self, executor: Boot, now: Duration) {
+        for subject in self.checks.remove(&executor).unwrap_or_default().into_keys() {
+            self.open(subject, now).handle_hang_up(executor);
         }
     }
 
-    /// The objects of `subject` that the metadata store names, or is about to, even if only for a fork.
-    pub(super) fn named(&self, subject: &Subject) -> BTreeSet<Object> {
-        match subject {
-            Subject::Module(module) => {
-                let named = self.apps.modules().get_key_value(module);
-                named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
-            }
-            Subject::Program(id) => {
-                let records = self.fleet.program(*id).into_iter().flat_map(Program::records);
-                let mut layers = self.forks.inherited_layers(*id, &self.fleet).unwrap_or_default();
-                layers.extend(records.flat_map(|record| record.history.layers()));
-                layers.into_iter().map(|layer| Object::Layer(*id, layer)).collect()
-            }
+    /// `executor` has said what its disk holds.
+    pub fn handle_inventory(&mut self, executor: Boot, facts: &Facts) {
+        self.checks.entry(executor).or_default();
+        self.advance_due(facts);
+    }
+
+    /// Has `wait` go ahead once a check that is ordered from now on allows it.
+    pub fn wait(&mut self, subject: Subject, wait: Wait, now: Duration) {
+        let ticket = self.ticket;
+        self.open(subject, now).add(wait, ticket);
+    }
+
+    pub fn is_waiting(&self, id: ProgramId, wait: Wait) -> bool {
+        self.cases.get(&Subject::Program(id)).is_some_and(|it| it.has(wait))
+    }
+
+    /// It may have been deleted because nothing names it now.
+    pub fn handle_damage(&mut self, object: Object, facts: &Facts) {
+        let (subject, ticket) = (object.subject(), self.ticket);
+        if facts.named(&subject).contains(&object)
+            && self.open(subject.clone(), facts.now).handle_damage(object, ticket)
+        {
+            self.note_damage(subject);
         }
     }
 
-    /// The executors that may have copies of `subject`'s objects.
-    fn holders(&self, subject: &Subject) -> Vec<Boot> {
-        let task = self.audit.tasks.get(subject);
-        // Files outlast the duty for which they were kept, so a search for a program that waits is wide.
-        let is_waited_for = |id| {
-            task.is_some_and(|it| it.states.is_damaged())
-                && self.dependants(id).any(|it| self.is_unrestorable(it.spec.id))
-        };
-        let mut holders: Vec<_> = match *subject {
-            Subject::Program(id) if !is_waited_for(id) => {
-                let records = self.dependants(id).map(|program| &program.record);
-                let keepers = records.flat_map(|it| it.holders());
-                keepers
-                    .chain(task.into_iter().flat_map(|it| it.states.former_holders().clone()))
-                    .collect()
-            }
-            _ => self.fleet.executors().keys().copied().collect(),
-        };
-        holders.retain(|boot| {
-            self.fleet.executors().get(boot).is_some_and(|it| it.eviction.is_none())
-        });
-        holders
+    /// The answer to [`Decision::List`], unless the store gave none.
+    pub fn handle_missing(&mut self, missing: Option<Vec<Object>>, facts: &Facts) {
+        self.listings.handle_listed(missing);
+        self.listings.poll_missing().into_iter().for_each(|it| self.handle_damage(it, facts));
     }
 
-    /// A program's owner and standby, as far as they can audit. Each has its own copy of what it finds
-    /// sound, in memory or on disk, so only their word lets other executors drop theirs.
-    fn keepers(&self, subject: &Subject) -> Vec<Boot> {
-        let record = self.program_of(subject).map(|program| &program.record);
-        let keepers = record.into_iter().flat_map(|it| it.holders());
-        let is_able = |it: &Executor| it.presence.is_responsive() && !it.is_cut_off;
-        keepers.filter(|boot| self.fleet.executors().get(boot).is_some_and(is_able)).collect()
-    }
-
-    fn program_of(&self, subject: &Subject) -> Option<&Program> {
-        let Subject::Program(id) = subject else { return None };
-        self.fleet.program(*id)
-    }
-
-    /// Those of a program and its forks whose histories name a layer of it that is damaged.
-    fn harmed(&self, id: ProgramId) -> impl Iterator<Item = &Program> {
-        self.dependants(id).filter(move |program| {
-            let mut histories = program.records().map(|record| &record.history);
-            histories.any(|history| match program.spec.id == id {
-                true => history.lineages().any(|it| self.audit.is_damaged(id, &it.checkpoint)),
-                false => {
-                    history.parent().is_some_and(|it| self.audit.is_damaged(id, &it.checkpoint))
+    /// Call it once the lineages have adopted what was rewritten.
+    pub fn handle_findings(&mut self, executor: Boot, findings: &Findings, facts: &Facts) {
+        let Findings { ticket, subject, conditions, .. } = findings;
+        let Some(checks) = self.checks.get_mut(&executor) else { return };
+        // An answer to an earlier connection's question may be of any age.
+        if checks.extract_if(.., |of, (asked, _)| (of, &*asked) == (subject, ticket)).count() == 0 {
+            return;
+        }
+        for (object, condition) in conditions {
+            match condition {
+                Condition::Damaged => self.handle_damage(object.clone(), facts),
+                Condition::Restored if !self.damaged.contains(subject) => {
+                    self.note_damage(subject.clone());
+                    self.note_repairs(subject, 1);
                 }
-            })
-        })
-    }
-
-    /// The layers of another program that a fork without a checkpoint of its own begins with.
-    fn parents_layers(&self, id: ProgramId) -> Vec<Object> {
-        let parent = self.fleet.program(id).and_then(|it| it.record.history.latest.parent.as_ref());
-        let layers =
-            parent.iter().flat_map(|it| it.checkpoint.layers.iter().map(|layer| (it.id, *layer)));
-        layers.map(|(parent, layer)| Object::Layer(parent, layer)).collect()
-    }
-
-    /// `executor` no longer needs its copies of `subject`. It may delete them once a keeper has
-    /// verified the store's.
-    pub(super) fn discard_once_verified(&mut self, executor: Boot, subject: Subject) {
-        if self.fleet.executor(executor).is_some_and(|it| it.eviction.is_none()) {
-            let named = self.named(&subject).into_iter().collect();
-            let task = self.audit.open(subject, self.now);
-            task.has_asked_keeper &= task.states.awaited() != Some(executor);
-            task.states.handle_former_holder(executor, named);
-        }
-    }
-
-    pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
-        self.audit.asked.entry(executor).or_default();
-        for id in programs {
-            let (it, subject) = (&self.fleet.executors()[&executor], Subject::Program(id));
-            let has_duty = it.assigned().contains(&id) || it.standing_by().contains(&id);
-            let task = self.audit.tasks.get(&subject);
-            let is_known = task.is_some_and(|it| it.states.former_holders().contains(&executor));
-            // What an unreadable record names is unknown, so it cannot be verified.
-            let may_be_unreadable = !self.unreadable.is_empty() && !self.fleet.contains(id);
-            if !(has_duty || is_known || may_be_unreadable) {
-                self.discard_once_verified(executor, subject);
+                _ => {}
             }
         }
-        self.verify_modules_of_the_retiring();
-        self.advance_audit_tasks();
+        let case = self.open(subject.clone(), facts.now);
+        let repaired = case.handle_findings(executor, findings, facts);
+        let over = case.poll_over(executor, findings, facts);
+        self.note_repairs(subject, repaired);
+        self.proceed(subject, over);
+        self.advance(subject, facts);
     }
 
-    fn verify_modules_of_the_retiring(&mut self) {
-        let retiring = self.fleet.executors().iter().filter(|(_, it)| it.is_retiring());
-        let retiring: BTreeSet<_> = retiring.map(|(&boot, _)| boot).collect();
-        for executor in &retiring - &self.audit.retiring {
-            for module in self.apps.modules().keys().cloned().collect::<Vec<_>>() {
-                self.discard_once_verified(executor, Subject::Module(module));
+    pub fn handle_tick(&mut self, facts: &Facts) {
+        self.decisions.extend(self.listings.poll(facts).map(Decision::List));
+        self.listings.poll_missing().into_iter().for_each(|it| self.handle_damage(it, facts));
+        let is_unread = |it: &Subject| self.cases.get(it).is_some_and(|it| it.has(Wait::Scrub));
+        for subject in self.scrub.poll(facts, is_unread) {
+            self.wait(subject, Wait::Scrub, facts.now);
+        }
+        self.advance_due(facts);
+    }
+
+    fn advance_due(&mut self, facts: &Facts) {
+        let retiring = facts.fleet.executors().values().filter(|it| it.is_retiring());
+        let retiring = BTreeSet::from_iter(retiring.map(|it| it.boot));
+        for executor in &retiring - &self.retiring {
+            for module in facts.apps.modules().keys() {
+                self.wait(Subject::Module(module.clone()), Wait::Discard(executor), facts.now);
             }
         }
-        self.audit.retiring = retiring;
-    }
-
-    /// The fallback is dropped once the layers that replace its part of the journal are verified.
-    pub(super) fn handle_drop_fallback(&mut self, incarnation: Incarnation) {
-        let id = incarnation.program;
-        let history = &self.fleet.program(id).expect("it exists").record.history;
-        let shared = history.fallback.as_ref().map(|fallback| &fallback.checkpoint.layers);
-        let latest = &history.latest.checkpoint;
-        let new = latest.layers.iter().filter(|it| shared.is_some_and(|old| !old.contains(it)));
-        let task = self.audit.open(Subject::Program(id), self.now);
-        task.states.verify(new.map(|layer| Object::Layer(id, *layer)));
-        task.dropping_fallback = Some((incarnation, latest.clone()));
-    }
-
-    /// The program waits, without an owner, until its layers are repaired.
-    pub(super) fn handle_unrestorable(&mut self, id: ProgramId, at: Position, why: String) {
-        let owner = self.fleet.program(id).expect("it exists").record.owner();
-        self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        if self.fleet.program(id).expect("it exists").record.stopping {
-            return self.reassign(id, owner);
+        self.retiring = retiring;
+        let due = self.due.iter().take_while(|(at, _)| *at <= facts.now).take(CASES_PER_TICK);
+        for subject in Vec::from_iter(due.map(|(_, subject)| subject.clone())) {
+            self.advance(&subject, facts);
         }
-        // The audit may find nothing wrong, time after time.
-        self.fleet.change(id, |program| program.back_off(self.now));
-        let subject = Subject::Program(id);
-        let named = self.named(&subject);
-        let task = self.audit.open(subject, self.now);
-        task.states.verify(named);
-        task.unrestorable = Some(why);
-        for layer in self.parents_layers(id) {
-            self.audit.open(layer.subject(), self.now).states.verify([layer]);
+    }
+}
+
+impl Audit {
+    /// The case for `subject`, opened if there is none, and due no later than `at`.
+    fn open(&mut self, subject: Subject, at: Duration) -> &mut Case {
+        let case = self.cases.entry(subject.clone()).or_default();
+        if case.due_at.is_none_or(|due_at| at < due_at) {
+            if let Some(later) = case.due_at.replace(at) {
+                self.due.remove(&(later, subject.clone()));
+            }
+            self.due.insert((at, subject));
+        }
+        case
+    }
+
+    /// Closes the case, or asks the next executor if it is time to.
+    fn advance(&mut self, subject: &Subject, facts: &Facts) {
+        let Some(mut case) = self.cases.remove(subject) else { return };
+        case.due_at.take().map(|at| self.due.remove(&(at, subject.clone())));
+        let (replaced, needless) = case.prune(subject, facts);
+        if let Some(at) = case.is_open().then(|| self.ask_next(&mut case, subject, facts)) {
+            self.cases.insert(subject.clone(), case);
+            self.open(subject.clone(), at);
+        }
+        self.note_repairs(subject, replaced);
+        self.proceed(subject, needless);
+    }
+
+    /// Returns when to look again.
+    fn ask_next(&mut self, case: &mut Case, subject: &Subject, facts: &Facts) -> Duration {
+        let now = facts.now;
+        if let Some(until) = case.rests_until(subject, facts) {
+            return until;
+        }
+        let is_free = |it: &Boot| {
+            self.checks[it].len() < CHECKS_PER_EXECUTOR_MAX
+                && !self.checks[it].contains_key(subject)
+        };
+        // One that is overdue may have a disk that hangs, and is passed over.
+        let is_worth_waiting_for = |it: &Boot| {
+            let mut awaited =
+                self.checks[it].iter().filter(|(_, (_, overdue_at))| now < *overdue_at);
+            awaited.any(|(of, _)| of == subject || !self.checks[it].contains_key(subject))
+        };
+        let may_ask = |it: &Boot| {
+            self.checks.contains_key(it) && facts.is_responsive(*it) && !case.has_asked(*it)
+        };
+        let mut askable = case.holders(subject, facts);
+        askable.retain(|it| may_ask(it) && (is_free(it) || is_worth_waiting_for(it)));
+        // Others take turns.
+        let others =
+            self.checks.range(Boot(self.asked_last.0.wrapping_add(1))..).chain(&self.checks);
+        let may_ask_others = askable.is_empty() && case.wants_others(subject, facts);
+        let others = others.take(if may_ask_others { self.checks.len() } else { 0 });
+        let mut all = askable.iter().copied().chain(others.map(|(it, _)| *it).filter(may_ask));
+        let Some(executor) = all.clone().find(is_free) else {
+            if all.any(|it| is_worth_waiting_for(&it)) {
+                return now + TICK;
+            }
+            let lost = case.lost_by_owner(subject, facts);
+            self.decisions.extend(lost.map(|(id, layer)| Decision::Rebase(id, layer)));
+            return case.handle_all_asked(now);
+        };
+        (self.ticket, self.asked_last) = (Ticket(self.ticket.0 + 1), executor);
+        let check = case.check(self.ticket, subject, facts);
+        let bytes = facts::total_bytes(&check.objects);
+        let overdue_at = now + PATIENCE + Duration::from_secs(bytes / PATIENCE_BYTES_PER_S);
+        case.handle_asked(executor, self.ticket, overdue_at);
+        self.checks.entry(executor).or_default().insert(subject.clone(), (self.ticket, overdue_at));
+        self.decisions.push_back(Decision::Check(executor, check));
+        overdue_at
+    }
+
+    fn proceed(&mut self, subject: &Subject, waits: Vec<Wait>) {
+        if let &Subject::Program(id) = subject {
+            self.decisions.extend(waits.into_iter().map(|wait| Decision::Proceed(id, wait)));
+        }
+    }
+
+    /// One event covers all damage until everything is repaired, since every program may be affected.
+    fn note_damage(&mut self, subject: Subject) {
+        self.listings.handle_damage();
+        if self.damaged.is_empty() {
+            self.decisions.push_back(Decision::Announce("has lost or corrupted objects".into()));
+        }
+        self.damaged.insert(subject.clone());
+        self.decisions.push_back(Decision::SaveDamage(subject));
+    }
+
+    fn note_repairs(&mut self, subject: &Subject, count: usize) {
+        if count == 0 {
+            return;
+        }
+        self.repaired += count;
+        self.decisions.push_back(Decision::SaveDamage(subject.clone()));
+        if self.damage(subject).next().is_none()
+            && self.damaged.remove(subject)
+            && self.damaged.is_empty()
+        {
+            let repaired = problems::count(std::mem::take(&mut self.repaired), "object");
+            let text = format!("is whole again: {repaired} restored or replaced");
+            self.decisions.push_back(Decision::Announce(text));
         }
     }
 }

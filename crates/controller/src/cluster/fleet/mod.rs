@@ -36,7 +36,7 @@ use self::packed::Packed;
 pub use self::program::{Activity, Deferred, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
-pub use self::standbys::{Holding, Standby};
+pub use self::standbys::{Readiness, Standby};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
 use crate::view::Cause;
 

@@ -159,6 +159,14 @@ impl Program {
             && !self.record.stopping
     }
 
+    /// Whether it could not be restored, and has been neither stopped nor offered to an executor since.
+    pub fn awaits_repair(&self) -> bool {
+        self.record.owner().is_none()
+            && self.record.outcome.is_none()
+            && self.record.long_sleep.is_none()
+            && self.needs_owner_at.is_none()
+    }
+
     pub fn is_movable(&self) -> bool {
         self.is_live()
             && self.replica.is_none()

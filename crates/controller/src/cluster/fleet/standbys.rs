@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
+use driftwood_protocol::holding::{Holding, Supply};
+use driftwood_protocol::{Boot, Layer};
 
 use super::{Executor, Fleet, Program};
 
@@ -13,26 +14,41 @@ pub const STANDBYS_MAX: usize = 3;
 const SECOND_KEPT_FOR: Duration = Duration::from_secs(600);
 /// An executor finds out that it has no room only by trying, so it is rarely asked again.
 const FAILURE_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+const ORPHANED_FOR: Duration = Duration::from_secs(2);
 
-/// How much of a program a holder has, worst first.
+/// How soon a standby could take its program over, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Holding {
+pub enum Readiness {
+    /// It has no room for the program.
     Unable,
+    /// It would need the store.
     Seeding,
+    /// An earlier leader appointed it, and it has not reported to this one.
+    Unknown,
+    /// It has the stored checkpoint at least, but is not keeping up with the owner.
+    Behind,
     Ready,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Standby {
     pub host: Boot,
-    pub holding: Holding,
+    pub readiness: Readiness,
+    /// Whether an owner is in touch with it. If not, it must be told of each checkpoint.
+    pub is_fed: bool,
     /// When it was appointed, or last stopped being ready.
     pub since: Duration,
 }
 
 impl Standby {
     pub fn is_ready(&self) -> bool {
-        self.holding == Holding::Ready
+        self.readiness == Readiness::Ready
+    }
+
+    /// Of two standbys whose owner has just died, the one that says so first is no worse for that.
+    pub fn readiness_as_heir(&self, now: Duration) -> Readiness {
+        let is_orphan = self.readiness == Readiness::Behind && !self.is_fed;
+        if is_orphan && now < self.since + ORPHANED_FOR { Readiness::Ready } else { self.readiness }
     }
 }
 
@@ -73,10 +89,9 @@ impl Program {
     }
 
     /// Adds a standby after the others, if there is a place for it.
-    pub fn appoint(&mut self, host: Boot, now: Duration) {
+    pub fn appoint(&mut self, host: Boot, readiness: Readiness, now: Duration) {
         if self.standbys().len() < STANDBYS_MAX && !self.record.standbys.contains(&host) {
-            let holding = if self.has_layers() { Holding::Seeding } else { Holding::Ready };
-            self.standbys.appointed.push(Standby { host, holding, since: now });
+            self.standbys.appointed.push(Standby { host, readiness, is_fed: false, since: now });
             self.record.standbys.push(host);
         }
     }
@@ -92,11 +107,40 @@ impl Program {
         self.record.standbys.swap(0, 1);
     }
 
-    pub fn handle_holding(&mut self, host: Boot, holding: Holding, now: Duration) {
+    /// `can_be_fed` is false for a standby that takes no calls, for which a checkpoint is all that there is.
+    pub fn handle_holding(
+        &mut self,
+        host: Boot,
+        holding: Holding,
+        can_be_fed: bool,
+        now: Duration,
+    ) {
+        let stored = self.record.history.latest.checkpoint.layers.last().map(Layer::moment);
+        let readiness = match holding.supply {
+            Supply::Current(_) => Readiness::Ready,
+            Supply::NoRoom => Readiness::Unable,
+            _ if holding.reach < stored => Readiness::Seeding,
+            Supply::Unfed if !can_be_fed || self.record.outcome.is_some() => Readiness::Ready,
+            Supply::Unfed | Supply::Seeding(_) if holding.reach.is_none() => Readiness::Seeding,
+            Supply::Unfed | Supply::Seeding(_) => Readiness::Behind,
+        };
+        self.set_readiness(host, readiness, holding.supply != Supply::Unfed, now);
+    }
+
+    pub fn set_readiness(&mut self, host: Boot, readiness: Readiness, is_fed: bool, now: Duration) {
         for standby in self.standbys.appointed.iter_mut().filter(|it| it.host == host) {
-            standby.since = if standby.is_ready() { now } else { standby.since };
-            standby.holding = holding;
+            let since = if matches!(standby.readiness, Readiness::Ready | Readiness::Unknown) {
+                now
+            } else {
+                standby.since
+            };
+            *standby = Standby { host, readiness, is_fed, since };
         }
+    }
+
+    /// Nobody could have fed its standbys until now.
+    pub fn renew_patience(&mut self, now: Duration) {
+        self.standbys.appointed.iter_mut().for_each(|it| it.since = now);
     }
 
     pub fn note_failed_standby(&mut self, host: Boot, now: Duration) {

@@ -16,7 +16,7 @@ impl<'a> Case<'a> {
         let standbys = self.source.into_iter().flat_map(|it| self.fleet.standbys_of(it));
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
         standbys.sort_by_key(|(host, standby)| {
-            (Reverse(standby.holding), host.fitness(), host.strain.is_lagging())
+            (Reverse(standby.readiness_as_heir(self.now)), host.fitness(), host.strain.is_lagging())
         });
         replica.into_iter().chain(standbys.into_iter().map(|(host, _)| host))
     }

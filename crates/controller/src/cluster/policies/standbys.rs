@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use driftwood_protocol::{Boot, ProgramId};
 
-use crate::cluster::fleet::{Executor, Exposure, Fitness, Fleet, Holding, Program, Standby};
+use crate::cluster::fleet::{Executor, Exposure, Fitness, Fleet, Program, Readiness, Standby};
 use crate::cluster::placer::{Duty, Needs, Wish};
 
 /// These bound one tick's work, to a few milliseconds. Executors pace the seeding themselves.
@@ -124,10 +124,14 @@ impl<'a> Holders<'a> {
     }
 
     fn has_failed(&self, it: &Standby) -> bool {
-        // A follower has known of it for long, but has heard no report.
-        let since =
-            self.fleet.executor(it.host).map_or(it.since, |host| it.since.max(host.joined_at));
-        it.holding == Holding::Unable || (!it.is_ready() && self.now >= since + PATIENCE)
+        let can_catch_up = self.program.is_live() || self.program.record.outcome.is_some();
+        match it.readiness {
+            Readiness::Unable => true,
+            Readiness::Seeding | Readiness::Behind => {
+                can_catch_up && self.now >= it.since + PATIENCE
+            }
+            Readiness::Unknown | Readiness::Ready => false,
+        }
     }
 
     fn is_any_awaited(&self) -> bool {
@@ -154,7 +158,7 @@ impl<'a> Holders<'a> {
             let left = std::cmp::Reverse(self.exposure(host.boot, None));
             // Where a standby stands is worth nothing until it has the program.
             let place = it.is_ready().then(|| (host.holdings() > self.fleet.holdings_max(), left));
-            (is_leaving(host), !it.is_ready(), place)
+            (is_leaving(host), it.readiness < Readiness::Behind, !it.is_ready(), place)
         })
     }
 
@@ -175,8 +179,15 @@ impl<'a> Holders<'a> {
         };
         let flaws = |(host, it): (&Executor, &Standby), more| {
             let share = owner.share_of(host.boot) + more;
-            (!it.is_ready(), is_leaving(host), host.site == owner.site, share)
+            (
+                it.readiness_as_heir(self.now) < Readiness::Ready,
+                is_leaving(host),
+                host.site == owner.site,
+                share,
+            )
         };
-        second.1.is_ready() && flaws(second, 1) < flaws(first, 0)
+        second.1.is_ready()
+            && first.1.readiness != Readiness::Unknown
+            && flaws(second, 1) < flaws(first, 0)
     }
 }

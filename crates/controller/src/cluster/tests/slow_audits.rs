@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use driftwood_protocol::audit::{Condition, Object, Subject};
+use driftwood_protocol::audit::{Check, Condition, Findings, Object, Subject};
 use driftwood_protocol::control::{Order, Report};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -19,8 +19,8 @@ pub const NEVER: Duration = Duration::from_secs(1 << 30);
 pub struct SlowAudit {
     pub executor: String,
     pub subject: Subject,
-    objects: Vec<Object>,
-    findings: Vec<(Object, Condition)>,
+    check: Option<Check>,
+    findings: Option<Findings>,
     pub look_at: Duration,
     pub answer_at: Duration,
     asked_after: usize,
@@ -62,15 +62,15 @@ impl Auditors {
         while world.now < until {
             for (name, node) in &mut world.nodes {
                 for order in node.received.drain(..) {
-                    let Order::Audit(subject, objects) = order else { continue };
+                    let Order::Check(check) = order else { continue };
                     let (to_look, to_answer) = delays(name);
                     let (executor, look_at) = (name.clone(), world.now + to_look);
-                    let (findings, answer_at) = (Vec::new(), look_at + to_answer);
+                    let (findings, answer_at) = (None, look_at + to_answer);
                     let asked_after = self.heard.len();
                     let audit = SlowAudit {
                         executor,
-                        subject,
-                        objects,
+                        subject: check.subject.clone(),
+                        check: Some(check),
                         findings,
                         look_at,
                         answer_at,
@@ -82,39 +82,26 @@ impl Auditors {
             }
             let now = world.now;
             for audit in self.under_way.iter_mut().filter(|it| it.look_at <= now) {
-                for object in audit.objects.drain(..) {
-                    let condition = look(world, &audit.executor, &object);
-                    audit.findings.push((object, condition));
+                if let Some(check) = audit.check.take() {
+                    let node = world.nodes.get_mut(&audit.executor).unwrap();
+                    audit.findings = Some(node.check(check, Some(&mut world.damaged)));
                 }
             }
             for audit in Vec::from_iter(self.under_way.extract_if(.., |it| it.answer_at <= now)) {
-                for (object, condition) in audit.findings.iter().cloned() {
+                let findings = audit.findings.unwrap();
+                let read_back = findings.rewritten.iter().filter_map(|(_, base)| {
+                    let Subject::Program(id) = audit.subject else { return None };
+                    Some((Object::Layer(id, *base), Condition::Sound))
+                });
+                for (object, condition) in findings.conditions.iter().cloned().chain(read_back) {
                     let answer = Some((audit.executor.clone(), audit.asked_after));
                     self.heard.push(Word { object, condition, answer });
                 }
-                world.report(&audit.executor, Report::Audited(audit.subject, audit.findings));
+                world.report(&audit.executor, Report::Checked(findings));
             }
             world.pass(TICK);
         }
     }
-}
-
-/// An owner or a standby keeps what it finds sound.
-fn look(world: &mut World, executor: &str, object: &Object) -> Condition {
-    let node = world.nodes.get_mut(executor).unwrap();
-    if world.damaged.contains(object) {
-        if !node.copies.contains(object) {
-            return Condition::Damaged;
-        }
-        world.damaged.remove(object);
-        return Condition::Restored;
-    }
-    if let Object::Layer(id, _) = object
-        && (node.warm.contains_key(id) || node.running().any(|it| it.program == *id))
-    {
-        node.copies.insert(object.clone());
-    }
-    Condition::Sound
 }
 
 pub fn taking(time: Duration) -> (Duration, Duration) {
@@ -177,7 +164,7 @@ fn no_program_is_given_up_whose_store_keeps_coming_and_going() {
     cannot_restore_program(&mut world, "p0");
     let until = world.now + secs(120);
     while world.now < until {
-        let is_looked_at = |it: &SlowAudit| it.look_at <= world.now && !it.objects.is_empty();
+        let is_looked_at = |it: &SlowAudit| it.look_at <= world.now && it.check.is_some();
         let is_swapped = auditors.under_way.iter().any(is_looked_at);
         world.damaged = if is_swapped { layers.clone() } else { BTreeSet::new() };
         auditors.pass(&mut world, TICK, |_| (secs(2), secs(1)));
@@ -251,7 +238,7 @@ fn run_with_slow_audits(seed: u64) {
     let hung = rng.random_bool(0.5).then(|| *EXECUTORS.choose(&mut rng).unwrap());
     let mut auditors = Auditors::new(&mut world);
     let is_on_a_disk = |world: &World, layer: &Object, except: Option<&str>| {
-        EXECUTORS.iter().any(|&it| Some(it) != except && world.nodes[it].copies.contains(layer))
+        EXECUTORS.iter().any(|&it| Some(it) != except && world.nodes[it].has_copy(layer))
     };
 
     for _ in 0..60 {
@@ -282,7 +269,12 @@ fn run_with_slow_audits(seed: u64) {
             let mut delay = || secs(*[0, 0, 0, 1, 9, 11, 30].choose(&mut rng).unwrap());
             if Some(executor) == hung { (NEVER, NEVER) } else { (delay(), delay()) }
         });
-        for (name, layers) in &layers {
+        for (name, layers) in &mut layers {
+            // After a repair, it is the new base that must be kept, and that goes bad.
+            let id = world.incarnation(name).program;
+            let latest =
+                &world.cluster.fleet.program(id).unwrap().record.history.latest.checkpoint.layers;
+            *layers = [0, latest.len() - 1].map(|index| Object::Layer(id, latest[index]));
             let is_kept = layers.iter().all(|it| is_on_a_disk(&world, it, None));
             assert!(is_kept, "seed {seed}: the last file of a layer of {name} was discarded");
             assert_eq!(world.inspect(name).program.outcome, None, "seed {seed}");

@@ -1,4 +1,5 @@
 use driftwood_protocol::control::{Outcome, Recovery, Report, Status};
+use driftwood_protocol::holding::{Standbys, Supply};
 
 use super::world::*;
 use crate::cluster::{Command, TICK};
@@ -237,4 +238,33 @@ fn an_owner_that_becomes_the_standby_of_its_failed_program_keeps_the_fallback_to
     world.end("p0", Outcome::Failed("trap".into()));
     world.pass(secs(1));
     assert_eq!(world.node("e0").warm[&id], [fallback, latest].concat());
+}
+
+#[test]
+fn a_standby_hears_of_checkpoints_only_while_no_owner_feeds_it_and_is_replaced_if_that_lasts() {
+    let mut world = World::new(4, 4);
+    world.nodes.iter_mut().for_each(|(name, node)| node.vitals.address = Some(name.clone()));
+    world.pass(TICK);
+    world.start("p0").unwrap();
+    let (id, layers) = (world.incarnation("p0").program, world.checkpoint("p0", &[1]));
+    world.pass(secs(1));
+    assert_eq!(world.nodes["e1"].warm[&id], []);
+
+    world.node("e1").supplies.insert(id, Supply::Unfed);
+    world.report("e1", world.nodes["e1"].holding(id));
+    assert!(world.nodes["e1"].warm[&id] == layers && world.has_problem(WAITS));
+    world.pass(secs(70));
+    assert!(standbys(&world) == ["e2", "e3"] && !world.has_problem(WAITS));
+    let addresses = standbys(&world).into_iter().map(Some).collect();
+    let last_feed = world.nodes["e0"].received.iter().rfind(|it| matches!(it, Order::Feed(..)));
+    assert_eq!(last_feed, Some(&Order::Feed(id, Standbys { addresses, forked: Vec::new() })));
+}
+
+#[test]
+fn a_standby_whose_appointment_was_never_saved_is_told_to_stand_down() {
+    let mut world = World::with_programs(4, 4, 1);
+    let id = world.incarnation("p0").program;
+    world.node("e3").warm.insert(id, Vec::new());
+    world.report("e3", world.nodes["e3"].holding(id));
+    assert!(world.nodes["e3"].warm.is_empty());
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
+use driftwood_protocol::holding::Supply;
 use driftwood_protocol::{
     Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Tag, Term,
 };
@@ -46,7 +47,8 @@ pub struct World {
     pub is_store_down: bool,
     /// Collections of layers and deletions of machine code begin, and never end.
     pub is_store_stuck: bool,
-    /// What the store lacks a good copy of. Listings show it, unless it is corrupt.
+    /// What the store lacks a good copy of. Listings show it, unless it is corrupt. A layer is taken out once
+    /// its repair has been saved.
     pub damaged: BTreeSet<Object>,
     pub is_damage_silent: bool,
     pub commits: Vec<Vec<Write>>,
@@ -267,6 +269,10 @@ impl World {
             }
             self.inputs.push_back(Input::Tick);
             self.run_until_idle();
+            self.damaged.retain(|it| {
+                !self.nodes.values().any(|node| node.replaced.contains(it))
+                    || self.cluster.audit_facts().named(&it.subject()).contains(it)
+            });
         }
     }
 
@@ -511,7 +517,9 @@ impl World {
 
     /// Has a standby report that it is no longer ready for the program.
     pub fn fall_behind(&mut self, standby: &str, name: &str) {
-        self.report(standby, Report::Warmed(self.incarnation(name).program, false));
+        let Incarnation { program, epoch } = self.incarnation(name);
+        self.node(standby).supplies.insert(program, Supply::Seeding(epoch));
+        self.report(standby, self.nodes[standby].holding(program));
     }
 
     /// Has the program end by itself.

@@ -78,11 +78,17 @@ fn text(inspection: &Inspection) -> String {
         started_at_ms,
         standby,
         standbys,
+        ready_standbys,
         recovery,
         slow_replay,
         past,
         history,
     } = inspection;
+    let standbys =
+        Vec::from_iter(standbys.iter().map(|name| match ready_standbys.contains(name) {
+            true => name.clone(),
+            false => format!("{name} (not ready)"),
+        }));
     let mut facts = vec![
         ("app", format!("{}, module {:.12}", program.app, module.0)),
         ("started", ago(*started_at_ms)),

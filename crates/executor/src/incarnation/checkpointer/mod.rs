@@ -225,6 +225,14 @@ impl Checkpointer {
         self.policy.stay_awake(now);
     }
 
+    /// Builds on `base` from now on, if that has replaced some of the checkpoint's layers.
+    pub fn handle_base(&mut self, base: Layer, actions: &mut VecDeque<Action>) {
+        if self.checkpoint.layers.iter().any(|layer| base.is_rewrite_of(layer)) {
+            self.checkpoint.build_on(base);
+            actions.push_back(Action::BuildOn(self.checkpoint.layers.clone()));
+        }
+    }
+
     /// The store has no good copy of `layer`. If the checkpoint began after that, it has been replaced already.
     pub fn handle_loss(&mut self, layer: Layer) {
         let was_lost = self.is_lost();

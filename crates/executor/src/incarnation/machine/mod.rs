@@ -289,6 +289,7 @@ impl Incarnation {
             Mail::Query(request, query) => self.ask(request, query),
             // The driver has taken it.
             Mail::Feed(_) => {}
+            Mail::Base(base) => self.keeping(|it, actions| it.handle_base(base, actions)),
             Mail::LayerLost(layer) => {
                 self.lost_layer = self.lost_layer.max(Some(layer));
                 self.keeping(|it, _| it.handle_loss(layer));

@@ -158,7 +158,7 @@ fn a_program_can_be_removed_while_its_audit_hangs() {
 }
 
 #[test]
-fn expected_failure_the_scrub_goes_on_while_a_disk_hangs() {
+fn the_scrub_goes_on_while_a_disk_hangs() {
     let mut world = World::with_programs(2, 2, 1);
     let layer = checkpoint(&mut world, "p0", &[1]);
     world.node(&world.owner("p0")).ignores_audits = true;
@@ -166,39 +166,18 @@ fn expected_failure_the_scrub_goes_on_while_a_disk_hangs() {
     world.node(&standby(&world)).copies.insert(layer.clone());
     (world.damaged, world.is_damage_silent) = ([layer].into(), true);
     world.pass(secs(300));
-    let verdict = match world.damaged.is_empty() {
-        true => "it may have been fixed",
-        false => "five minutes later, corruption that nobody has read is still there",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, the scrub waits for a disk that hangs: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    assert_eq!(world.damaged.len(), 0);
 }
 
-/// Its memory is then its only sound state. With a sound fallback it does not wait.
+/// Its memory is then its only sound state.
 #[test]
-fn expected_failure_a_program_with_two_damaged_checkpoints_writes_a_new_one_while_a_disk_hangs() {
+fn a_program_with_two_damaged_checkpoints_writes_a_new_one_while_a_disk_hangs() {
     let mut world = World::with_programs(2, 2, 1);
     world.damaged = [1, 2].map(|serial| checkpoint(&mut world, "p0", &[serial])).into();
     let (owner, hung) = (world.owner("p0"), standby(&world));
-    let is_asked = |world: &World| {
-        world.nodes[&owner].received.iter().any(|it| matches!(it, Order::Rebase(..)))
-    };
     world.node(&hung).ignores_audits = true;
-    world.pass(secs(600));
-    let verdict = match is_asked(&world) {
-        true => "it may have been fixed",
-        false => "ten minutes later, its owner has not been asked for a new checkpoint",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a running program waits for a hung disk: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
-
-    // The wait ends with the hang.
-    world.node(&hung).ignores_audits = false;
-    world.connect(&hung);
-    world.pass(secs(60));
-    assert!(is_asked(&world));
+    world.pass(secs(30));
+    assert!(world.nodes[&owner].received.iter().any(|it| matches!(it, Order::Rebase(..))));
 }
 
 const EXECUTORS: [&str; 4] = ["e0", "e1", "e2", "e3"];
@@ -212,7 +191,7 @@ struct Snapshot {
     is_given_up: bool,
 }
 
-/// Judges each decision by what the leader had been told, and knows nothing of rounds or hedges.
+/// Judges each decision by what the leader had been told.
 struct Trial {
     seed: u64,
     rng: StdRng,
@@ -328,7 +307,7 @@ impl Trial {
                 let audits = self.auditors.under_way.iter().filter(|it| it.executor == executor);
                 let subjects = Vec::from_iter(audits.map(|it| &it.subject));
                 let is_within_limit =
-                    subjects.len() <= 2 && subjects.windows(2).all(|it| it[0] != it[1]);
+                    subjects.len() <= 4 && BTreeSet::from_iter(&subjects).len() == subjects.len();
                 assert!(is_within_limit, "seed {seed}: {executor} audits {subjects:?}");
             }
         }
@@ -408,7 +387,7 @@ impl Trial {
         let disks = Vec::from_iter(EXECUTORS.into_iter().filter(|it| !self.hung.contains(it)));
         self.snapshot(program).latest.iter().all(|layer| {
             !self.world.damaged.contains(layer)
-                || disks.iter().any(|&it| self.world.nodes[it].copies.contains(layer))
+                || disks.iter().any(|&it| self.world.nodes[it].has_copy(layer))
         })
     }
 

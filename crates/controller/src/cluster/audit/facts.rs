@@ -1,0 +1,100 @@
+//! What the audit reads of the rest of the leader: which objects are named, and by whom.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::{Boot, Layer, ProgramId};
+
+use crate::cluster::apps::Apps;
+use crate::cluster::fleet::{Fleet, Program};
+use crate::cluster::forks::Forks;
+
+/// A module's size is not recorded. This is about that of an interpreter.
+const MODULE_BYTES: u64 = 16 << 20;
+
+pub struct Facts<'a> {
+    pub now: Duration,
+    pub fleet: &'a Fleet,
+    pub forks: &'a Forks,
+    pub apps: &'a Apps,
+}
+
+impl<'a> Facts<'a> {
+    /// The objects of `subject` that the metadata store names, or is about to, even if only for a fork.
+    pub fn named(&self, subject: &Subject) -> BTreeSet<Object> {
+        match *subject {
+            Subject::Module(ref module) => {
+                let named = self.apps.modules().get_key_value(module);
+                named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
+            }
+            Subject::Program(id) => {
+                let checkpoints = self.dependants(id).flat_map(|program| {
+                    program
+                        .records()
+                        .flat_map(move |it| it.history.checkpoints_of(program.id(), id))
+                });
+                checkpoints.flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
+            }
+        }
+    }
+
+    /// The checkpoints that the leader's latest decisions make of the program's layers, its own latest first.
+    pub fn checkpoints(&self, id: ProgramId) -> Vec<Vec<Layer>> {
+        let mut all = Vec::new();
+        for it in self.dependants(id).flat_map(|it| it.record.history.checkpoints_of(it.id(), id)) {
+            if !it.layers.is_empty() && !all.contains(&it.layers) {
+                all.push(it.layers.clone());
+            }
+        }
+        all
+    }
+
+    /// Whether only records name it that are about to be saved over.
+    pub(super) fn is_replaced(&self, object: &Object) -> bool {
+        matches!(object, Object::Layer(id, layer) if !self.checkpoints(*id).iter().any(|it| it.contains(layer)))
+    }
+
+    /// The programs that may need the layers of `id`: itself if it still exists, and its fresh forks.
+    pub fn dependants(&self, id: ProgramId) -> impl Iterator<Item = &'a Program> + use<'a> {
+        self.fleet.program(id).into_iter().chain(self.fleet.each(self.forks.of(id)))
+    }
+
+    /// The modules in order, and then the programs.
+    pub fn subject_after(&self, cursor: Option<&Subject>) -> Option<Subject> {
+        let (modules, programs) = match cursor {
+            None => (Some(Unbounded), Unbounded),
+            Some(Subject::Module(module)) => (Some(Excluded(module)), Unbounded),
+            Some(Subject::Program(id)) => (None, Excluded(*id)),
+        };
+        let module = modules.and_then(|from| self.apps.modules().range((from, Unbounded)).next());
+        module.map(|(module, _)| Subject::Module(module.clone())).or_else(|| {
+            let own = self.fleet.first_from(programs);
+            let parent = self.forks.first_parent((programs, Unbounded));
+            own.into_iter().chain(parent).min().map(Subject::Program)
+        })
+    }
+
+    pub fn all_named(&self) -> Vec<Object> {
+        let all =
+            std::iter::successors(self.subject_after(None), |it| self.subject_after(Some(it)));
+        all.flat_map(|subject| self.named(&subject)).collect()
+    }
+
+    pub(super) fn program(&self, subject: &Subject) -> Option<&'a Program> {
+        if let Subject::Program(id) = subject { self.fleet.program(*id) } else { None }
+    }
+
+    pub(super) fn is_responsive(&self, executor: Boot) -> bool {
+        self.fleet.executor(executor).is_some_and(|it| it.presence.is_responsive())
+    }
+}
+
+pub fn total_bytes<'a>(objects: impl IntoIterator<Item = &'a Object>) -> u64 {
+    let sizes = objects.into_iter().map(|object| match object {
+        Object::Layer(_, layer) => layer.bytes,
+        Object::Module(_) => MODULE_BYTES,
+    });
+    sizes.fold(0, u64::saturating_add)
+}

@@ -1,0 +1,146 @@
+//! Tells the [audit](super::audit) what executors report of their copies, and carries out what it decides.
+
+use driftwood_protocol::audit::{Findings, Object, Subject};
+use driftwood_protocol::control::Order;
+use driftwood_protocol::{Boot, Layer, Position, ProgramId};
+
+use super::audit::{Audit, Decision, Facts, Wait};
+use super::fleet::Program;
+use super::{Cluster, Output};
+use crate::records::Key;
+use crate::view::Ending;
+
+impl Cluster {
+    pub(super) fn audit_facts(&self) -> Facts<'_> {
+        Facts { now: self.now, fleet: &self.fleet, forks: &self.forks, apps: &self.apps }
+    }
+
+    /// Has the audit take a step, and carries out what it decides.
+    pub(super) fn run_audit(&mut self, step: impl FnOnce(&mut Audit, &Facts)) {
+        let Self { now, ref fleet, ref forks, ref apps, .. } = *self;
+        step(&mut self.audit, &Facts { now, fleet, forks, apps });
+        while let Some(decision) = self.audit.poll_decision() {
+            match decision {
+                Decision::Check(executor, check) => self.order(executor, Order::Check(check)),
+                Decision::List(objects) => self.outputs.push_back(Output::FindMissing(objects)),
+                Decision::SaveDamage(subject) => self.unsaved.routinely(Key::Damage(subject)),
+                Decision::Announce(text) => self.record_event("the checkpoint store".into(), text),
+                Decision::Rebase(id, layer) => {
+                    if let Some(owner) = self.fleet.program(id).and_then(|it| it.record.owner()) {
+                        self.order(owner, Order::Rebase(id, layer));
+                    }
+                }
+                Decision::Proceed(id, wait) => self.proceed(id, wait),
+            }
+        }
+    }
+
+    fn proceed(&mut self, id: ProgramId, wait: Wait) {
+        let is_still_idle =
+            |it: &Program| Wait::to_drop_fallback(it) == wait && it.deferred.checkpoint.is_none();
+        match wait {
+            Wait::Discard(executor) if !self.has_duty(executor, id) => {
+                self.order(executor, Order::Discard(id));
+            }
+            Wait::DropFallback(..) if self.fleet.program(id).is_some_and(Program::has_ended) => {
+                self.fleet.change(id, |it| it.record.history.fallback = None);
+                self.unsaved.routinely(Key::Program(id));
+                self.tell_holders(id);
+            }
+            Wait::DropFallback(..) if self.fleet.program(id).is_some_and(is_still_idle) => {
+                self.fleet.change(id, |it| it.deferred.drop_fallback = true);
+                self.advance_history(id);
+            }
+            Wait::Restore(id) if self.fleet.program(id).is_some_and(Program::awaits_repair) => {
+                self.reassign(id, None);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_checked(&mut self, executor: Boot, findings: &Findings) {
+        if let Subject::Program(id) = findings.subject {
+            findings.rewritten.iter().for_each(|(old, base)| self.adopt_rewrite(id, old, *base));
+        }
+        self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
+    }
+
+    /// The old layers are deleted like any others, once no saved record names them. So is a base that came too late.
+    fn adopt_rewrite(&mut self, of: ProgramId, old: &[Layer], base: Layer) {
+        for id in Vec::from_iter(self.audit_facts().dependants(of).map(Program::id)) {
+            if self.fleet.change(id, |it| it.record.history.rewrite(id, of, old, base))
+                == Some(true)
+            {
+                self.unsaved.routinely(Key::Program(id));
+            }
+        }
+        self.tell_unfed_standbys(of);
+        self.housekeeping.collect_soon(of, self.now);
+    }
+
+    pub(super) fn handle_damaged(&mut self, object: Object) {
+        self.run_audit(|audit, facts| audit.handle_damage(object, facts));
+    }
+
+    /// Takes over the objects of one subject that an earlier leader knew to be damaged. Some may no longer be named.
+    pub(super) fn inherit_damage(&mut self, objects: Vec<Object>) {
+        objects.first().inspect(|it| self.unsaved.routinely(Key::Damage(it.subject())));
+        objects.into_iter().for_each(|object| self.handle_damaged(object));
+    }
+
+    /// The store has found by itself that it has no good copy of `key`.
+    pub(super) fn handle_lost(&mut self, key: &str) {
+        let Some(subject) = Subject::of_key(key) else { return };
+        // Any other key of a module's is that of machine code, which goes back with the module.
+        let is_affected = |it: &Object| matches!(it, Object::Module(_)) || it.key() == key;
+        let affected = self.audit_facts().named(&subject).into_iter().find(is_affected);
+        affected.into_iter().for_each(|object| self.handle_damaged(object));
+    }
+
+    fn has_duty(&self, executor: Boot, id: ProgramId) -> bool {
+        let duties =
+            self.fleet.executor(executor).map(|it| [it.owned(), it.assigned(), it.standing_by()]);
+        duties.into_iter().flatten().any(|programs| programs.contains(&id))
+    }
+
+    /// `executor` no longer needs its files of the program.
+    pub(super) fn discard_once_verified(&mut self, executor: Boot, id: ProgramId) {
+        if self.fleet.executor(executor).is_some_and(|it| it.eviction.is_none())
+            && !self.has_duty(executor, id)
+        {
+            self.audit.wait(Subject::Program(id), Wait::Discard(executor), self.now);
+        }
+    }
+
+    pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
+        for id in programs {
+            // What an unreadable record names is unknown, so it cannot be verified.
+            let may_be_unreadable = !self.unreadable.is_empty() && self.fleet.program(id).is_none();
+            if !may_be_unreadable && !self.audit.is_waiting(id, Wait::Discard(executor)) {
+                self.discard_once_verified(executor, id);
+            }
+        }
+        self.run_audit(|audit, facts| audit.handle_inventory(executor, facts));
+    }
+
+    /// The fallback is dropped once the layers that replace its part of the journal are verified.
+    pub(super) fn handle_drop_fallback(&mut self, id: ProgramId) {
+        let wait = self.fleet.program(id).map(Wait::to_drop_fallback);
+        if let Some(wait) = wait.filter(|it| !self.audit.is_waiting(id, *it)) {
+            self.audit.wait(Subject::Program(id), wait, self.now);
+        }
+    }
+
+    /// The program waits, without an owner, until its layers are repaired.
+    pub(super) fn handle_unrestorable(&mut self, owner: Boot, id: ProgramId, at: Position) {
+        self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
+        let Some(record) = self.fleet.program(id).map(|it| &it.record) else { return };
+        if record.stopping {
+            return self.reassign(id, Some(owner));
+        }
+        let whose = record.history.latest.parent.as_ref().map_or(id, |parent| parent.id);
+        // The audit may find nothing wrong, time after time.
+        self.fleet.change(id, |program| program.back_off(self.now));
+        self.audit.wait(Subject::Program(whose), Wait::Restore(id), self.now);
+    }
+}

@@ -1,0 +1,45 @@
+//! Reads this executor's own files, since a standby's may lie unread until the day that they are needed.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::audit::OwnCopy;
+use driftwood_protocol::holding::Moment;
+use tokio::time::sleep;
+
+use super::Holders;
+use super::part::total_bytes;
+
+const BETWEEN_PASSES: Duration = Duration::from_secs(60);
+const BYTES_PER_MS: u64 = 4 << 10;
+/// What a program counts as at least, so that thousands of small ones take minutes.
+const PROGRAM_BYTES_MIN: u64 = 256 << 10;
+
+impl Holders {
+    /// A bad file is dropped, which lowers the level that this holder reports, and has the part sent again.
+    pub(super) async fn scrub(&self) -> Infallible {
+        loop {
+            sleep(BETWEEN_PASSES).await;
+            let programs = Vec::from_iter(self.shared.book.lock().entries.keys().copied());
+            for program in programs {
+                self.verify(program).await;
+                let bytes = self.look(program, |held| total_bytes(held.chain.parts()));
+                sleep(Duration::from_millis(bytes.max(PROGRAM_BYTES_MIN) / BYTES_PER_MS)).await;
+            }
+        }
+    }
+
+    /// Reads every byte of the program's files, and says whether they reach `latest`.
+    pub async fn own_copy(&self, program: ProgramId, latest: Option<Moment>) -> OwnCopy {
+        let is_sound = self.verify(program).await;
+        let paths = self.look(program, |held| held.chain.paths(&[]));
+        let on_disk = paths.moments().rfind(|it| paths.is_on_disk(*it));
+        let book = self.shared.book.lock();
+        match book.entries.get(&program) {
+            Some(_) if is_sound && on_disk >= latest => OwnCopy::Verified,
+            Some(entry) if entry.is_out_of_room => OwnCopy::NoRoom,
+            _ => OwnCopy::Unknown,
+        }
+    }
+}

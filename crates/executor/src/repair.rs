@@ -1,0 +1,208 @@
+//! Answers the controller's checks: reads the store's copies, and replaces those that are bad or under an old key.
+//!
+//! A checkpoint is replaced by one base under a new name, and a module in place, since its name is its
+//! hash. Nothing is decided or remembered here: a new layer counts only once the controller has adopted it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use driftwood_checkpoint::{Error, Trust};
+use driftwood_image::Corrupt;
+use driftwood_protocol::audit::{Check, Condition, Findings, Object, OwnCopy, Subject};
+use driftwood_protocol::{Layer, ModuleHash, ProgramId};
+use tokio::sync::Semaphore;
+
+use crate::audit::Auditor;
+use crate::layers::LayerError;
+use crate::restore::Restorer;
+use crate::scheduler::LARGE_BYTES;
+
+/// How often one check writes a module that the store does not keep.
+const WRITES_MAX: usize = 3;
+/// After so many reads have failed, it is the store or the way to it, and another executor may do better.
+const FAILED_READS_MAX: usize = 2;
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Repairer {
+    restorer: Arc<Restorer>,
+    /// A new base is in memory until it has been read back.
+    large_rewrites: Arc<Semaphore>,
+}
+
+/// What a read of the store's copy has shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    Sound,
+    UnderOldKey,
+    Damaged,
+    /// The store expects never to read it again. It may be replaced, but is not known to be gone.
+    GivenUp,
+    Failed,
+}
+
+impl From<Reading> for Condition {
+    fn from(reading: Reading) -> Self {
+        match reading {
+            Reading::Sound | Reading::UnderOldKey => Self::Sound,
+            Reading::Damaged => Self::Damaged,
+            Reading::GivenUp | Reading::Failed => Self::Unknown,
+        }
+    }
+}
+
+impl Repairer {
+    pub fn new(restorer: Arc<Restorer>) -> Self {
+        Self { restorer, large_rewrites: Arc::new(Semaphore::new(1)) }
+    }
+
+    /// `random` tells its layers from those of another executor that is asked the same.
+    pub async fn check(&self, check: Check, random: u64) -> Findings {
+        let Check { ticket, subject, objects, checkpoints, reads_own_copy } = check;
+        let (conditions, rewritten) = Default::default();
+        let mut findings =
+            Findings { ticket, subject, conditions, rewritten, own_copy: OwnCopy::Unknown };
+        let program = match &findings.subject {
+            Subject::Program(program) => *program,
+            Subject::Module(hash) => {
+                let condition = self.check_module(hash).await.unwrap_or(Condition::Unknown);
+                findings.conditions.push((Object::Module(hash.clone()), condition));
+                return findings;
+            }
+        };
+        let mut readings = self.read_all(objects).await;
+        let mut may_have_copy = false;
+        for layers in &checkpoints {
+            let is_its =
+                |object: &Object| layers.iter().any(|it| *object == Object::Layer(program, *it));
+            let its = Vec::from_iter(readings.iter().filter(|it| is_its(&it.0)).map(|it| it.1));
+            match self.rewrite(program, layers, &its, random).await {
+                Ok(base) => findings.rewritten.extend(base.map(|base| (layers.clone(), base))),
+                Err(error) => {
+                    tracing::warn!(%program, %error, "cannot write a checkpoint again");
+                    may_have_copy |= !error.is_damage();
+                }
+            }
+        }
+        // To find damage and leave it says that this disk can be done without.
+        for (object, reading) in
+            readings.iter_mut().filter(|it| may_have_copy && it.1 == Reading::Damaged)
+        {
+            self.auditor().report(object.clone());
+            *reading = Reading::Failed;
+        }
+        if reads_own_copy {
+            let latest = checkpoints.first().and_then(|layers| layers.last());
+            findings.own_copy =
+                self.restorer.holders.own_copy(program, latest.map(Layer::moment)).await;
+        }
+        findings.conditions.extend(readings.into_iter().map(|(object, it)| (object, it.into())));
+        findings
+    }
+
+    fn auditor(&self) -> &Auditor {
+        &self.restorer.layers.auditor
+    }
+
+    /// One at a time, which bounds the memory that it takes.
+    async fn read_all(&self, objects: Vec<Object>) -> Vec<(Object, Reading)> {
+        let (mut readings, mut failures) = (Vec::new(), 0);
+        for object in objects {
+            let reading = if failures < FAILED_READS_MAX {
+                self.read(&object).await
+            } else {
+                Reading::Failed
+            };
+            failures += usize::from(reading == Reading::Failed);
+            readings.push((object, reading));
+        }
+        readings
+    }
+
+    async fn read(&self, object: &Object) -> Reading {
+        let store = self.auditor().cache.store();
+        match self.auditor().read_stored(object).await {
+            Ok(key) if store.keys().is_old(key) => Reading::UnderOldKey,
+            Ok(_) => Reading::Sound,
+            Err(Error::Unavailable(_)) if store.is_given_up(&object.key()).await => {
+                Reading::GivenUp
+            }
+            Err(Error::Unavailable(_) | Error::Unsupported(..)) => Reading::Failed,
+            Err(_) => Reading::Damaged,
+        }
+    }
+
+    /// Stores a checkpoint as one base, if `readings` call for that. It is made of this executor's parts and
+    /// of the store's good layers, and the merge proves it by the checksums that its pages were captured with.
+    async fn rewrite(
+        &self,
+        program: ProgramId,
+        layers: &[Layer],
+        readings: &[Reading],
+        random: u64,
+    ) -> Result<Option<Layer>, LayerError> {
+        let (holders, Some(&top)) = (&self.restorer.holders, layers.last()) else {
+            return Ok(None);
+        };
+        let is_needed = readings.iter().any(|it| !matches!(it, Reading::Sound | Reading::Failed));
+        let would_wait = readings.iter().any(|it| matches!(it, Reading::GivenUp | Reading::Failed))
+            && !holders.has(program, top.moment());
+        if !is_needed || would_wait {
+            return Ok(None);
+        }
+        let _turn = match layers.iter().map(|it| it.bytes).sum::<u64>() > LARGE_BYTES {
+            true => Some(self.large_rewrites.acquire().await),
+            false => None,
+        };
+        let base = holders.span(program, None, top.moment(), layers).await?;
+        let layer = Layer { tag: top.tag.rewritten(random), bytes: base.size() as u64, ..top };
+        self.restorer.layers.put(program, layer, &base.read_all().map_err(Corrupt::from)?).await;
+        tracing::info!(key = layer.key(program), "wrote a checkpoint again");
+        Ok(Some(layer))
+    }
+
+    /// It also mends this disk's copy.
+    async fn check_module(&self, hash: &ModuleHash) -> Result<Condition, Error> {
+        // The code goes first, so that a module stays damaged until both are back.
+        self.restorer.modules.audit_code(hash).await?;
+        let (cache, key, object) =
+            (&self.auditor().cache, hash.key(), Object::Module(hash.clone()));
+        let ours = match cache.verify(&key).await {
+            Some(bytes) => self.auditor().sound(&object, bytes).await.ok(),
+            None => None,
+        };
+        match (ours, self.read(&object).await) {
+            // The store's copy is overwritten only while there is another.
+            (Some(ours), Reading::UnderOldKey) => {
+                self.replace(&object, ours, Condition::Sound).await
+            }
+            (Some(ours), Reading::Damaged | Reading::GivenUp) => {
+                self.replace(&object, ours, Condition::Restored).await
+            }
+            (None, Reading::Sound | Reading::UnderOldKey) if cache.keeps_copies() => {
+                let stored = self.auditor().sound(&object, cache.store().get(&key).await?).await?;
+                cache.insert(&key, stored, Trust::Verified).await;
+                Ok(Condition::Sound)
+            }
+            (_, reading) => Ok(reading.into()),
+        }
+    }
+
+    /// Returns `success` once the module has been read back.
+    async fn replace(
+        &self,
+        module: &Object,
+        good: Bytes,
+        success: Condition,
+    ) -> Result<Condition, Error> {
+        for _ in 0..WRITES_MAX {
+            self.auditor().cache.store().put(&module.key(), good.clone()).await?;
+            match self.read(module).await {
+                Reading::Damaged => {}
+                Reading::Sound | Reading::UnderOldKey => return Ok(success),
+                Reading::GivenUp | Reading::Failed => return Ok(Condition::Unknown),
+            }
+        }
+        Ok(Condition::Damaged)
+    }
+}
