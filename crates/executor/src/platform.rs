@@ -95,16 +95,15 @@ pub mod tests {
 
     use super::*;
 
-    /// A machine whose memory is as a test says, and whose jobs wait until the test runs them.
+    /// A machine whose memory is as a test says, and whose jobs take no time.
     #[derive(Default)]
     pub struct FakePlatform {
         pub memory: Mutex<Memory>,
-        pub jobs: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
     }
 
     impl FakePlatform {
         pub fn with(memory: Memory) -> Arc<Self> {
-            Arc::new(Self { memory: memory.into(), ..Self::default() })
+            Arc::new(Self { memory: memory.into() })
         }
     }
 
@@ -136,7 +135,7 @@ pub mod tests {
         }
 
         fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
-            self.jobs.lock().push(job);
+            job();
         }
     }
 }

@@ -91,5 +91,5 @@ pub fn parse_key(key: &str, bytes: u64) -> Option<Label> {
         [chunks, from] => Some(Resume { chunks, from: Position(from) }),
         _ => return None,
     };
-    Some(Label { after, top: moment(&top)?, resume, bytes })
+    Some(Label { after, top: moment(&top).filter(|top| Some(*top) > after)?, resume, bytes })
 }

@@ -83,8 +83,8 @@ impl Holders {
 
     async fn write(&self, key: String, object: &Source) -> bool {
         let (cache, writes) = (self.layers.cache.clone(), self.shared.writes.clone());
-        let Some(object) = object.in_memory().cloned() else { return false };
-        self.layers.meters.held_bytes.add(object.len());
+        let object = object.clone();
+        self.layers.meters.held_bytes.add(object.size());
         let (done, written) = tokio::sync::oneshot::channel();
         let write = async {
             let turn = writes.acquire_owned().await;

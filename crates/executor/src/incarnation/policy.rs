@@ -255,3 +255,111 @@ impl Tail {
         Some(limit.due_at(self.cost, self.since?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(10);
+    const IDLE: Guest = Guest::Idle(Duration::MAX);
+
+    fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    fn with(standing: Standing) -> Conditions {
+        Conditions { standing, ..Conditions::default() }
+    }
+
+    /// It has stored a checkpoint at ten seconds.
+    fn checkpointed() -> Policy {
+        let mut policy = Policy::new(CheckpointLimits::default(), Cost::default(), Duration::ZERO);
+        policy.handle_storing(seconds(10));
+        policy
+    }
+
+    /// How many captures and checkpoints ten minutes of streaming bring.
+    fn stream(around: Conditions, event_us: u64, pause: Duration) -> (usize, usize) {
+        let (mut policy, mut tasks) = (checkpointed(), Vec::new());
+        for now in (0..60_000).map(|tick| seconds(10) + TICK * tick) {
+            policy.handle_run(Duration::from_micros(event_us), 100 << 20);
+            policy.handle_chunk(now, 200);
+            let task = policy.next(&around, IDLE, false).filter(|(at, _)| *at <= now);
+            tasks.extend(task.map(|(_, task)| task));
+            match task {
+                Some((_, Task::Capture)) => policy.handle_capture(now, pause, Demand::Nothing),
+                Some((_, Task::Store)) => policy.handle_storing(now),
+                _ => {}
+            }
+        }
+        let count = |wanted| tasks.iter().filter(|task| **task == wanted).count();
+        (count(Task::Capture), count(Task::Store))
+    }
+
+    #[test]
+    fn a_standby_is_kept_within_two_seconds_or_else_the_store_within_ten() {
+        let all = [Standing::Fed, Standing::Unfed, Standing::Alone];
+        assert_eq!(
+            all.map(|it| stream(with(it), 150, Duration::ZERO)),
+            [(300, 3), (60, 59), (60, 3)]
+        );
+    }
+
+    #[test]
+    fn a_program_whose_replay_is_dear_is_stored_as_often_as_that_takes() {
+        let limit = CheckpointLimits::default().checkpoint.time;
+        let (_, checkpoints) = stream(with(Standing::Fed), 3_000, Duration::ZERO);
+        assert!(limit * u32::try_from(checkpoints + 1).unwrap() >= seconds(180));
+    }
+
+    #[test]
+    fn slow_captures_are_made_less_often_but_not_ever_less() {
+        let captures =
+            [15, 1_000].map(|ms| stream(with(Standing::Fed), 150, Duration::from_millis(ms)).0);
+        assert_eq!(captures, [200, 150]);
+    }
+
+    #[test]
+    fn drafts_that_cannot_leave_memory_stop_before_they_fill_the_executor() {
+        let captures =
+            [(20, 600), (100, 100), (100, 600), (500, 100)].map(|(backlog_mib, used_mib)| {
+                let backlog = Backlog { bytes: backlog_mib << 20, ..Backlog::default() };
+                let memory = Memory { capacity_bytes: 1_000 << 20, used_bytes: used_mib << 20 };
+                stream(Conditions { standing: Standing::Fed, backlog, memory }, 150, Duration::ZERO)
+                    .0
+            });
+        assert_eq!(captures, [300, 300, 3, 3]);
+    }
+
+    #[test]
+    fn a_tail_inherited_from_earlier_incarnations_counts() {
+        let limit = CheckpointLimits::default().sole_checkpoint;
+        for (times, wait) in [(1, limit.gap), (OVERDUE, Duration::ZERO)] {
+            let tail = Cost { time: limit.time * times, bytes: 0 };
+            let mut policy = Policy::new(CheckpointLimits::default(), tail, Duration::ZERO);
+            policy.handle_chunk(seconds(5), 1);
+            let next = policy.next(&with(Standing::Unfed), IDLE, false);
+            assert_eq!(next, Some((seconds(5) + wait, Task::Capture)));
+        }
+    }
+
+    #[test]
+    fn a_program_with_no_timer_near_sleeps_on_its_own_disk_or_else_once_it_is_stored() {
+        let (mut policy, mut around, limits) =
+            (checkpointed(), with(Standing::Fed), CheckpointLimits::default());
+        policy.handle_chunk(seconds(11), 100);
+        policy.handle_capture(seconds(13), Duration::ZERO, Demand::Nothing);
+        let sleep = (seconds(11) + limits.sleep_after, Task::Sleep);
+        let store = (seconds(11) + limits.checkpoint.age, Task::Store);
+        let guests = [IDLE, Guest::Idle(sleep.0 + seconds(1)), Guest::Asleep];
+        assert_eq!(
+            guests.map(|it| policy.next(&around, it, false).unwrap()),
+            [sleep, store, store]
+        );
+
+        around.backlog.is_out_of_room = true;
+        assert_eq!(policy.next(&around, IDLE, false), Some((seconds(26), Task::Store)));
+        policy.handle_storing(seconds(26));
+        assert_eq!([true, false].map(|it| policy.next(&around, IDLE, it)), [None, Some(sleep)]);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{Assignment, Order, Recovery, Report, Standby, Status};
+use driftwood_protocol::control::{Assignment, Order, Recovery, Report, Status};
 use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{Position, Span};
 use tokio::time::sleep;
@@ -26,7 +26,7 @@ async fn move_after(questions: usize) -> Recovery {
     // The next vitals cover what the user has been told.
     rig.during(sleep(VITALS_EVERY * 3 / 2)).await;
     rig.order(Order::Prepare(durable_past(&rig)));
-    rig.order(Order::Standby(PROGRAM, Standby::At(rig.vitals.address.clone().unwrap())));
+    rig.leave_alone();
     rig.until(|it| matches!(it, Report::Prepared(_, Ok(())))).await;
 
     for _ in 0..questions {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Standby, Status};
+use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
 use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -89,8 +89,7 @@ async fn a_standby_is_spared_the_replay_however_long_the_store_has_been_out() {
     let (mut rig, mut user) = Rig::with_user().await;
     rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
     rig.until(|report| matches!(report, Report::Vitals(it) if it.address.is_some())).await;
-    // The executor stands by for itself.
-    rig.order(Order::Standby(PROGRAM, Standby::At(rig.vitals.address.clone().unwrap())));
+    rig.leave_alone();
     for byte in [b'a'; 300].into_iter().chain(*b"ca") {
         assert_eq!(rig.during(user.ask(byte)).await, byte);
         rig.during(sleep(Duration::from_secs(2))).await;

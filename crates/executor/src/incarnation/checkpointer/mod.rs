@@ -247,6 +247,7 @@ impl Checkpointer {
         if self.being_met().max(self.policy.demanded()) < Demand::Base {
             tracing::error!(%error, "writing a whole new checkpoint");
             self.policy.demand(Demand::Base);
+            self.lost = self.lost.max(self.checkpoint.layers.first().copied());
         }
     }
 

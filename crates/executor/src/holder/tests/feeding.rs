@@ -1,0 +1,203 @@
+use std::time::Duration;
+
+use driftwood_protocol::control::Memory;
+use driftwood_protocol::holding::Supply;
+use driftwood_protocol::{Epoch, ProgramId};
+use tokio::time::sleep;
+
+use super::rig::{Cluster, KIB, MIB, MINUTE, Owner, PROGRAM, until};
+use crate::holder::Standing;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_new_standby_gets_the_whole_chain_while_the_store_is_out() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    for _ in 0..3 {
+        owner.capture(300 * KIB);
+        owner.store().await;
+    }
+    owner.capture(KIB);
+    cluster.stop_store();
+    owner.feed(&a, &[&b]);
+    until(|| b.supply() == Some(Supply::Current(Epoch(1)))).await;
+    b.assert_restores(&owner).await;
+    for lineage in owner.history.lineages() {
+        assert!(b.holders.has(PROGRAM, lineage.checkpoint.layers.last().unwrap().moment()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_is_whole_at_every_moment_keeps_little_and_tells_the_leader_nothing() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b]);
+    owner.capture(200 * KIB);
+    sleep(MINUTE).await;
+    let reports = b.reports().len();
+    for round in 1..=200 {
+        owner.capture(200 * KIB);
+        until(|| b.has(&owner)).await;
+        if round % 10 == 0 {
+            owner.store().await;
+        }
+        for pause_ms in [1, 1, 1, 5, 20, 16_000] {
+            sleep(Duration::from_millis(pause_ms)).await;
+            assert!(b.has(&owner));
+        }
+    }
+    cluster.stop_store();
+    b.assert_restores(&owner).await;
+    assert!(b.disk.used_bytes() < 8 * MIB && a.disk.used_bytes() < 8 * MIB);
+    assert!(a.fed_bytes() < 202 * 201 * KIB, "a merge was sent, and not made by the standby");
+    assert_eq!(b.reports().len(), reports);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_goes_on_where_its_connection_broke() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(8 * MIB);
+    owner.feed(&a, &[&b]);
+    for _ in 0..10 {
+        sleep(2 * SECOND).await;
+        cluster.wires.cut();
+    }
+    b.assert_restores(&owner).await;
+    assert!(a.fed_bytes() < 11 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drafts_pass_bases_and_so_does_the_base_of_a_program_that_has_no_other_standby() {
+    let cluster = Cluster::new();
+    let [a, b, c] = cluster.nodes().await;
+    let [mut fed, mut exposed, mut covered @ ..] =
+        [1, 2, 3, 4, 5, 6].map(|id| Owner::new(&a, ProgramId(id)));
+    fed.feed(&a, &[&b]);
+    fed.capture(KIB);
+    exposed.capture(MIB);
+    for owner in &mut covered {
+        owner.capture(2 * MIB);
+        owner.feed(&a, &[&c]);
+    }
+    sleep(MINUTE).await;
+    covered.iter_mut().for_each(|owner| owner.feed(&a, &[&c, &b]));
+    sleep(SECOND / 4).await;
+    exposed.feed(&a, &[&b]);
+    fed.capture(KIB);
+
+    until(|| b.has(&fed)).await;
+    assert!(!b.has(&exposed));
+    until(|| b.has(&exposed)).await;
+    assert!(!covered.iter().any(|owner| b.has(owner)));
+    until(|| covered.iter().all(|owner| b.has(owner))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_standby_gets_merged_drafts_until_the_first_has_gone() {
+    let cluster = Cluster::new();
+    let [a, b, c] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b, &c]);
+    for _ in 0..100 {
+        owner.capture(10 * KIB);
+        sleep(SECOND).await;
+        assert!(b.has(&owner));
+    }
+    until(|| c.has(&owner)).await;
+    c.assert_restores(&owner).await;
+    assert!(a.fed_bytes() < 1_400 * KIB);
+
+    drop(b);
+    sleep(10 * SECOND).await;
+    for _ in 0..4 {
+        owner.capture(10 * KIB);
+        sleep(SECOND).await;
+        assert!(c.has(&owner));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_goes_on_with_the_surviving_standby_and_a_zombie_takes_nothing_from_that() {
+    let cluster = Cluster::new();
+    let [a, b, c] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b, &c]);
+    owner.capture(MIB);
+    sleep(5 * SECOND).await;
+    for _ in 0..70 {
+        owner.capture(KIB);
+        sleep(SECOND).await;
+    }
+    let zombie = owner.fail_over(&b);
+    owner.feed(&b, &[&c]);
+    owner.capture(KIB);
+    until(|| c.supply() == Some(Supply::Current(Epoch(2))) && c.has(&owner)).await;
+    assert!(b.fed_bytes() < 10 * KIB);
+
+    cluster.wires.cut();
+    for _ in 0..1_000 {
+        sleep(SECOND / 100).await;
+        assert!(c.has(&owner));
+    }
+    assert_eq!([zombie.standing(), owner.ownership.standing()], [Standing::Unfed, Standing::Fed]);
+    c.assert_restores(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_keeps_its_old_chain_until_a_new_base_is_on_its_disk() {
+    let cluster = Cluster::new();
+    let [a, b, c] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b, &c]);
+    owner.capture(MIB);
+    sleep(MINUTE).await;
+    let old = owner.tip.unwrap();
+    owner.fail_over(&b);
+    owner.capture_base(2 * MIB);
+    c.disk.hangs.store(true, std::sync::atomic::Ordering::Relaxed);
+    owner.feed(&b, &[&c]);
+    until(|| c.has(&owner)).await;
+    assert!(c.holders.has(PROGRAM, old));
+    c.disk.hangs.store(false, std::sync::atomic::Ordering::Relaxed);
+    until(|| !c.holders.has(PROGRAM, old) && c.disk.files.lock().len() == 1).await;
+    c.assert_restores(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_takes_nothing_while_it_has_no_memory_and_catches_up_afterwards() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    *b.platform.memory.lock() = Memory { capacity_bytes: 1 << 30, used_bytes: 1 << 30 };
+    owner.feed(&a, &[&b]);
+    owner.capture(MIB);
+    sleep(MINUTE).await;
+    assert_eq!((a.fed_bytes(), b.supply()), (0, Some(Supply::Seeding(Epoch(1)))));
+    b.platform.memory.lock().used_bytes = 0;
+    until(|| b.supply() == Some(Supply::Current(Epoch(1)))).await;
+    b.assert_restores(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_no_owner_calls_reads_the_store_and_keeps_what_it_has_if_that_fails() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    for _ in 0..2 {
+        owner.capture(KIB);
+        owner.store().await;
+        b.holders.hold(PROGRAM, vec![owner.history.latest.checkpoint.layers.clone()]);
+        until(|| b.reports().last().is_some_and(|(_, it)| it.on_disk == owner.tip)).await;
+    }
+    let mut missing = owner.history.latest.checkpoint.layers[0];
+    missing.serial = 100;
+    b.holders.hold(PROGRAM, vec![vec![missing]]);
+    sleep(MINUTE).await;
+    cluster.stop_store();
+    b.assert_restores(&owner).await;
+}

@@ -1,0 +1,6 @@
+//! An owner and its standbys, with real layers, on a network and disks in memory.
+
+mod chains;
+mod disks;
+mod feeding;
+mod rig;
