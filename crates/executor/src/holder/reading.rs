@@ -6,7 +6,8 @@ use driftwood_checkpoint::Trust;
 use driftwood_image::{self as image, Merger, Source};
 use driftwood_protocol::feed::{Label, ToOwner};
 use driftwood_protocol::holding::Moment;
-use driftwood_protocol::{Layer, Lineage, ProgramId};
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::{Layer, Lineage, ProgramId, Span};
 use tokio::time::sleep;
 
 use super::Holders;
@@ -45,10 +46,13 @@ impl Holders {
         is_wanted: impl Fn(&Point) -> bool,
     ) -> Option<Point> {
         let stored = &lineage.checkpoint.layers;
-        let is_within = |Point { moment, .. }: &Point| {
+        // A replica's lineage is a copy that ends where the program happened to be, and has no open span.
+        let has_ended = lineage.open_span().is_some() && !Safeguard::DraftGate.is_disabled();
+        let is_within = |Point { moment, resume }: &Point| {
+            let covers = |span: &Span| !has_ended || resume.from < span.range().end;
             let age = |it: Moment| (it.epoch, it.serial);
             stored.last().is_none_or(|top| age(*moment) > age(top.moment()))
-                && lineage.spans.iter().any(|span| span.has_taken(*moment))
+                && lineage.spans.iter().any(|span| span.has_taken(*moment) && covers(span))
         };
         self.look(program, |it| it.chain.paths(stored)).newest(|it| is_within(it) && is_wanted(it))
     }

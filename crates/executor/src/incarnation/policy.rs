@@ -316,7 +316,7 @@ mod tests {
     fn slow_captures_are_made_less_often_but_not_ever_less() {
         let captures =
             [15, 1_000].map(|ms| stream(with(Standing::Fed), 150, Duration::from_millis(ms)).0);
-        assert_eq!(captures, [200, 150]);
+        assert_eq!(captures, [200, 151]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Replicas that are built in rounds while their program runs. The executor is its own standby.
+//! Replicas that are built in rounds while their program runs. The executor builds them from its own chain.
 
 use std::time::Duration;
 
@@ -36,9 +36,10 @@ async fn move_after(questions: usize) -> Recovery {
     rig.release().await;
     rig.during(sleep(Duration::from_secs(1))).await;
     rig.program = durable_past(&rig);
+    user.say(b'z').await;
     rig.assign();
     let running = rig.until(|it| matches!(it, Report::Status(_, Status::Running(_)))).await;
-    assert_eq!(rig.during(user.ask(b'z')).await, b'z');
+    assert_eq!(rig.during(user.hear()).await, b'z');
     let Report::Status(_, Status::Running(recovery)) = running else { unreachable!() };
     recovery
 }

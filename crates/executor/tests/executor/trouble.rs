@@ -96,12 +96,13 @@ async fn a_standby_is_spared_the_replay_however_long_the_store_has_been_out() {
     }
     rig.during(sleep(10 * MINUTE)).await;
     rig.release().await;
+    user.say(b'z').await;
     rig.assign();
     let is_over =
         |it: &Report| matches!(it, Report::Status(_, Status::SlowReplay(_) | Status::Running(_)));
     let report = rig.until(is_over).await;
     assert!(matches!(report, Report::Status(_, Status::Running(_))), "{report:?}");
-    assert_eq!(rig.during(user.ask(b'z')).await, b'z');
+    assert_eq!(rig.during(user.hear()).await, b'z');
 }
 
 #[tokio::test(start_paused = true)]
