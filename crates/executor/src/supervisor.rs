@@ -19,8 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::connections::Connections;
-use crate::idlers::{Idlers, Pressure};
 use crate::holder::Holders;
+use crate::idlers::{Idlers, Pressure};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::repair::Repairer;

@@ -245,7 +245,11 @@ impl Cluster {
     fn begin_term(&mut self) {
         let (now, rng) = (self.now, &mut self.leader.rng);
         let scrubbed = ProgramId(rng.random_range(0..self.fleet.next_id().0));
-        self.audit = Audit::new(now, self.leader.term, (scrubbed.0 > 0).then_some(Subject::Program(scrubbed)));
+        self.audit = Audit::new(
+            now,
+            self.leader.term,
+            (scrubbed.0 > 0).then_some(Subject::Program(scrubbed)),
+        );
         self.housekeeping = Housekeeping::new(now, Tag(rng.random()));
         self.detector = Detector::new(self.leader.policy.evict_after, now);
         self.policies.rebalancer = Rebalancer::new(now);
