@@ -249,11 +249,7 @@ pub mod tests {
     use super::*;
     use crate::mail::Outbox;
     use crate::platform::tests::FakePlatform;
-    use crate::{Linux, Monitor, Platform};
-
-    pub fn executor(dir: &tempfile::TempDir, store: Store) -> Layers {
-        executor_on(Arc::new(Linux::new(None).unwrap()), Cache::open(dir, store, 1 << 20))
-    }
+    use crate::{Monitor, Platform};
 
     pub fn executor_on(platform: Arc<dyn Platform>, cache: Cache) -> Layers {
         let scheduler = Scheduler::new(platform);

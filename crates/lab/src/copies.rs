@@ -3,13 +3,14 @@
 //! An object is harmed only while the other place has it too, and no other damage is going on. So
 //! there is always a good copy, and the checker excuses nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::Result;
 use rand::seq::IndexedMutRandom;
+use serde_json::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::Cluster;
@@ -20,16 +21,17 @@ use crate::{disk, wait};
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 /// Asking store nodes costs much more than looking for a file.
 const ROUNDS_PER_READ: u64 = 10;
+const ROUNDS_PER_INSPECTION: u64 = 100;
 const OBJECTS_AT_ONCE: usize = 8;
 
-/// An object, and the executors' intact files of it.
+/// An object, and the executors' intact files from which it can be made again.
 struct Copies {
     key: String,
     cached: Vec<PathBuf>,
     sound: Vec<u8>,
 }
 
-/// An object that the cluster has written again since it was damaged. The store has only a new
+/// An object that the cluster has written again, or replaced, since it was damaged. The store has only a new
 /// ciphertext of it, so whether that is right takes the cluster's keys to tell.
 #[derive(Debug)]
 pub struct Rewritten {
@@ -47,19 +49,17 @@ impl Rewritten {
 }
 
 impl Copies {
-    /// Of the executors' `files` of `key`, the intact ones, if there are any and the store has it.
+    /// Nothing if the store lacks it.
     fn find(store: &Objects, key: &str, files: &[PathBuf]) -> Option<Self> {
         let sound = store.read(key)?;
-        let is_intact = |file: &&PathBuf| fs::read(file).is_ok_and(|it| is_intact(key, &it));
-        let cached = Vec::from_iter(files.iter().filter(is_intact).cloned());
-        (!cached.is_empty()).then(|| Self { key: key.to_owned(), cached, sound })
+        Some(Self { key: key.to_owned(), cached: files.to_vec(), sound })
     }
 
-    /// Waits until the cluster has rewritten the object, which is `damaged` or else deleted. Puts it
-    /// back instead if its last cached copy goes, or at `until`.
+    /// Waits until the cluster has rewritten or replaced the object, which is `damaged` or else deleted.
+    /// Puts it back instead if its last cached copy goes, or at `until`.
     fn watch(
         self,
-        store: &Objects,
+        (cluster, store): (&Cluster, &Objects),
         damaged: Option<&[u8]>,
         until: Instant,
     ) -> Result<Option<Rewritten>> {
@@ -68,6 +68,9 @@ impl Copies {
             let is_over =
                 wait::sleep_until(Instant::now() + WATCH_EVERY).is_err() || Instant::now() > until;
             let is_back = || round % ROUNDS_PER_READ == 0 && store.read(&self.key).is_some();
+            if (is_over || round % ROUNDS_PER_INSPECTION == 0) && cluster.is_replaced(&self.key) {
+                return Ok(Some(Rewritten { key: self.key, before: self.sound }));
+            }
             if is_over || !self.cached.iter().any(|file| file.exists()) || (is_lost && is_back()) {
                 break;
             }
@@ -98,7 +101,7 @@ impl Cluster {
                     None => store.delete(key)?,
                     Some(damaged) => store.write(key, damaged)?,
                 }
-                Ok(Some(scope.spawn(move || copies.watch(store, damaged.as_deref(), until))))
+                Ok(Some(scope.spawn(move || copies.watch((self, store), damaged.as_deref(), until))))
             };
             let watchers = wait::for_all(&cached, OBJECTS_AT_ONCE, damage)?.into_iter().flatten();
             watchers.filter_map(|it| it.join().expect("no panic").transpose()).collect()
@@ -113,21 +116,70 @@ impl Cluster {
         let (dir, store) = (self.node(executor)?.dir, Objects::of(self)?);
         let cached = self.cached_files()?;
         let copies = cached.iter().filter_map(|(key, files)| Copies::find(&store, key, files));
-        let files = copies.flat_map(|copies| copies.cached);
+        let files = BTreeSet::from_iter(copies.flat_map(|copies| copies.cached)).into_iter();
         Ok(files.filter(|file| file.starts_with(&dir)).flat_map(|file| disk::corrupt(&file)).sum())
     }
 
-    /// The executors' files of each key. They come and go, so each is checked when its turn comes.
+    /// For each module, the executors' intact files of it. For each layer of a program's latest checkpoint,
+    /// those that make up a whole chain to that checkpoint.
     fn cached_files(&self) -> Result<Vec<(String, Vec<PathBuf>)>> {
+        let programs = self.ps().unwrap_or_default();
+        let checkpoints = Vec::from_iter(programs.iter().filter_map(|it| self.layers(&it.name, &["latest"])));
         let mut files = BTreeMap::<_, Vec<_>>::new();
         for node in self.nodes()? {
-            for file in fs::read_dir(node.dir.join("cache")).into_iter().flatten().flatten() {
-                let key = file.file_name().to_string_lossy().replace("%2F", "/");
-                files.entry(key).or_default().push(file.path());
+            let listed = fs::read_dir(node.dir.join("cache")).into_iter().flatten().flatten();
+            let mut intact = BTreeMap::from_iter(
+                listed.map(|it| (it.file_name().to_string_lossy().replace("%2F", "/"), it.path())),
+            );
+            intact.retain(|key, file| fs::read(file).is_ok_and(|it| is_intact(key, &it)));
+            for (key, file) in intact.iter().filter(|(key, _)| key.starts_with("modules/")) {
+                files.entry(key.clone()).or_default().push(file.clone());
+            }
+            for layers in &checkpoints {
+                if let Some(chain) = layers.last().and_then(|top| chain_to(top, &intact)) {
+                    layers.iter().for_each(|it| files.entry(it.clone()).or_default().extend(chain.clone()));
+                }
             }
         }
         Ok(files.into_iter().collect())
     }
+
+    /// The keys of the layers in these `lineages` of a program.
+    fn layers(&self, program: &str, lineages: &[&str]) -> Option<Vec<String>> {
+        let it: Value = serde_json::from_str(&self.cli(&["inspect", program, "--json"]).ok()?).ok()?;
+        let layers = lineages.iter().filter_map(|name| it["history"][name]["checkpoint"]["layers"].as_array());
+        let key = |layer: &Value| {
+            let [epoch, serial, tag] = ["epoch", "serial", "tag"].map(|field| layer[field].as_u64());
+            Some(format!("programs/{}/layer-{:08}-{:010}-{:016x}", it["id"], epoch?, serial?, tag?))
+        };
+        layers.flatten().map(key).collect()
+    }
+
+    /// Whether it is a layer that no program is known to name any more.
+    fn is_replaced(&self, key: &str) -> bool {
+        let lacks_it = |name: &str| {
+            self.layers(name, &["latest", "fallback"]).is_some_and(|all| all.iter().all(|it| it != key))
+        };
+        let is_its = |it: &&Value| key.starts_with(&format!("programs/{}/", it["id"]));
+        let listed = || serde_json::from_str::<Vec<Value>>(&self.cli(&["ps", "--json"]).ok()?).ok();
+        key.starts_with("programs/")
+            && listed().is_some_and(|all| all.iter().filter(is_its).all(|it| it["name"].as_str().is_some_and(lacks_it)))
+    }
+}
+
+/// The files, among one executor's, that lead from a base to the capture of the stored layer `top`.
+/// A part's name is `part-TOP_AFTER_…`, where each of those begins with an epoch and a serial.
+fn chain_to(top: &str, files: &BTreeMap<String, PathBuf>) -> Option<Vec<PathBuf>> {
+    let (prefix, age) = top.split_once("layer-")?;
+    let mut numbers = age.split('-').map(|it| it.parse::<u64>().ok());
+    let mut wanted = format!("{}.{}.", numbers.next()??, numbers.next()??);
+    let mut chain = Vec::new();
+    while wanted != "_" {
+        let (key, file) = files.iter().find(|(key, _)| key.starts_with(&format!("{prefix}part-{wanted}")))?;
+        wanted = format!("{}_", key.split('_').nth(1)?);
+        chain.push(file.clone());
+    }
+    Some(chain)
 }
 
 /// A cached file ends with a checksum of the rest.

@@ -30,7 +30,7 @@ impl Cluster {
             return;
         };
         match program.record.history.fallback {
-            Some(_) => self.handle_drop_fallback(incarnation),
+            Some(_) => self.handle_drop_fallback(incarnation.program),
             None => self.order_put_away(incarnation.program),
         }
     }

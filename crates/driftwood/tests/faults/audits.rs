@@ -49,10 +49,12 @@ fn stored_module(cluster: &Cluster, name: &str) -> Result<Vec<u8>> {
 }
 
 fn start_sleepers(executors: usize, programs: usize) -> Result<(Cluster, Load)> {
-    let cluster = cluster().executors(executors).set("DRIFTWOOD_SLEEP_AFTER_MS", "2000").up()?;
+    let cluster = cluster().executors(executors).set("DRIFTWOOD_SLEEP_AFTER_MS", "2000");
+    let cluster = cluster.set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "1000").up()?;
     let load = Load::start(&cluster, idle(programs))?;
     for name in load.programs() {
         wait::until("a program to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
+        wait::until("its checkpoint", || Ok(!files(&cluster, &name)?.1.is_empty()))?;
     }
     Ok((cluster, load))
 }
@@ -67,20 +69,18 @@ fn replace_every_executor(cluster: &Cluster) -> Result<()> {
 #[test]
 fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_program_sleeps()
 -> Result<()> {
-    // With no standby, nobody reads the layer again until its program is about to sleep.
+    // With no standby and no cache, nobody reads the layer again until its program is about to sleep.
     let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    let cluster = cluster.set("DRIFTWOOD_CACHE_GIB", "0");
     let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "5000").up()?;
     let load = Load::start(&cluster, idle(1))?;
     let name = load.program(0);
     let base = || Ok(files(&cluster, &name)?.1.into_iter().next());
     let bad = wait::for_value("a checkpoint", wait::TIMEOUT, base)?;
     assert_eq!(corrupt(&bad)?, 1);
-    let flipped = fs::read(&bad)?;
 
     wait::until("it to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
-    // If the scrub came by just before the damage, the owner has kept a copy to repair it from.
-    let is_repaired = || fs::read(&bad).is_ok_and(|now| now != flipped);
-    wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad) || is_repaired()))?;
+    wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad)))?;
     wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
     replace_every_executor(&cluster)?;
     load.finish().map(drop)
@@ -169,12 +169,12 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
 
 #[test]
 fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
-    let cluster = cluster().replicated(true).up()?;
+    let cluster = cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "5000").up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
     wait::until("objects to be lost and restored", || {
-        let mut restored = 0;
+        let (mut restored, mut replaced) = (0, 0);
         for object in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
-            // A layer may have been merged away and deleted since.
+            replaced += usize::from(object.key.starts_with("programs/"));
             if let Some(contents) = stored(&cluster, &object.key)? {
                 object.undo(&cluster)?;
                 let Some(before) = stored(&cluster, &object.key)? else { continue };
@@ -182,7 +182,7 @@ fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost()
                 restored += 1;
             }
         }
-        Ok(restored > 0)
+        Ok(restored > 0 && replaced > 0)
     })?;
 
     let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);

@@ -1,4 +1,4 @@
-//! Drafts, which only a program's owner and its standby have, and what happens when they are lost.
+//! Drafts, which only a program's holders have, and what happens when they are lost.
 
 use anyhow::Result;
 use driftwood_controller::view::Inspection;
@@ -6,14 +6,14 @@ use driftwood_lab::{Cluster, Load, Workload, wait};
 
 use crate::{cluster, inspect};
 
-/// Waits until the program has a standby and has streamed since, and names that and its owner.
-fn pair(cluster: &Cluster, load: &Load) -> Result<[String; 2]> {
+/// Waits until the program has so many ready standbys and has streamed since, and names its owner and those.
+fn holders(cluster: &Cluster, load: &Load, standbys: usize) -> Result<Vec<String>> {
     let program = load.program(0);
-    let standby = || Ok(inspect(cluster, &program)?.standby);
-    let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;
+    let ready = || Ok(Some(inspect(cluster, &program)?.ready_standbys).filter(|it| it.len() == standbys));
+    let ready = wait::for_value("its standbys", wait::TIMEOUT, ready)?;
     let events = load.counts().events;
     load.wait_until("some seconds of streaming", |counts| counts.events > events + 600)?;
-    Ok([cluster.executor_of(&program)?, standby])
+    Ok([vec![cluster.executor_of(&program)?], ready].concat())
 }
 
 /// Kills `victims`, and returns how many drafts the program then came back from.
@@ -35,7 +35,7 @@ fn a_standby_goes_on_from_drafts_time_after_time() -> Result<()> {
     // A kill that comes just after a checkpoint finds no draft to use.
     let mut from_drafts = 0;
     wait::until("three failovers that start from drafts", || {
-        let [owner, _] = pair(&cluster, &load)?;
+        let owner = holders(&cluster, &load, 1)?.remove(0);
         from_drafts += u32::from(kill_and_recover(&cluster, &load, &[owner])? > 0);
         Ok(from_drafts == 3)
     })?;
@@ -43,11 +43,21 @@ fn a_standby_goes_on_from_drafts_time_after_time() -> Result<()> {
 }
 
 #[test]
-fn a_program_whose_drafts_die_with_its_owner_and_standby_goes_on_from_the_store() -> Result<()> {
-    let cluster = cluster().executors(3).up()?;
+fn a_program_whose_drafts_die_with_all_its_holders_goes_on_from_the_store() -> Result<()> {
+    let cluster = cluster().executors(4).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     for _ in 0..2 {
-        assert_eq!(kill_and_recover(&cluster, &load, &pair(&cluster, &load)?)?, 0);
+        assert_eq!(kill_and_recover(&cluster, &load, &holders(&cluster, &load, 2)?)?, 0);
     }
+    load.finish().map(drop)
+}
+
+#[test]
+fn the_second_standby_goes_on_from_its_drafts_when_the_owner_and_the_first_die_together() -> Result<()> {
+    let cluster = cluster().executors(4).up()?;
+    let load = Load::start(&cluster, Workload::light(1))?;
+    let holders = holders(&cluster, &load, 2)?;
+    assert!(kill_and_recover(&cluster, &load, &holders[..2])? > 0);
+    assert_eq!(cluster.executor_of(&load.program(0))?, holders[2]);
     load.finish().map(drop)
 }

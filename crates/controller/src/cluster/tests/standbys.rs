@@ -1,4 +1,4 @@
-use driftwood_protocol::control::{Outcome, Recovery, Report, Status};
+use driftwood_protocol::control::{Order, Outcome, Recovery, Report, Status};
 use driftwood_protocol::holding::{Standbys, Supply};
 
 use super::world::*;
