@@ -45,8 +45,3 @@ pub use vault::Vault;
 pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.history)
 }
-
-thread_local! {
-    /// The copies that would have been dropped, but for `DRIFTWOOD_ONLY_LOG_DROPS`.
-    pub static WOULD_DROP: std::cell::RefCell<Vec<(String, driftwood_protocol::ProgramId)>> = Default::default();
-}

@@ -39,15 +39,6 @@ impl Cluster {
         let is_still_idle =
             |it: &Program| Wait::to_drop_fallback(it) == wait && it.deferred.checkpoint.is_none();
         match wait {
-            Wait::Discard(executor)
-                if std::env::var_os("DRIFTWOOD_ONLY_LOG_DROPS").is_some()
-                    && !self.has_duty(executor, id)
-                    && let Some(top) =
-                        self.audit_facts().checkpoints(id).first().and_then(|it| it.last()) =>
-            {
-                tracing::warn!("{} would drop its copy of {}", self.name_of(executor), top.key(id));
-                crate::WOULD_DROP.with_borrow_mut(|it| it.push((self.name_of(executor), id)));
-            }
             Wait::Discard(executor) if !self.has_duty(executor, id) => {
                 self.order(executor, Order::Discard(id));
             }

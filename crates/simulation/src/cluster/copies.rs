@@ -60,30 +60,6 @@ impl Cluster {
         keys
     }
 
-    /// Judges the copies that the leader would have had dropped.
-    pub(super) fn judge_drops(self: Arc<Self>) {
-        for (executor, program) in driftwood_controller::WOULD_DROP.take() {
-            let keys =
-                Vec::from_iter(self.checkpoints(program).concat().iter().map(|it| it.key(program)));
-            let is_elsewhere = |key: &String| {
-                self.cached_copies(key).iter().any(|it| it.0.to_string() != executor)
-            };
-            let is_stored = |key: &String| self.objects.is_sound(key);
-            tally(match (keys.iter().all(is_stored), keys.iter().all(is_elsewhere)) {
-                (true, true) => "would drop: the store and another disk have it",
-                (true, false) if self.history().has_executor_without_cache => {
-                    "would drop: only the store has it, and some executor has no cache"
-                }
-                (true, false) => "would drop: only the store has it",
-                _ if keys.iter().all(|it| is_stored(it) || is_elsewhere(it)) => {
-                    "would drop: another disk has what the store lacks"
-                }
-                _ => "would drop: THE LAST COPY",
-            });
-        }
-        crate::world::at(now() + Duration::from_millis(20), move || self.judge_drops());
-    }
-
     /// What the metadata store holds.
     fn histories(&self) -> Vec<(ProgramId, History)> {
         let history = |key: String| {

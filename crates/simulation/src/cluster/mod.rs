@@ -108,9 +108,6 @@ impl Cluster {
             cluster.boot(host);
         }
         cluster.clone().track_dead_anchors();
-        if std::env::var_os("DRIFTWOOD_ONLY_LOG_DROPS").is_some() {
-            cluster.clone().judge_drops();
-        }
         cluster
     }
 
