@@ -101,7 +101,9 @@ impl Cluster {
                     None => store.delete(key)?,
                     Some(damaged) => store.write(key, damaged)?,
                 }
-                Ok(Some(scope.spawn(move || copies.watch((self, store), damaged.as_deref(), until))))
+                Ok(Some(
+                    scope.spawn(move || copies.watch((self, store), damaged.as_deref(), until)),
+                ))
             };
             let watchers = wait::for_all(&cached, OBJECTS_AT_ONCE, damage)?.into_iter().flatten();
             watchers.filter_map(|it| it.join().expect("no panic").transpose()).collect()
@@ -124,20 +126,26 @@ impl Cluster {
     /// those that make up a whole chain to that checkpoint.
     fn cached_files(&self) -> Result<Vec<(String, Vec<PathBuf>)>> {
         let programs = self.ps().unwrap_or_default();
-        let checkpoints = Vec::from_iter(programs.iter().filter_map(|it| self.layers(&it.name, &["latest"])));
+        let checkpoints =
+            Vec::from_iter(programs.iter().filter_map(|it| self.layers(&it.name, &["latest"])));
         let mut files = BTreeMap::<_, Vec<_>>::new();
         for node in self.nodes()? {
             let listed = fs::read_dir(node.dir.join("cache")).into_iter().flatten().flatten();
-            let mut intact = BTreeMap::from_iter(
-                listed.map(|it| (it.file_name().to_string_lossy().replace("%2F", "/"), it.path())),
-            );
+            let mut intact = BTreeMap::from_iter(listed.map(|it| {
+                (
+                    it.file_name().to_string_lossy().replace("%2F", "/").replace("%2E", "."),
+                    it.path(),
+                )
+            }));
             intact.retain(|key, file| fs::read(file).is_ok_and(|it| is_intact(key, &it)));
             for (key, file) in intact.iter().filter(|(key, _)| key.starts_with("modules/")) {
                 files.entry(key.clone()).or_default().push(file.clone());
             }
             for layers in &checkpoints {
                 if let Some(chain) = layers.last().and_then(|top| chain_to(top, &intact)) {
-                    layers.iter().for_each(|it| files.entry(it.clone()).or_default().extend(chain.clone()));
+                    layers
+                        .iter()
+                        .for_each(|it| files.entry(it.clone()).or_default().extend(chain.clone()));
                 }
             }
         }
@@ -146,10 +154,14 @@ impl Cluster {
 
     /// The keys of the layers in these `lineages` of a program.
     fn layers(&self, program: &str, lineages: &[&str]) -> Option<Vec<String>> {
-        let it: Value = serde_json::from_str(&self.cli(&["inspect", program, "--json"]).ok()?).ok()?;
-        let layers = lineages.iter().filter_map(|name| it["history"][name]["checkpoint"]["layers"].as_array());
+        let it: Value =
+            serde_json::from_str(&self.cli(&["inspect", program, "--json"]).ok()?).ok()?;
+        let layers = lineages
+            .iter()
+            .filter_map(|name| it["history"][name]["checkpoint"]["layers"].as_array());
         let key = |layer: &Value| {
-            let [epoch, serial, tag] = ["epoch", "serial", "tag"].map(|field| layer[field].as_u64());
+            let [epoch, serial, tag] =
+                ["epoch", "serial", "tag"].map(|field| layer[field].as_u64());
             Some(format!("programs/{}/layer-{:08}-{:010}-{:016x}", it["id"], epoch?, serial?, tag?))
         };
         layers.flatten().map(key).collect()
@@ -158,12 +170,15 @@ impl Cluster {
     /// Whether it is a layer that no program is known to name any more.
     fn is_replaced(&self, key: &str) -> bool {
         let lacks_it = |name: &str| {
-            self.layers(name, &["latest", "fallback"]).is_some_and(|all| all.iter().all(|it| it != key))
+            self.layers(name, &["latest", "fallback"])
+                .is_some_and(|all| all.iter().all(|it| it != key))
         };
         let is_its = |it: &&Value| key.starts_with(&format!("programs/{}/", it["id"]));
         let listed = || serde_json::from_str::<Vec<Value>>(&self.cli(&["ps", "--json"]).ok()?).ok();
         key.starts_with("programs/")
-            && listed().is_some_and(|all| all.iter().filter(is_its).all(|it| it["name"].as_str().is_some_and(lacks_it)))
+            && listed().is_some_and(|all| {
+                all.iter().filter(is_its).all(|it| it["name"].as_str().is_some_and(lacks_it))
+            })
     }
 }
 
@@ -175,7 +190,8 @@ fn chain_to(top: &str, files: &BTreeMap<String, PathBuf>) -> Option<Vec<PathBuf>
     let mut wanted = format!("{}.{}.", numbers.next()??, numbers.next()??);
     let mut chain = Vec::new();
     while wanted != "_" {
-        let (key, file) = files.iter().find(|(key, _)| key.starts_with(&format!("{prefix}part-{wanted}")))?;
+        let (key, file) =
+            files.iter().find(|(key, _)| key.starts_with(&format!("{prefix}part-{wanted}")))?;
         wanted = format!("{}_", key.split('_').nth(1)?);
         chain.push(file.clone());
     }

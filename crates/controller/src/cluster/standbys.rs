@@ -145,6 +145,12 @@ impl Cluster {
     /// Tells it whom to feed.
     pub(super) fn tell_owner(&mut self, id: ProgramId) {
         let Some(program) = self.fleet.program(id) else { return };
+        // A new leader must not end a feed only because it has yet to hear where the standby listens.
+        let is_unheard =
+            |it: &Executor| it.vitals.address.is_none() && it.presence.session.is_none();
+        if self.fleet.standbys_of(program).any(|(it, _)| is_unheard(it)) {
+            return self.policies.standbys.request(id);
+        }
         let addresses =
             self.fleet.standbys_of(program).map(|(it, _)| it.vitals.address.clone()).collect();
         let parents =

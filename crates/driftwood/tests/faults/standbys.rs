@@ -9,7 +9,8 @@ use crate::{cluster, inspect};
 /// Waits until the program has so many ready standbys and has streamed since, and names its owner and those.
 fn holders(cluster: &Cluster, load: &Load, standbys: usize) -> Result<Vec<String>> {
     let program = load.program(0);
-    let ready = || Ok(Some(inspect(cluster, &program)?.ready_standbys).filter(|it| it.len() == standbys));
+    let ready =
+        || Ok(Some(inspect(cluster, &program)?.ready_standbys).filter(|it| it.len() == standbys));
     let ready = wait::for_value("its standbys", wait::TIMEOUT, ready)?;
     let events = load.counts().events;
     load.wait_until("some seconds of streaming", |counts| counts.events > events + 600)?;
@@ -53,7 +54,8 @@ fn a_program_whose_drafts_die_with_all_its_holders_goes_on_from_the_store() -> R
 }
 
 #[test]
-fn the_second_standby_goes_on_from_its_drafts_when_the_owner_and_the_first_die_together() -> Result<()> {
+fn the_second_standby_goes_on_from_its_drafts_when_the_owner_and_the_first_die_together()
+-> Result<()> {
     let cluster = cluster().executors(4).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
     let holders = holders(&cluster, &load, 2)?;

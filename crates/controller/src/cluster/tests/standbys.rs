@@ -268,3 +268,21 @@ fn a_standby_whose_appointment_was_never_saved_is_told_to_stand_down() {
     world.report("e3", world.nodes["e3"].holding(id));
     assert!(world.nodes["e3"].warm.is_empty());
 }
+
+#[test]
+fn a_new_leader_ends_no_feed_to_a_standby_that_has_yet_to_find_it() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.nodes.iter_mut().for_each(|(name, node)| node.vitals.address = Some(name.clone()));
+    world.node("e1").is_paused = true;
+    world.node("e0").received.clear();
+    world.elect();
+    world.pass(ms(100));
+    world.node("e1").is_paused = false;
+    world.connect("e1");
+    world.pass(secs(1));
+    let feeds = world.nodes["e0"].received.iter().filter_map(|order| match order {
+        Order::Feed(_, standbys) => Some(standbys.addresses.iter().flatten().count()),
+        _ => None,
+    });
+    assert_eq!(feeds.min(), Some(2));
+}
