@@ -45,8 +45,9 @@ pub struct Case {
     waits: BTreeMap<Wait, Ticket>,
     /// Who has been asked since the last pause.
     asked: BTreeSet<Boot>,
-    /// Who has found the damage, and has not mended it.
+    /// Who has found the damage, and has not mended it. Checks up to this one may have looked too early to count.
     helpless: BTreeSet<Boot>,
+    doubted_up_to: Ticket,
     /// Until when nobody is asked, and whose answer would end that.
     rest: (Duration, Option<Boot>),
     pause: Duration,
@@ -83,7 +84,7 @@ impl Case {
         let is_news = self.damaged.insert(object, last).is_none();
         if is_news {
             self.asked.clear();
-            self.helpless.clear();
+            (self.helpless, self.doubted_up_to) = (BTreeSet::new(), last);
             self.hasten();
         }
         is_news
@@ -225,6 +226,11 @@ impl Case {
     /// Call it after [`Self::handle_damage`]. Returns how many objects are good again.
     pub fn handle_findings(&mut self, executor: Boot, findings: &Findings, facts: &Facts) -> usize {
         self.stop_waiting_for(executor);
+        // It may be good after all, so it is not lost until everybody has looked again.
+        if findings.conditions.iter().any(|it| is_good(it.1) && self.damaged.contains_key(&it.0)) {
+            (self.helpless, self.doubted_up_to) =
+                (BTreeSet::new(), self.doubted_up_to.max(self.last_check));
+        }
         let good = self.damaged.extract_if(.., |object, since| {
             let is_good = |it: &(Object, Condition)| it.0 == *object && is_good(it.1);
             *since < findings.ticket && findings.conditions.iter().any(is_good)
@@ -232,7 +238,7 @@ impl Case {
         let repaired = good.count();
         let is_bad =
             |it: &(Object, Condition)| it.1 == Condition::Damaged && !facts.is_replaced(&it.0);
-        if findings.conditions.iter().any(is_bad) {
+        if findings.ticket > self.doubted_up_to && findings.conditions.iter().any(is_bad) {
             self.helpless.insert(executor);
             self.asked.insert(executor);
         } else {

@@ -191,6 +191,11 @@ struct Snapshot {
     is_given_up: bool,
 }
 
+fn serial(layers: &[Object]) -> u64 {
+    let Some(Object::Layer(_, top)) = layers.last() else { unreachable!() };
+    top.serial
+}
+
 /// Judges each decision by what the leader had been told.
 struct Trial {
     seed: u64,
@@ -201,8 +206,8 @@ struct Trial {
     hung: BTreeSet<&'static str>,
     /// What an audit may take to look, and again to answer.
     delays_s: &'static [u64],
-    /// The latest checkpoints whose owners have asked to drop the fallback.
-    asked_to_drop: BTreeSet<Vec<Object>>,
+    /// The serials of the latest checkpoints whose owners have asked to drop the fallback.
+    asked_to_drop: BTreeSet<u64>,
     serial: u64,
     tally: BTreeMap<&'static str, usize>,
 }
@@ -317,8 +322,8 @@ impl Trial {
         let (seed, name, after) = (self.seed, PROGRAMS[program], self.snapshot(program));
         assert!(!after.is_given_up, "seed {seed}: {name} was given up");
         if let (Some(fallback), None) = (&before.fallback, after.fallback) {
-            let is_needless = self.asked_to_drop.contains(&before.latest)
-                && before.latest.iter().all(|it| self.is_sound(it));
+            let is_needless = self.asked_to_drop.contains(&serial(&before.latest))
+                && after.latest.iter().all(|it| self.is_sound(it));
             let is_lost = self.is_lost(fallback, &before.keepers, heard_before);
             assert!(is_needless || is_lost, "seed {seed}: the fallback of {name} was dropped");
             let what = if is_lost { "fallbacks lost" } else { "fallbacks no longer needed" };
@@ -366,7 +371,7 @@ impl Trial {
             9 | 10 if is_running => cannot_restore_program(&mut self.world, name),
             11 | 12 if is_running && fallback.is_none() => self.checkpoint(program),
             13 if is_running => {
-                self.asked_to_drop.insert(latest);
+                self.asked_to_drop.insert(serial(&latest));
                 let (owner, incarnation) = (self.world.owner(name), self.world.incarnation(name));
                 self.world.report(&owner, Report::DropFallback(incarnation));
             }

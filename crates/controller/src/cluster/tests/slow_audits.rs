@@ -221,6 +221,13 @@ fn a_fork_does_not_wait_for_a_hung_disk_to_verify_its_parents_layers() {
     assert_eq!(world.state("child"), ProgramState::Running);
 }
 
+/// The first and the last.
+fn latest_layers(world: &World, name: &str) -> [Object; 2] {
+    let id = world.incarnation(name).program;
+    let latest = &world.cluster.fleet.program(id).unwrap().record.history.latest.checkpoint.layers;
+    [0, latest.len() - 1].map(|index| Object::Layer(id, latest[index]))
+}
+
 /// Audits take up to a minute, and in every other run one executor answers none.
 fn run_with_slow_audits(seed: u64) {
     const EXECUTORS: [&str; 4] = ["e0", "e1", "e2", "e3"];
@@ -230,9 +237,7 @@ fn run_with_slow_audits(seed: u64) {
     let mut layers = BTreeMap::new();
     for name in PROGRAMS {
         layers.insert(name, [&[1][..], &[1, 2]].map(|it| checkpoint(&mut world, name, it)));
-        for layer in &layers[name] {
-            world.node(EXECUTORS.choose(&mut rng).unwrap()).copies.insert(layer.clone());
-        }
+        world.node(EXECUTORS.choose(&mut rng).unwrap()).copies.extend(layers[name].clone());
     }
     world.is_damage_silent = rng.random();
     let hung = rng.random_bool(0.5).then(|| *EXECUTORS.choose(&mut rng).unwrap());
@@ -271,10 +276,7 @@ fn run_with_slow_audits(seed: u64) {
         });
         for (name, layers) in &mut layers {
             // After a repair, it is the new base that must be kept, and that goes bad.
-            let id = world.incarnation(name).program;
-            let latest =
-                &world.cluster.fleet.program(id).unwrap().record.history.latest.checkpoint.layers;
-            *layers = [0, latest.len() - 1].map(|index| Object::Layer(id, latest[index]));
+            *layers = latest_layers(&world, name);
             let is_kept = layers.iter().all(|it| is_on_a_disk(&world, it, None));
             assert!(is_kept, "seed {seed}: the last file of a layer of {name} was discarded");
             assert_eq!(world.inspect(name).program.outcome, None, "seed {seed}");
@@ -294,6 +296,7 @@ fn run_with_slow_audits(seed: u64) {
         world.report("e0", Report::Damaged(layer));
     }
     auditors.pass(&mut world, secs(200), calm);
+    layers.iter_mut().for_each(|(name, layers)| *layers = latest_layers(&world, name));
     for (name, layers) in layers.iter().filter(|_| hung.is_none()) {
         assert!(layers.iter().all(|it| !world.damaged.contains(it)), "seed {seed}: {name}");
         assert_eq!(world.state(name), ProgramState::Running, "seed {seed}");
@@ -301,9 +304,9 @@ fn run_with_slow_audits(seed: u64) {
     for (name, layers) in &layers {
         let keepers = [world.inspect(name).program.executor, world.inspect(name).standby];
         for keeper in keepers.iter().flatten().filter(|it| Some(it.as_str()) != hung) {
-            let is_unused =
-                |it| world.damaged.contains(it) && world.nodes[keeper].copies.contains(it);
-            assert!(!layers.iter().any(is_unused), "seed {seed}: {keeper} could repair {name}");
+            let damaged = Vec::from_iter(layers.iter().filter(|it| world.damaged.contains(it)));
+            let has_all = damaged.iter().all(|it| world.nodes[keeper].has_copy(it));
+            assert!(damaged.is_empty() || !has_all, "seed {seed}: {keeper} could repair {name}");
         }
     }
     assert!(auditors.begun < 5_000, "seed {seed}: {} audits", auditors.begun);
