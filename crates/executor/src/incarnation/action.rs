@@ -22,6 +22,7 @@ use crate::restore::{RestoreError, Restored};
 use crate::scheduler::Work;
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "only a few wait at a time")]
 pub enum Action {
     /// Rebuild the program, and answer with [`Input::Restored`]. Its worker is the incarnation's.
     Restore(Source),

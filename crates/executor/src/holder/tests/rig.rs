@@ -163,7 +163,7 @@ pub struct Node {
     pub platform: Arc<FakePlatform>,
     peers: Peers,
     address: String,
-    reports: Mutex<(mpsc::UnboundedReceiver<Report>, Vec<(ProgramId, Holding)>)>,
+    reports: Mutex<(mpsc::UnboundedReceiver<Report>, Holdings)>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -321,3 +321,5 @@ fn begin(node: &Node, id: Incarnation, history: &History, tip: Option<Moment>) -
     ownership.begin(tip, history.latest.checkpoint.layers.clone(), &node.peers);
     ownership
 }
+
+type Holdings = Vec<(ProgramId, Holding)>;
