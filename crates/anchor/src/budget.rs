@@ -25,7 +25,7 @@ pub fn idle_connections_max(descriptors: usize) -> usize {
     (descriptors / 16).clamp(1, IDLE_CONNECTIONS_MAX)
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Budget {
     limit: usize,
     /// The least and the most that a program's share can be.
@@ -36,7 +36,7 @@ pub struct Budget {
     programs: BTreeMap<ProgramId, Holder>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Holder {
     app: String,
     held: usize,
@@ -103,6 +103,16 @@ impl Budget {
         if holder.held == 0 {
             self.programs.remove(&program);
         }
+    }
+
+    /// Counts what `program` holds towards `app` from now on. Returns how much of that is beyond its share.
+    pub fn set_app(&mut self, program: ProgramId, app: &str) -> usize {
+        let holder = self.programs.get(&program).filter(|holder| holder.app != app);
+        let Some(held) = holder.map(|holder| holder.held) else { return 0 };
+        self.give_back(program, held);
+        let room = self.room(program, app);
+        self.hold(program, app, held);
+        held.saturating_sub(room)
     }
 
     pub fn is_unused(&self) -> bool {

@@ -3,6 +3,7 @@
 //! One lock guards the switchboard. It is held for copies and bookkeeping, never across a system
 //! call, so threads spend their time outside it.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{Access, AnchorSettings};
+use driftwood_protocol::control::{AnchorSettings, BoundSecret, UrlKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
@@ -148,14 +149,10 @@ impl Port {
         self.hub.switchboard().count_refusal(self.slot)
     }
 
-    /// Waits until the anchor has the latest version of its program's access. Cancel safe.
-    pub async fn access(&self) -> Arc<Access> {
-        poll_fn(|cx| {
-            let mut switchboard = self.hub.switchboard();
-            switchboard.with(self.slot, |stream| stream.watch(cx.waker()));
-            switchboard.access(self.slot).map_or(Poll::Pending, Poll::Ready)
-        })
-        .await
+    /// Its program's own secrets, unless they cannot be decrypted.
+    pub fn own_secrets(&self, key: &UrlKey) -> Option<BTreeMap<String, BoundSecret>> {
+        let (program, access) = self.hub.switchboard().access(self.slot);
+        access.secrets(key, program)
     }
 
     pub fn read_ahead_bytes(&self) -> usize {

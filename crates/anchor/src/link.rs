@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::round::Round;
 use driftwood_protocol::timeouts::{KEEPALIVE, LIFELINE_AGE_MAX, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tls::Role;
@@ -71,7 +72,7 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
 }
 
 async fn hold_lifeline(hub: &Hub, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<()> {
-    outbound.send(&FromAnchor::Pong).await?;
+    outbound.send(&FromAnchor::Pong(Round::default())).await?;
     tokio::select! {
         biased;
         () = hub.gate.until(Stage::HandedOver) => Ok(()),
@@ -106,7 +107,7 @@ async fn read_loop(
             let mut next = Some(inbound.recv::<ToAnchor>().await?);
             has_received.store(true, Ordering::Relaxed);
             while let Some(message) = next {
-                if matches!(message, ToAnchor::Ping) {
+                if matches!(message, ToAnchor::Ping { .. }) {
                     *pinged_at.lock() = Instant::now();
                 }
                 let dial = hub.switchboard().handle_message(link, message);

@@ -20,6 +20,8 @@ pub struct AnchorStatus {
     pub undelivered: usize,
     /// Programs that have any here, while no executor answers for them.
     pub awaited_programs: usize,
+    /// Programs that it has a record of.
+    pub known_programs: usize,
 }
 
 impl Monitor {
@@ -35,7 +37,8 @@ impl Monitor {
             is_draining: switchboard.phase() != Phase::Serving,
             connections: switchboard.connections(),
             undelivered: switchboard.undelivered(),
-            awaited_programs: switchboard.awaited_programs().len(),
+            awaited_programs: switchboard.awaited_programs(),
+            known_programs: switchboard.known_programs(),
         }
     }
 }

@@ -1,19 +1,22 @@
 //! An anchor's lifecycle: listening, following the controller's orders, draining and shutting down.
 
+use std::future::poll_fn;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
 };
+use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
-use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -33,6 +36,11 @@ use crate::{
 /// How long connections may last once the process was told to end.
 const SHUTDOWN_DEADLINE: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL: Duration = Duration::from_millis(10);
+/// A program is sought on every link once the leader has not answered for one or two of these. That costs
+/// a message to each executor, so it must not happen whenever the leader is busy.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same while there is no leader. It only lets programs share those messages.
+const LEADERLESS_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// An anchor's identity, addresses and networks.
 pub struct Config {
@@ -303,8 +311,11 @@ impl Anchor {
         let mut shutdown = pin!(shutdown);
         let (mut ticks, mut missed_for) = (interval(INQUIRY_PERIOD), Duration::ZERO);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut next_known = None;
+        let (mut answer_timeout, mut answers_due) = (LEADERLESS_TIMEOUT, None);
         loop {
+            if answers_due.is_none() && self.hub.switchboard().awaits_answers() {
+                answers_due = Some(Instant::now() + answer_timeout);
+            }
             let deadline = self.drain_deadline;
             tokio::select! {
                 biased;
@@ -312,20 +323,21 @@ impl Anchor {
                 Some(event) = orders.recv() => match self.once_open(event).await {
                     UplinkEvent::Joined(cluster) => joined(cluster),
                     UplinkEvent::Connected => {
-                        next_known = self.report_known(Some(ProgramId::default()), &report);
+                        answer_timeout = ANSWER_TIMEOUT;
+                        self.hub.switchboard().handle_new_leader();
                     }
                     UplinkEvent::Disconnected => {
-                        next_known = None;
+                        answer_timeout = LEADERLESS_TIMEOUT;
                         self.hub.switchboard().allow_unlisted();
                     }
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
-                    UplinkEvent::Message(AnchorOrder::Access(programs)) => {
-                        for (program, access) in programs {
-                            self.hub.switchboard().set_access(program, access);
-                        }
+                    UplinkEvent::Message(AnchorOrder::Access(program, access)) => {
+                        self.hub.switchboard().set_access(program, access);
                     }
-                    UplinkEvent::Message(AnchorOrder::Retire(ended)) => {
-                        ended.into_iter().for_each(|ended| self.hub.switchboard().retire(ended));
+                    UplinkEvent::Message(AnchorOrder::Fates(fates)) => {
+                        for (program, fate) in fates {
+                            self.hub.switchboard().handle_leaders_answer(program, fate);
+                        }
                     }
                     UplinkEvent::Message(AnchorOrder::Child(id, answer)) => {
                         self.hub.children.handle_answer(id, answer);
@@ -338,14 +350,17 @@ impl Anchor {
                     self.hub.switchboard().set_phase(Phase::Closed);
                 }
                 _ = ticks.tick() => {
-                    self.inquire(&report);
-                    next_known = self.report_known(next_known, &report);
-                    self.hub.switchboard().relay_attached();
+                    self.begin_round(&report);
                     self.hub.upstreams.close_idle();
                     let is_missed = self.hub.switchboard().misses_all_executors();
                     missed_for = if is_missed { missed_for + INQUIRY_PERIOD } else { Duration::ZERO };
                     self.hub.is_cut_off.store(missed_for > LAG_MAX, Ordering::Relaxed);
                 }
+                () = sleep_until(answers_due.unwrap_or_else(Instant::now)), if answers_due.is_some() => {
+                    answers_due = None;
+                    self.hub.switchboard().handle_answer_timeout();
+                }
+                inquiries = self.urgent_inquiries() => inquire(&inquiries, &report),
             }
         }
         self.shut_down().await;
@@ -381,33 +396,23 @@ impl Anchor {
         });
     }
 
-    fn inquire(&self, report: impl Fn(AnchorReport)) {
-        let mut switchboard = self.hub.switchboard();
-        for programs in switchboard.programs_to_ask_about().chunks(LIST_ITEMS_MAX) {
-            report(AnchorReport::Inquire(programs.to_vec()));
-            switchboard.relay_awaited(programs);
-        }
-        let full = switchboard.poll_turning_away();
+    /// Cancel safe.
+    async fn urgent_inquiries(&self) -> Vec<Inquiry> {
+        poll_fn(|cx| match self.hub.switchboard().poll_inquiries(cx.waker()) {
+            none if none.is_empty() => Poll::Pending,
+            inquiries => Poll::Ready(inquiries),
+        })
+        .await
+    }
+
+    fn begin_round(&self, report: impl Fn(AnchorReport)) {
+        let round = self.hub.switchboard().begin_round();
+        inquire(&round.inquiries, &report);
+        round.forgotten.into_iter().for_each(|program| self.hub.children.forget(program));
+        let full = self.hub.switchboard().poll_turning_away();
         if !full.is_empty() {
             report(AnchorReport::TurningAway(full));
         }
-    }
-
-    /// Names a page of the programs that it knows to the leader, and returns where the next one begins.
-    /// Nobody waits for these, and every anchor has them all, so they are never relayed.
-    fn report_known(
-        &self,
-        from: Option<ProgramId>,
-        report: impl Fn(AnchorReport),
-    ) -> Option<ProgramId> {
-        let mut page =
-            Vec::from_iter(self.hub.switchboard().known_programs(from?).take(LIST_ITEMS_MAX + 1));
-        let next = page.get(LIST_ITEMS_MAX).copied();
-        page.truncate(LIST_ITEMS_MAX);
-        if !page.is_empty() {
-            report(AnchorReport::Known(page));
-        }
-        next
     }
 
     /// Drains briefly so that answers in flight can finish, then closes the remaining connections
@@ -429,6 +434,10 @@ impl Drop for Anchor {
         self.hub.scheduler.stop();
         self.hub.gate.clear();
     }
+}
+
+fn inquire(inquiries: &[Inquiry], report: impl Fn(AnchorReport)) {
+    inquiries.chunks(LIST_ITEMS_MAX).for_each(|some| report(AnchorReport::Inquire(some.to_vec())));
 }
 
 /// Where users find an anchor that listens on `port`.

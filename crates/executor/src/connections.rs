@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::flapping::Flapping;
 use crate::lifeline::Lifeline;
 use crate::link::{Dialler, Links};
+use crate::log::Log;
 use crate::mail::Outbox;
 use crate::succession::Succession;
 
@@ -33,6 +34,7 @@ pub struct Connections {
     executor: Boot,
     network: Arc<dyn Network>,
     links: Arc<Links>,
+    log: Arc<Log>,
     outbox: Outbox,
     runtime: Handle,
     all: BTreeMap<Boot, Connection>,
@@ -45,6 +47,7 @@ impl Connections {
         executor: Boot,
         network: Arc<dyn Network>,
         links: Arc<Links>,
+        log: Arc<Log>,
         outbox: Outbox,
         runtime: Handle,
     ) -> Self {
@@ -52,6 +55,7 @@ impl Connections {
             executor,
             network,
             links,
+            log,
             outbox,
             runtime,
             all: BTreeMap::new(),
@@ -71,6 +75,7 @@ impl Connections {
                     anchor,
                     address: link_address,
                     links: self.links.clone(),
+                    log: self.log.clone(),
                     outbox: self.outbox.clone(),
                 };
                 let task = self.runtime.spawn(self.diallers.follow(anchor, dialler.run()));

@@ -116,7 +116,7 @@ mod tests {
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
         assert_eq!(inbound.recv::<ToAnchor>().await.unwrap(), ToAnchor::Lifeline(Boot(1)));
-        outbound.send(&FromAnchor::Pong).await.unwrap();
+        outbound.send(&FromAnchor::Pong(Default::default())).await.unwrap();
         (inbound, outbound)
     }
 

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::control::Report;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::round::Echo;
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use driftwood_worker::LinkId;
@@ -16,6 +18,7 @@ use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
+use crate::log::Log;
 use crate::mail::{Mail, Mailbox, News, Outbox, Urgency};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +48,7 @@ pub struct Links {
     open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
     last_id: AtomicU64,
+    has_leader: AtomicBool,
     /// Every link is pinged a whole number of periods after this, so that anchors keep in step.
     first_ping_at: OnceLock<Instant>,
 }
@@ -70,6 +74,11 @@ impl Links {
         self.mailboxes.write().remove(&program);
     }
 
+    /// Anchors are told, so that they know whom to ask the leader through.
+    pub fn set_has_leader(&self, has_leader: bool) {
+        self.has_leader.store(has_leader, Ordering::Relaxed);
+    }
+
     fn open(&self, anchor: Boot, link: Link) -> Registration<'_> {
         let id = LinkId(self.last_id.fetch_add(1, Ordering::Relaxed));
         self.open.write().insert(anchor, (id, link));
@@ -90,6 +99,7 @@ pub struct Dialler {
     pub anchor: Boot,
     pub address: String,
     pub links: Arc<Links>,
+    pub log: Arc<Log>,
     pub outbox: Outbox,
 }
 
@@ -101,6 +111,10 @@ impl Dialler {
         let mut pause = REDIAL_MIN;
         loop {
             if let Ok(Ok((inbound, outbound))) = timeout(DIAL_TIMEOUT, self.dial()).await {
+                // The anchor may have forgotten the programs that a zombie would attach.
+                if !Safeguard::LinkGate.is_disabled() {
+                    self.log.hold_all_for_new_entry();
+                }
                 let (link, queue) = Link::new();
                 let registration = self.links.open(self.anchor, link.clone());
                 changed(true);
@@ -128,7 +142,7 @@ impl Dialler {
         let Self { executor, anchor, .. } = *self;
         outbound.pad_next();
         outbound.push(&ToAnchor::Hello { executor, anchor });
-        outbound.send(&ToAnchor::Ping).await?;
+        outbound.send(&ToAnchor::PING).await?;
         inbound.recv::<FromAnchor>().await?;
         Ok((inbound, outbound))
     }
@@ -136,7 +150,7 @@ impl Dialler {
     async fn read(&self, mut inbound: Inbound, link: &Link) -> io::Result<Never> {
         let mut pings = interval_at(*self.links.first_ping_at.get_or_init(Instant::now), KEEPALIVE);
         pings.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut silent_pings = 0;
+        let (mut silent_pings, mut echo) = (0, Echo::default());
         loop {
             tokio::select! {
                 biased;
@@ -145,21 +159,22 @@ impl Dialler {
                     if KEEPALIVE * silent_pings > LINK_SILENCE_MAX {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
-                    link.send(ToAnchor::Ping);
+                    let has_leader = self.links.has_leader.load(Ordering::Relaxed);
+                    link.send(ToAnchor::Ping { echo: echo.poll(self.log.durable()), has_leader });
                 }
                 first = inbound.recv() => {
                     silent_pings = 0;
                     let directory = self.links.mailboxes.read();
-                    self.post(&directory, first?);
+                    self.post(&directory, &mut echo, first?);
                     while let Some(message) = inbound.try_recv()? {
-                        self.post(&directory, message);
+                        self.post(&directory, &mut echo, message);
                     }
                 }
             }
         }
     }
 
-    fn post(&self, directory: &HashMap<ProgramId, Mailbox>, message: FromAnchor) {
+    fn post(&self, directory: &HashMap<ProgramId, Mailbox>, echo: &mut Echo, message: FromAnchor) {
         let anchor = self.anchor;
         let (program, mail) = match message {
             FromAnchor::Frame(program, serial, frame) => {
@@ -171,13 +186,17 @@ impl Dialler {
             FromAnchor::Attached { program, epoch, seen, used } => {
                 (program, Mail::Attached { anchor, epoch, seen, used })
             }
-            FromAnchor::Awaited(programs) => {
-                return self.outbox.report(Report::Awaited(anchor, programs));
+            FromAnchor::Seek(programs) => {
+                let here = programs.iter().filter_map(|program| directory.get(program));
+                return here.for_each(|mailbox| _ = mailbox.send(Mail::Sought(anchor)));
+            }
+            FromAnchor::Inquire(inquiries) => {
+                return self.outbox.report(Report::Inquire(anchor, inquiries));
             }
             FromAnchor::AccessKnown(program, version) => {
                 (program, Mail::AccessKnown(anchor, version))
             }
-            FromAnchor::Pong => return,
+            FromAnchor::Pong(round) => return echo.handle_round(round, self.log.next()),
         };
         if let Some(mailbox) = directory.get(&program) {
             _ = mailbox.send(mail);

@@ -42,6 +42,8 @@ pub enum Mail {
         used: Serials,
     },
     Anchors(Anchors),
+    /// That anchor wants the program to attach.
+    Sought(Boot),
     Permit(Permit),
     /// The anchor knows of this version of the program's access.
     AccessKnown(Boot, AccessVersion),

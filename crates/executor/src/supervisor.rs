@@ -10,7 +10,8 @@ use driftwood_protocol::audit::{Check, Object};
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Vitals, micros,
 };
-use driftwood_protocol::link::{Retirement, ToAnchor};
+use driftwood_protocol::inquiry::Fate;
+use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -111,7 +112,10 @@ impl Supervisor {
             Order::Sync(page) => self.sync(page),
             Order::ClusterInfo(cluster_info) => self.handle_cluster_info(cluster_info),
             Order::Modules(page) => self.preload(page),
-            Order::Relay(anchor, ended) => self.relay(anchor, ended),
+            Order::Relay(anchor, fates) => self.relay(anchor, fates),
+            Order::Sought(anchor, programs) => {
+                programs.into_iter().for_each(|program| self.post(program, Mail::Sought(anchor)));
+            }
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.handle_saved(id, history),
             Order::Permit(id, permit) => self.post_to(id, Mail::Permit(permit)),
@@ -162,6 +166,10 @@ impl Supervisor {
     /// had forgotten. The boot must then end, so that its log is sealed and replayed.
     pub fn needs_seal(&self) -> bool {
         self.needs_seal
+    }
+
+    pub fn set_has_leader(&self, has_leader: bool) {
+        self.ports.links.set_has_leader(has_leader);
     }
 
     pub fn handle_news(&mut self, news: News) {
@@ -401,9 +409,9 @@ impl Supervisor {
     }
 
     /// These need not wait at the gate, as the metadata store holds them.
-    fn relay(&self, anchor: Boot, ended: Vec<Retirement>) {
+    fn relay(&self, anchor: Boot, fates: Vec<(ProgramId, Fate)>) {
         if let Some((_, link)) = self.ports.links.current(anchor) {
-            ended.into_iter().for_each(|ended| link.send(ToAnchor::Retire(ended)));
+            link.send(ToAnchor::Fates(fates));
         }
     }
 

@@ -247,11 +247,11 @@ mod tests {
             let (_, mut outbound) = channel(Socket::new(near), encoding);
             let (mut inbound, _) = channel(Socket::new(far), encoding);
             outbound.pad_next();
-            (0..2).for_each(|_| outbound.push(&ToAnchor::Ping));
+            (0..2).for_each(|_| outbound.push(&ToAnchor::PING));
             assert!((PADDED_BYTES..PADDED_BYTES + 100).contains(&outbound.queued_bytes()));
             outbound.flush().await.unwrap();
             for _ in 0..2 {
-                assert_eq!(inbound.recv::<ToAnchor>().await.unwrap(), ToAnchor::Ping);
+                assert_eq!(inbound.recv::<ToAnchor>().await.unwrap(), ToAnchor::PING);
             }
         }
     }

@@ -104,7 +104,7 @@ impl Clip for Report {
             Self::Rescued(_, Ok((_, Rescue { effects, .. }))) => effects.clip(),
             Self::Console { bytes, .. } => bytes.truncate(CONSOLE_BYTES_MAX),
             Self::Streams { streams, .. } => streams.clip(),
-            Self::Awaited(_, programs) => programs.truncate(crate::control::LIST_ITEMS_MAX),
+            Self::Inquire(_, programs) => programs.truncate(crate::control::LIST_ITEMS_MAX),
             // The rest are numbers, and lists that the executor bounds.
             _ => {}
         }

@@ -19,9 +19,9 @@ pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
-use crate::link::Retirement;
+use crate::inquiry::{Fate, Inquiry};
 use crate::long_sleep::Resting;
-use crate::permit::{AccessVersion, Permit};
+use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::upgrade::{NotUpgraded, Successor};
@@ -30,7 +30,7 @@ use crate::{
     KeyRing, Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
 
-/// The most ids, hashes or retirements in one message.
+/// The most ids, hashes or inquiries in one message.
 pub const LIST_ITEMS_MAX: usize = 4_096;
 /// The most assignments in one message. The API bounds the size of a spec.
 pub const ASSIGNMENTS_MAX: usize = 8;
@@ -171,8 +171,10 @@ pub enum Order {
     /// Every module of an app or a program, to be loaded before a failover needs it. Sent whenever
     /// they change.
     Modules(Page<ModuleHash>),
-    /// Pass these on to an anchor that the controller cannot reach.
-    Relay(Boot, Vec<Retirement>),
+    /// The answer to `Inquire`, to be passed on to that anchor.
+    Relay(Boot, Vec<(ProgramId, Fate)>),
+    /// That anchor wants these programs to attach.
+    Sought(Boot, Vec<ProgramId>),
     /// Run this.
     Assign(Assignment),
     /// The metadata store now holds this history, after `Checkpointed`, `DropFallback` or `LongComputation`.
@@ -384,8 +386,8 @@ pub enum Report {
         /// Oldest first.
         streams: Vec<Summary>,
     },
-    /// That anchor may not reach the leader, and its peers wait for these programs.
-    Awaited(Boot, Vec<ProgramId>),
+    /// That anchor has had no answer from the leader, and asks through this executor. Answered by `Relay`.
+    Inquire(Boot, Vec<Inquiry>),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,
 }
@@ -597,10 +599,10 @@ pub enum Outcome {
 pub enum AnchorOrder {
     /// Sent first, and whenever they change.
     Settings(AnchorSettings),
-    /// For each program that has any: all before the first `Settings`, and then those that change.
-    Access(Vec<(ProgramId, Access)>),
-    /// These have ended. One that was removed, or never existed, comes with the highest epoch.
-    Retire(Vec<Retirement>),
+    /// A program's access has changed. Its executor says so too, but may be slow or cut off.
+    Access(ProgramId, EncryptedAccess),
+    /// The answer to `Inquire`. Also sent when a program fails, or when one ends that was just asked about.
+    Fates(Vec<(ProgramId, Fate)>),
     /// The answer to the [`ChildRequest`] with this id.
     Child(u64, ChildAnswer),
     /// It was declared dead, so it must reset its peers and exit.
@@ -638,7 +640,7 @@ pub struct Access {
 }
 
 impl Access {
-    /// What executors are told of it.
+    /// Names this state of it.
     pub fn version(&self) -> AccessVersion {
         AccessVersion { url_generation: self.url_generation, secrets: self.secrets_version }
     }
@@ -654,11 +656,8 @@ pub enum AnchorReport {
         /// Whether it knows that it is draining, so that the count can only fall.
         draining: bool,
     },
-    /// Its peers wait for these programs. Answered by `Retire` for those that have ended.
-    Inquire(Vec<ProgramId>),
-    /// Have any of these ended while it had no leader? After connecting, it goes once through all that it
-    /// knows, a page in each [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD). Answered like `Inquire`.
-    Known(Vec<ProgramId>),
+    /// These programs are not attached. Answered by `Fates`.
+    Inquire(Vec<Inquiry>),
     /// These programs have no room for more users, and have turned some away. Sent in each
     /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.
     TurningAway(Vec<ProgramId>),

@@ -3,19 +3,25 @@
 //! ```text
 //!   executor                                anchor
 //!      ── Hello ──────────────────────────────▶     closes unless it is that boot, or if the executor's was sealed
+//!      ◀─ Seek(programs) ──────────────────────     or the leader says so for it
 //!      ── Attach { program, epoch, holdings } ▶     ignored if it has seen a higher epoch
 //!      ◀─ Attached { epoch, seen, used } ──────     then resends whatever `holdings` lacks
 //!      ◀─ Frame ──────────────────────────────▶     the program resends whatever `seen` lacks
 //! ```
 //!
-//! A program attaches to every anchor, once per link and incarnation. The anchor takes a program's
-//! frames only from the link of its last `Attach`, and an incarnation neither sends nor takes
-//! frames before `Attached`, so frames need not carry an epoch. Everything after `Hello` has passed
-//! the executor's output gate.
+//! An incarnation attaches only where it has a stream or is [sought](crate::inquiry). The anchor takes a
+//! program's frames only from the link of its last `Attach`, and an incarnation neither sends nor takes
+//! frames before `Attached`, so frames need not carry an epoch.
+//!
+//! All that an incarnation says has passed the executor's output gate, behind an entry that was appended
+//! after the link was made. So a zombie can use only the links that it had before its seal, and the anchor
+//! forgets a program only once each link has closed or has [shown](crate::round) that it is no zombie's.
 
 use serde::{Deserialize, Serialize};
 
-use crate::permit::AccessVersion;
+use crate::inquiry::{Fate, Inquiry};
+use crate::permit::{AccessVersion, EncryptedAccess};
+use crate::round::Round;
 use crate::stream::Progress;
 use crate::{Boot, Epoch, Frame, ProgramId, Serial, Spec};
 
@@ -40,32 +46,44 @@ pub enum ToAnchor {
         app: String,
         /// How long the events of an answer that is under way may be delayed, so that they gather.
         max_delay_ms: u64,
-        /// The version of its access, from the controller too.
-        access: AccessVersion,
+        /// From the controller too.
+        access: EncryptedAccess,
         /// What it has of this anchor's streams.
         holdings: Holdings,
     },
     /// A frame of one of an attached program's streams.
     Frame(ProgramId, Serial, Frame),
     /// The program's access has changed since it attached. Answered by `AccessKnown`.
-    Access(ProgramId, AccessVersion),
+    Access(ProgramId, EncryptedAccess),
     /// The program has ended.
     Retire(Retirement),
-    /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and echoed, so that both ends notice a link
+    /// Sent every [`KEEPALIVE`](crate::timeouts::KEEPALIVE), and answered, so that both ends notice a link
     /// that has gone silent. An executor pings all its anchors at once, which keeps them in step when
     /// they gather events.
-    Ping,
+    Ping {
+        /// The last round after which its log has taken an entry.
+        echo: Round,
+        /// Whether it could pass on an `Inquire`.
+        has_leader: bool,
+    },
     /// In place of `Hello`, makes the connection a lifeline to this boot. After one `Pong` nothing is
     /// sent on it, so no firewall has a packet to reject, and it ends when the anchor's process does.
     Lifeline(Boot),
-    /// That incarnation answers nobody until its next `Attach`, if it ever sends one: it is being woken or
-    /// rebuilt, or has been given up. This only tells the anchor that its peers wait, and fences nothing.
+    /// That incarnation answers nobody until its next `Attach`: it is being woken or rebuilt. This only
+    /// tells the anchor that its peers wait, and fences nothing.
     Absent(ProgramId, Epoch),
+    /// That incarnation is over, and the program may go on elsewhere.
+    Left(ProgramId, Epoch),
+    /// The leader's answer to `Inquire`.
+    Fates(Vec<(ProgramId, Fate)>),
 }
 
 impl ToAnchor {
+    /// A `Ping` that claims nothing.
+    pub const PING: Self = Self::Ping { echo: Round(0), has_leader: false };
+
     /// The `Attach` for the incarnation of `spec` with that `epoch`.
-    pub fn attach(spec: &Spec, epoch: Epoch, access: AccessVersion, holdings: Holdings) -> Self {
+    pub fn attach(spec: &Spec, epoch: Epoch, access: EncryptedAccess, holdings: Holdings) -> Self {
         let Spec { id: program, max_delay_ms, .. } = *spec;
         Self::Attach { program, epoch, app: spec.app.clone(), max_delay_ms, access, holdings }
     }
@@ -95,9 +113,11 @@ pub enum FromAnchor {
     /// The answer to `Access`. Whatever follows it was admitted with that in mind.
     AccessKnown(ProgramId, AccessVersion),
     /// The answer to `Ping`.
-    Pong,
-    /// Programs that its peers wait for. The leader may not hear it, so the executor passes this on.
-    Awaited(Vec<ProgramId>),
+    Pong(Round),
+    /// Those of these programs that are on this executor should attach.
+    Seek(Vec<ProgramId>),
+    /// The leader has not answered the anchor, so the executor passes this on.
+    Inquire(Vec<Inquiry>),
 }
 
 /// A program's side of the attach handshake.
@@ -139,7 +159,7 @@ pub struct Seen {
 /// Tells an anchor to let go of a program that has ended.
 ///
 /// The anchor delivers the output that it holds. Streams that the program had ended then close
-/// cleanly, and the rest abnormally. New users are turned away until a higher epoch attaches.
+/// cleanly, and the rest abnormally. New users are turned away unless a higher epoch attaches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retirement {
     /// The program.

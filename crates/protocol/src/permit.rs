@@ -1,14 +1,19 @@
 //! What an operator can change about a program without ending its incarnation.
 //!
 //! ```text
-//!   controller ── Access, with the secrets ───────────────────────────────▶ anchor
-//!   controller ── Permit ──▶ executor ── AccessVersion, before any frame ─▶ anchor
+//!   controller ── Permit ──▶ executor ── EncryptedAccess, before any frame ──▶ anchor
 //! ```
 //!
 //! An anchor may miss what the controller says, and go on serving. It cannot miss what comes on the
-//! program's own link, so it always knows whether its copy of the program's access is the latest.
+//! program's own link, so a program's access travels there.
 
+use std::collections::BTreeMap;
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
+
+use crate::ProgramId;
+use crate::control::{Access, BoundSecret, UrlKey};
 
 /// The most effects that one release can refuse: as many as a program can have under way.
 pub const REFUSALS_MAX: usize = 256;
@@ -16,8 +21,8 @@ pub const REFUSALS_MAX: usize = 256;
 /// What a program's executor is told of it beside its spec.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
-    /// Passed on to every anchor.
-    pub access: AccessVersion,
+    /// Passed on to each anchor that it attaches to.
+    pub access: EncryptedAccess,
     /// Passed on to the program's host.
     pub hold: Hold,
 }
@@ -29,6 +34,56 @@ pub struct AccessVersion {
     pub url_generation: u32,
     /// How often its own secrets have changed.
     pub secrets: u64,
+}
+
+/// A program's [`Access`] as executors carry it. They do not have the [`UrlKey`], so they can neither read
+/// its secrets nor give them to another program.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncryptedAccess {
+    /// Which state of it this is.
+    pub version: AccessVersion,
+    /// A nonce and AES-256-GCM's output, in hex. Empty if the program has never had a secret.
+    secrets: String,
+}
+
+impl EncryptedAccess {
+    /// The nonce is a MAC of all that is encrypted, so only equal messages share one.
+    pub fn new(key: &UrlKey, program: ProgramId, access: &Access) -> Self {
+        let version = access.version();
+        if version.secrets == 0 && access.secrets.is_empty() {
+            return Self { version, secrets: String::new() };
+        }
+        let mut text = postcard::to_extend(&(version.secrets, &access.secrets), Vec::new())
+            .expect("it is plain data");
+        let mac = key.derive("nonce of secrets", program, &text);
+        let nonce: [u8; NONCE_LEN] = *mac.first_chunk().expect("a MAC is longer than a nonce");
+        cipher(key, program)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
+            .expect("secrets are short");
+        Self { version, secrets: hex::encode([&nonce, &text[..]].concat()) }
+    }
+
+    /// The program's own secrets, unless they are not what a controller encrypted for it.
+    pub fn secrets(
+        &self,
+        key: &UrlKey,
+        program: ProgramId,
+    ) -> Option<BTreeMap<String, BoundSecret>> {
+        if self.version.secrets == 0 && self.secrets.is_empty() {
+            return Some(BTreeMap::new());
+        }
+        let mut bytes = hex::decode(&self.secrets).ok()?;
+        let (nonce, text) = bytes.split_first_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        let text = cipher(key, program).open_in_place(nonce, Aad::empty(), text).ok()?;
+        let (version, secrets): (u64, _) = postcard::from_bytes(text).ok()?;
+        (version == self.version.secrets).then_some(secrets)
+    }
+}
+
+fn cipher(key: &UrlKey, program: ProgramId) -> LessSafeKey {
+    let key = UnboundKey::new(&AES_256_GCM, &key.derive("key of secrets", program, &[]));
+    LessSafeKey::new(key.expect("a MAC is as long as a key"))
 }
 
 /// Whether a program may act on the world. The metadata store holds this too.
@@ -58,5 +113,29 @@ impl Hold {
 impl Default for Hold {
     fn default() -> Self {
         Self::Released { refused: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::{Binding, Secret};
+
+    #[test]
+    fn secrets_open_only_with_the_key_for_their_program_and_under_their_version() {
+        let [key, other_key] = ["one", "two"].map(|it| UrlKey(Secret(it.into())));
+        let secret = BoundSecret { value: Secret("canary".into()), binding: Binding::default() };
+        let secrets = BTreeMap::from([("TOKEN".to_owned(), secret)]);
+        let access = Access { secrets: secrets.clone(), secrets_version: 1, ..Access::default() };
+        let mut encrypted = EncryptedAccess::new(&key, ProgramId(1), &access);
+
+        assert!(!encrypted.secrets.contains(&hex::encode("canary")));
+        assert_eq!(encrypted.secrets(&key, ProgramId(1)), Some(secrets));
+        assert_eq!(encrypted.secrets(&key, ProgramId(2)), None);
+        assert_eq!(encrypted.secrets(&other_key, ProgramId(1)), None);
+        encrypted.version.secrets = 2;
+        assert_eq!(encrypted.secrets(&key, ProgramId(1)), None);
+        encrypted.secrets.clear();
+        assert_eq!(encrypted.secrets(&key, ProgramId(1)), None);
     }
 }

@@ -25,6 +25,18 @@ pub enum Safeguard {
     Fsync,
     /// An executor tells an anchor that a program has ended, if the leader cannot.
     RetirementRelay,
+    /// A new link carries nothing of a program's until the executor's log has taken another entry.
+    LinkGate,
+    /// An anchor forgets a program only once every link has echoed a later round.
+    ForgettingBarrier,
+    /// An anchor numbers a program's users above all that it has forgotten.
+    IngressFloor,
+    /// An anchor keeps the serials of a program that may be retried.
+    RetryFloor,
+    /// An anchor seeks a program that it has served, though nobody waits for it there.
+    SeekingWithoutPeers,
+    /// An anchor seeks the programs of an executor that echoes no rounds.
+    DoubtingLinks,
 }
 
 #[cfg(feature = "sabotage")]

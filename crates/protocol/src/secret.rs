@@ -106,10 +106,15 @@ impl UrlKey {
         }
     }
 
-    /// What it signs is neither a bare id nor a generation, so no tag from here is ever a credential's.
     fn sign(&self, purpose: &str, program: ProgramId, text: &[u8]) -> String {
+        hex::encode(&self.derive(purpose, program, text)[..Self::TAG_BYTES])
+    }
+
+    /// What it signs is neither a bare id nor a generation, so nothing from here is ever a credential's
+    /// tag. No purpose may be the beginning of another.
+    pub(crate) fn derive(&self, purpose: &str, program: ProgramId, text: &[u8]) -> [u8; 32] {
         let mac = hmac::Mac::chain_update(self.mac(program), [purpose.as_bytes(), text].concat());
-        hex::encode(&hmac::Mac::finalize(mac).into_bytes()[..Self::TAG_BYTES])
+        hmac::Mac::finalize(mac).into_bytes().into()
     }
 
     fn mac(&self, program: ProgramId) -> hmac::Hmac<sha2::Sha256> {

@@ -106,16 +106,11 @@ pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 pub const ANSWERS_MOVE_AFTER: Duration = ms(1_500);
 /// An executor that has then had no lasting link for this long takes repeatable effects to another anchor.
 pub const AWAY_AFTER: Duration = ms(17_000);
-/// How often an anchor asks the leader about the programs that its peers wait for.
+/// How often an anchor asks again about the programs that are not attached to it.
 pub const INQUIRY_PERIOD: Duration = ms(500);
 /// Before one is moved to an executor that reaches the anchor, that must have asked for this long, with no
 /// longer gap.
 pub const INQUIRIES_SPAN: Duration = ms(1_200);
-/// An anchor that has had no list of executors for this long since it lost the leader also asks about
-/// the programs that seem attached, through a few executors.
-pub const LIST_STALE_AFTER: Duration = ms(5_000);
-/// How long it keeps to those few, which may not reach the leader either.
-pub const RELAY_TURN: Duration = ms(3_000);
 /// How often an anchor sends its vitals, having no heartbeats.
 pub const ANCHOR_VITALS_EVERY: Duration = ms(100);
 /// The reports of an anchor that has been silent for longer are not relied on.
@@ -133,8 +128,6 @@ pub const LIFELINE_AGE_MAX: Duration = ms(120_000);
 pub const HANDOVER_MAX: Duration = ms(2_000);
 /// The most that is added to that for copying what waits in its streams.
 pub const HANDOVER_COPYING_MAX: Duration = ms(14_000);
-/// How long the end of a program is repeated to an anchor that the leader does not hear.
-pub const RETIREMENT_RELAYED_FOR: Duration = ms(40_000);
 
 // The leader's lease.
 
@@ -234,19 +227,9 @@ const _: () = {
     );
     fits(&[INQUIRY_PERIOD; 2], INQUIRIES_SPAN, "one lost inquiry must not begin a new count");
     fits(
-        &[INQUIRIES_SPAN, INQUIRY_PERIOD, INQUIRY_PERIOD],
-        RELAY_TURN,
-        "one executor's turn must be enough to begin a move",
-    );
-    fits(
-        &[LEASE_EXPIRES_AFTER, DOUBT_LASTS],
-        LIST_STALE_AFTER,
-        "an election must add no inquiries",
-    );
-    fits(
-        &[LEADER_SILENCE_MAX, LIST_STALE_AFTER, LAG_MAX, RELAY_TURN.saturating_mul(4)],
-        STALL_MAX,
-        "a program must come back in time though some turns are wasted",
+        &[KEEPALIVE, KEEPALIVE, LOG_REFRESH, INQUIRY_PERIOD, KEEPALIVE],
+        LAG_MAX,
+        "one late echo must not make an anchor doubt an idle executor",
     );
     fits(&[HANDOVER_MAX, KEEPALIVE], LAG_MAX, "a failed handover must move no program");
     fits(&[HANDOVER_MAX, HANDOVER_COPYING_MAX, KEEPALIVE], AWAY_AFTER, "effects must outwait it");
@@ -262,11 +245,6 @@ const _: () = {
         &[LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
         STALL_MAX,
         "an effect must have time to go through another anchor",
-    );
-    fits(
-        &[ANCHOR_SILENCE_MAX, LINK_SILENCE_MAX],
-        RETIREMENT_RELAYED_FOR,
-        "an anchor that lives must come to hear of every ending",
     );
     fits(&[ANCHOR_SILENCE_MAX], SESSION_SILENCE_MAX, "the verdict must come before the hang-up");
 

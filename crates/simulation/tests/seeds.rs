@@ -174,14 +174,14 @@ fn a_program_moves_back_from_an_executor_that_its_anchor_has_never_heard_of() {
 }
 
 #[test]
-fn an_anchor_asks_through_all_of_dozens_of_executors_for_a_program_that_is_known_to_have_left() {
+fn an_anchor_asks_through_the_right_one_of_dozens_of_executors_for_a_program_that_is_known_to_have_left()
+ {
     assert_survived(Scenario::OneGoodRelayAmongMany, 0..4);
 }
 
 #[test]
-fn expected_failure_an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader() {
-    let bug = "an anchor that has lost the leader asks through only three executors at a time";
-    expect_failure(bug, Some(Scenario::OneGoodRelayAndASilentOwner), 0..4, "stall");
+fn an_anchor_soon_finds_the_one_executor_among_dozens_that_reaches_the_leader() {
+    assert_survived(Scenario::OneGoodRelayAndASilentOwner, 0..4);
 }
 
 #[test]

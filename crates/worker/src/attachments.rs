@@ -1,6 +1,6 @@
-//! Which anchors an incarnation may talk to, and through which it opens new streams.
+//! Which anchors an incarnation attaches to, and through which it opens new streams.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
@@ -10,11 +10,19 @@ use crate::{Anchor, Anchors, LinkId};
 /// Long enough to hear that an anchor which has turned a stream away is draining, or dead.
 const RETELL_AFTER: Duration = Duration::from_secs(1);
 
+/// How far an attach has come on the present link to an anchor.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Due,
+    Sent,
+    Answered,
+}
+
 /// One incarnation's standing with every anchor.
 pub struct Attachments {
     anchors: Anchors,
-    /// Those that have answered our attach on their present link.
-    attached: BTreeSet<Boot>,
+    /// Those that hold its streams, or have sought it.
+    wanted: BTreeMap<Boot, Stage>,
     /// The anchor of the newest user who is still connected, or else of the last who was. Effects go
     /// there too, so that a conversation depends on one anchor only.
     home: Option<Boot>,
@@ -31,7 +39,7 @@ impl Attachments {
         let spread = usize::try_from(spread).unwrap_or_default();
         Self {
             anchors: Anchors::default(),
-            attached: BTreeSet::new(),
+            wanted: BTreeMap::new(),
             home: None,
             told: None,
             retell_at: None,
@@ -39,22 +47,41 @@ impl Attachments {
         }
     }
 
-    /// Returns the new links, on each of which the program must attach.
-    pub fn handle_anchors(&mut self, anchors: Anchors) -> Vec<(Boot, LinkId)> {
+    pub fn handle_anchors(&mut self, anchors: Anchors) {
         let old = std::mem::replace(&mut self.anchors, anchors);
-        let is_unchanged = |boot: &Boot| link_to(&old, *boot) == link_to(&self.anchors, *boot);
-        self.attached.retain(is_unchanged);
-        let changed = self.anchors.iter().filter(|(boot, _)| !is_unchanged(boot));
-        changed.filter_map(|(boot, anchor)| Some((*boot, anchor.link?))).collect()
+        self.wanted.retain(|boot, _| self.anchors.contains_key(boot) || !old.contains_key(boot));
+        for (boot, stage) in &mut self.wanted {
+            if link_to(&old, *boot) != link_to(&self.anchors, *boot) {
+                *stage = Stage::Due;
+            }
+        }
     }
 
-    pub fn handle_attached(&mut self, anchor: Boot) {
-        self.attached.insert(anchor);
+    /// The program is to attach there, on this link and on every later one.
+    pub fn want(&mut self, anchor: Boot) {
+        self.wanted.entry(anchor).or_insert(Stage::Due);
     }
 
-    /// Whether an anchor that is within reach has yet to answer.
+    /// The next link on which the program must attach.
+    pub fn poll_attach(&mut self) -> Option<(Boot, LinkId)> {
+        self.wanted.iter_mut().filter(|(_, stage)| **stage == Stage::Due).find_map(
+            |(boot, stage)| {
+                let link = link_to(&self.anchors, *boot)?;
+                *stage = Stage::Sent;
+                Some((*boot, link))
+            },
+        )
+    }
+
+    /// Returns false if the answer can only be meant for an earlier worker.
+    pub fn handle_attached(&mut self, anchor: Boot) -> bool {
+        let stage = self.wanted.get_mut(&anchor).filter(|stage| **stage != Stage::Due);
+        stage.map(|stage| *stage = Stage::Answered).is_some()
+    }
+
+    /// Whether an anchor that it has attached to has yet to answer.
     pub fn awaits_answer(&self) -> bool {
-        self.anchors.iter().any(|(boot, it)| it.link.is_some() && !self.attached.contains(boot))
+        self.wanted.values().any(|stage| *stage == Stage::Sent)
     }
 
     pub fn handle_user(&mut self, anchor: Boot) {
@@ -86,7 +113,8 @@ impl Attachments {
 
     /// The link that frames may use. Frames from before it was there are covered by attaching.
     pub fn link(&self, anchor: Boot) -> Option<LinkId> {
-        link_to(&self.anchors, anchor).filter(|_| self.attached.contains(&anchor))
+        link_to(&self.anchors, anchor)
+            .filter(|_| self.wanted.get(&anchor) == Some(&Stage::Answered))
     }
 
     /// A route that the program has not been told yet, or needs to hear again.
@@ -142,16 +170,32 @@ mod tests {
         Arc::new(anchors.into_iter().map(|(boot, anchor)| (boot, *anchor)).collect())
     }
 
+    fn attaches(attachments: &mut Attachments) -> Vec<Boot> {
+        std::iter::from_fn(|| attachments.poll_attach()).map(|(boot, _)| boot).collect()
+    }
+
+    #[test]
+    fn an_anchor_that_is_not_wanted_is_neither_attached_to_nor_waited_for() {
+        let mut attachments = Attachments::new(0);
+        attachments.handle_anchors(anchors([(A, &linked()), (B, &linked())]));
+        attachments.want(B);
+        assert_eq!(attaches(&mut attachments), [B]);
+        assert!(attachments.awaits_answer() && !attachments.handle_attached(A));
+        assert!(attachments.handle_attached(B) && !attachments.awaits_answer());
+    }
+
     #[test]
     fn a_new_link_carries_no_frames_until_the_anchor_has_answered_on_it() {
         let (mut attachments, a, b) = (Attachments::new(0), linked(), linked());
-        assert_eq!(attachments.handle_anchors(anchors([(A, &a), (B, &b)])).len(), 2);
+        attachments.handle_anchors(anchors([(A, &a), (B, &b)]));
+        [A, B].into_iter().for_each(|anchor| attachments.want(anchor));
+        assert_eq!(attaches(&mut attachments), [A, B]);
         assert!(attachments.link(A).is_none());
         attachments.handle_attached(A);
         attachments.handle_attached(B);
 
-        let again = attachments.handle_anchors(anchors([(A, &linked()), (B, &b)]));
-        assert_eq!(again.iter().map(|(boot, _)| *boot).collect::<Vec<_>>(), [A]);
+        attachments.handle_anchors(anchors([(A, &linked()), (B, &b)]));
+        assert_eq!(attaches(&mut attachments), [A]);
         assert!(attachments.link(A).is_none() && attachments.link(B).is_some());
     }
 

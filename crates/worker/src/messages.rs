@@ -51,9 +51,11 @@ pub enum Command {
     },
     /// Check the replay against what an anchor has told an earlier attempt.
     Check(Boot, Vec<Seen>),
-    /// The living anchors. The program attaches on each link that is new.
+    /// The living anchors. The program attaches to those that hold its streams, on each new link.
     Anchors(Anchors),
-    /// An anchor has answered that.
+    /// It is to attach to this one too. Before the first `Anchors`, it then waits for the answer.
+    Sought(Boot),
+    /// An anchor has answered an attach.
     Attached {
         /// Which.
         anchor: Boot,

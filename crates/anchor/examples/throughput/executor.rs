@@ -60,7 +60,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
         tokio::select! {
             biased;
             _ = commits.tick() => executor.commit(),
-            _ = pings.tick() => executor.link.push(&ToAnchor::Ping),
+            _ = pings.tick() => executor.link.push(&ToAnchor::PING),
             _ = prompts.tick(), if args.prompts > 0 => {
                 prompted += 1;
                 executor.ask((prompter, Serial::Egress(prompted)), prompt.as_bytes());

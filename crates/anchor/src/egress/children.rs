@@ -35,7 +35,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 const BODY_BYTES_MAX: usize = 64 << 10;
 const KNOWN_MAX: usize = 65_536;
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct FullName {
     parent: ProgramId,
     /// How often the parent has ended. While it was failed, a fork may have taken its children over.
@@ -135,10 +135,14 @@ async fn connect(
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
     let slot = loop {
+        let find = hub.children.ask(full_name, key, ChildAction::Find);
         let child = match remembered {
-            Some(child) => child,
-            None => hub.children.ask(full_name, key, ChildAction::Find).await?.ok_or_else(ended)?,
+            Some(child) if hub.switchboard().is_attached(child) => Some(child),
+            // It may have been removed unheard of, but calls must go on while there is no controller.
+            Some(child) => timeout(PAUSE_MAX, find).await.unwrap_or(Ok(Some(child)))?,
+            None => find.await?,
         };
+        let child = child.ok_or_else(ended)?;
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
         match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
@@ -166,6 +170,14 @@ impl Children {
         if let Some(waiter) = self.0.lock().waiting.remove(&id) {
             _ = waiter.send(answer);
         }
+    }
+
+    /// The anchor has forgotten `parent`.
+    pub fn forget(&self, parent: ProgramId) {
+        let known = &mut self.0.lock().known;
+        let first = FullName { parent, ..FullName::default() };
+        let names = known.range(first..).map(|(name, _)| name).take_while(|it| it.parent == parent);
+        Vec::from_iter(names.cloned()).iter().for_each(|name| _ = known.remove(name));
     }
 
     fn remembered(&self, full_name: &FullName, key: &str) -> Option<ProgramId> {

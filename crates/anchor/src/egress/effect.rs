@@ -27,7 +27,7 @@ use super::children::{self, Handled};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{self, Break, Cursor, Events};
-use super::secrets::{self, Secrets};
+use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, upstreams};
 use crate::handover::Task;
@@ -176,11 +176,10 @@ impl Attempt<'_> {
     }
 
     async fn receive(&self, key: &str, outgoing: &mut Outgoing) -> Option<Stage> {
-        let access = secrets::access_for(self.port, self.rule).await;
         // No executor is let in before there are settings.
         let settings = self.port.hub.current_settings().unwrap_or_default();
-        let own = access.as_ref().map(|access| &access.secrets);
-        let secrets = Secrets { all: &settings.secrets, own, app: self.port.app() };
+        let own = self.port.own_secrets(&settings.url_key);
+        let secrets = Secrets { all: &settings.secrets, own: own.as_ref(), app: self.port.app() };
         let grant = Grant { rule: self.rule, key, secrets, follow_up: self.follow_up };
         loop {
             let step = self.port.until(|stream| match stream.output() {

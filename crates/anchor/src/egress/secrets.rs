@@ -4,30 +4,15 @@
 //! started with while secrets are set and bound anew, and the rule comes with the request.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
-use driftwood_protocol::control::{Access, BoundSecret};
-use driftwood_protocol::{EgressRule, Target};
-use tokio::time::timeout;
-
-use crate::hub::Port;
-
-/// The leader tells anchors and executors at the same moment, and either may hear first. This also
-/// outlasts a change of leader.
-const ACCESS_WAIT: Duration = Duration::from_secs(5);
-
-/// The program's access, if `rule` needs it and the anchor has its latest version or soon gets it.
-pub async fn access_for(port: &Port, rule: &EgressRule) -> Option<Arc<Access>> {
-    rule.headers.values().find(|value| value.contains("${secret."))?;
-    timeout(ACCESS_WAIT, port.access()).await.ok()
-}
+use driftwood_protocol::Target;
+use driftwood_protocol::control::BoundSecret;
 
 /// The cluster's secrets, as one program sees them.
 #[derive(Debug)]
 pub struct Secrets<'a> {
     pub all: &'a BTreeMap<String, BoundSecret>,
-    /// `None` if the anchor does not know them. Then no secret is used, since any may be among them.
+    /// `None` if they cannot be decrypted. Then no secret is used, since any may be among them.
     pub own: Option<&'a BTreeMap<String, BoundSecret>>,
     pub app: String,
 }
@@ -48,10 +33,7 @@ impl Secrets<'_> {
     fn get(&self, name: &str, to: &Target) -> Result<&str, String> {
         let app = &self.app;
         let own = self.own.ok_or_else(|| {
-            format!(
-                "needs the secret {name}, and this anchor has missed a change to the program's \
-                 secrets: it must reach a controller first"
-            )
+            format!("needs the secret {name}, and the program's own secrets cannot be decrypted")
         })?;
         match own.get(name).or_else(|| self.all.get(name)) {
             Some(secret) if secret.binding.allows(app, to) => Ok(&secret.value.0),

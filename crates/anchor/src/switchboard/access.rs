@@ -1,44 +1,31 @@
-//! What the controller has said of single programs: which URL is theirs, and their own secrets.
-//!
-//! Their executors say which version of that is the latest, so one that we have missed is never
-//! taken for none.
+//! Which URL is a program's, and its own secrets. Neither ever goes back to an earlier version.
 
-use std::sync::Arc;
-
-use driftwood_protocol::control::Access;
-use driftwood_protocol::permit::AccessVersion;
-use driftwood_protocol::{Epoch, ProgramId};
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::permit::EncryptedAccess;
 
 use super::{Slot, Switchboard};
 
 impl Switchboard {
-    pub fn set_access(&mut self, id: ProgramId, access: Access) {
-        self.revoke_urls_before(id, access.url_generation);
-        let program = self.programs.entry(id).or_default();
-        let is_removed = program.epoch == Epoch(u64::MAX);
-        program.access = (!is_removed).then(|| Arc::new(access));
-        program.streams.values().for_each(|slot| self.streams[slot.0].wake());
+    /// A program that has no record here brings its access when it attaches.
+    pub fn set_access(&mut self, id: ProgramId, access: EncryptedAccess) {
+        self.revoke_urls_before(id, access.version.url_generation);
+        if let Some(program) = self.programs.get_mut(&id)
+            && program.access.version.secrets <= access.version.secrets
+        {
+            program.access = access;
+        }
     }
 
-    /// That of the program that has the stream, unless its secrets are out of date here.
-    pub fn access(&self, slot: Slot) -> Option<Arc<Access>> {
-        let program = self.programs.get(&self.streams[slot.0].program)?;
-        let access = program.access.clone().unwrap_or_default();
-        (access.secrets_version >= program.secrets_version).then_some(access)
-    }
-
-    pub(super) fn learn_access_version(&mut self, id: ProgramId, version: AccessVersion) {
-        self.revoke_urls_before(id, version.url_generation);
-        let program = self.programs.entry(id).or_default();
-        program.secrets_version = program.secrets_version.max(version.secrets);
+    /// The program that has the stream, and its access.
+    pub fn access(&self, slot: Slot) -> (ProgramId, EncryptedAccess) {
+        let id = self.streams[slot.0].program;
+        (id, self.programs[&id].access.clone())
     }
 
     /// Closes the connections that were made with older URLs, which may be a thief's.
     pub(super) fn revoke_urls_before(&mut self, id: ProgramId, generation: u32) {
-        let program = self.programs.entry(id).or_default();
-        if generation <= program.url_generation {
-            return;
-        }
+        let program = self.programs.get_mut(&id).filter(|it| it.url_generation < generation);
+        let Some(program) = program else { return };
         program.url_generation = generation;
         for slot in program.streams.values().copied().collect::<Vec<_>>() {
             self.with(slot, |stream| stream.revoke_url());
@@ -48,8 +35,9 @@ impl Switchboard {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::control::{Access, UrlKey};
     use driftwood_protocol::link::{FromAnchor, Holdings, ToAnchor};
-    use driftwood_protocol::{Boot, Frame, Serial};
+    use driftwood_protocol::{Boot, Epoch, Frame, Serial};
 
     use super::super::{LinkId, Refusal};
     use super::*;
@@ -57,7 +45,7 @@ mod tests {
     const PROGRAM: ProgramId = ProgramId(7);
     const LINK: LinkId = LinkId(1);
 
-    fn attach(board: &mut Switchboard, access: AccessVersion) {
+    fn attach(board: &mut Switchboard, access: EncryptedAccess) {
         board.allow(&[Boot(1)]);
         board.open_link(LINK, Boot(1));
         let (program, epoch, app, holdings) = (PROGRAM, Epoch(1), "a".into(), Holdings::default());
@@ -65,18 +53,21 @@ mod tests {
         board.handle_message(LINK, attach);
     }
 
+    fn access(url_generation: u32, secrets_version: u64) -> EncryptedAccess {
+        let access = Access { url_generation, secrets_version, ..Access::default() };
+        EncryptedAccess::new(&UrlKey::default(), PROGRAM, &access)
+    }
+
     #[test]
-    fn secrets_are_unknown_while_the_executor_knows_of_later_ones() {
-        let (mut board, version) =
-            (Switchboard::default(), |secrets| AccessVersion { url_generation: 0, secrets });
+    fn the_latest_secrets_count_whoever_brings_them() {
+        let mut board = Switchboard::default();
         let slot = board.admit(PROGRAM).unwrap();
-        attach(&mut board, version(1));
-        assert_eq!(board.access(slot), None);
-        let access = Access { secrets_version: 1, ..Access::default() };
-        board.set_access(PROGRAM, access.clone());
-        assert_eq!(board.access(slot), Some(access.into()));
-        board.handle_message(LINK, ToAnchor::Access(PROGRAM, version(2)));
-        assert_eq!(board.access(slot), None);
+        board.set_access(PROGRAM, access(0, 2));
+        attach(&mut board, access(0, 1));
+        assert_eq!(board.access(slot).1, access(0, 2));
+        board.handle_message(LINK, ToAnchor::Access(PROGRAM, access(0, 3)));
+        board.set_access(PROGRAM, access(0, 2));
+        assert_eq!(board.access(slot).1, access(0, 3));
     }
 
     #[test]
@@ -85,7 +76,7 @@ mod tests {
         let thief = board.admit(PROGRAM).unwrap();
         board.with(thief, |stream| stream.write(b"POST /pay"));
         board.connect(PROGRAM, None).unwrap();
-        attach(&mut board, AccessVersion { url_generation: 1, secrets: 0 });
+        attach(&mut board, access(1, 0));
 
         let streams = std::iter::from_fn(|| board.poll_message(LINK)).filter_map(|it| match it {
             FromAnchor::Frame(_, serial, frame) => Some((serial, matches!(frame, Frame::Open(_)))),

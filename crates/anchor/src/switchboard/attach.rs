@@ -8,13 +8,29 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 
-use super::{LinkId, Switchboard};
+use super::{LinkId, Standing, Switchboard};
 use crate::rhythm::period_within;
 
 impl Switchboard {
-    pub(super) fn handle_absence(&mut self, link: LinkId, id: ProgramId, epoch: Epoch) {
-        if let Some(program) = self.programs.get_mut(&id) {
-            program.is_absent |= (program.link, program.epoch) == (Some(link), epoch);
+    /// Only the incarnation that is attached can say that it no longer is.
+    pub(super) fn detach(&mut self, link: LinkId, id: ProgramId, epoch: Epoch, standing: Standing) {
+        if self.programs.get(&id).is_some_and(|it| (it.link(), it.epoch) == (Some(link), epoch)) {
+            self.set_standing(id, standing);
+        }
+    }
+
+    /// Users who came before the program's app was known are turned away if that has no room for them.
+    fn charge_to_app(&mut self, id: ProgramId, app: &str) {
+        self.buffers.set_app(id, app);
+        let (excess, program) = (self.descriptors.set_app(id, app), &self.programs[&id]);
+        let waiting = program.streams.values().filter(|it| !self.streams[it.0].is_announced());
+        let last_user = program.last_ingress;
+        for slot in Vec::from_iter(waiting.rev().take(excess).copied()) {
+            self.turned_away.handle_refusal(id, last_user);
+            self.with(slot, |stream| {
+                stream.cut(Failure::Unreachable);
+                stream.orphan();
+            });
         }
     }
 
@@ -27,15 +43,15 @@ impl Switchboard {
         max_delay: Duration,
         theirs: &Holdings,
     ) {
-        let program = self.programs.entry(id).or_default();
-        let is_fenced = epoch < program.epoch || epoch == program.epoch && program.retired;
-        if is_fenced && !Safeguard::AnchorFencing.is_disabled() {
+        let program = self.record(id);
+        if program.fences(epoch) && !Safeguard::AnchorFencing.is_disabled() {
             tracing::info!(program = %id, %epoch, fence = %program.epoch, "ignoring a zombie");
             return;
         }
-        (program.epoch, program.retired, program.link) = (epoch, false, Some(link));
-        program.is_absent = false;
-        (program.app, program.period) = (app, period_within(max_delay));
+        self.charge_to_app(id, &app);
+        self.set_standing(id, Standing::Attached(link));
+        let program = self.record(id);
+        (program.epoch, program.app, program.period) = (epoch, app, period_within(max_delay));
         let (ours, used) = (program.streams.clone(), program.used);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
-use driftwood_protocol::Boot;
 use driftwood_protocol::link::FromAnchor;
-use driftwood_protocol::timeouts::{
-    INQUIRY_PERIOD, KEEPALIVE, LINK_STEADY_AFTER, LIST_STALE_AFTER, RELAY_TURN,
-};
+use driftwood_protocol::round::Round;
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
+use driftwood_protocol::{Boot, ProgramId};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
@@ -16,8 +16,11 @@ use super::Slot;
 /// A zombie learns of its seal within a second of running, so only recently sealed boots can still
 /// dial in.
 const SEALED_MAX: usize = 1_024;
-/// Through how many executors at a time an anchor names the programs that seem attached.
+/// Through how many executors at a time an anchor asks a leader that does not answer it.
 pub const RELAYS_MAX: usize = 3;
+/// An executor whose echo is further behind may be a zombie, whose programs go on elsewhere.
+#[allow(clippy::cast_possible_truncation, reason = "it is a few rounds")]
+pub const ECHO_LAG_MAX: u64 = (LAG_MAX.as_millis() / INQUIRY_PERIOD.as_millis()) as u64;
 
 /// Numbers links in the order in which they were accepted. Never reused, so a stale id is harmless
 /// and need not be cleared.
@@ -37,8 +40,14 @@ pub struct Admission {
     sealed: VecDeque<Boot>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Link {
+    /// Those whose last `Attach` came on it.
+    pub programs: BTreeSet<ProgramId>,
+    /// If its executor was sealed before this round began, no `Attach` will come on it.
+    echo: Round,
+    is_doubted: bool,
+    has_leader: bool,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.
@@ -66,39 +75,19 @@ impl Link {
     }
 }
 
-/// The newest link that an executor has made, whether or not it is still open.
-#[derive(Debug)]
-struct NewestLink {
-    id: LinkId,
-    /// How many it has carried, which tells how long it has lasted.
-    pings: u32,
-    follows_short_link: bool,
-}
-
-impl NewestLink {
-    /// With a margin, so that an executor no longer reports such a link as flapping.
-    fn has_lasted(&self) -> bool {
-        KEEPALIVE * self.pings >= 2 * LINK_STEADY_AFTER
-    }
-
-    /// An executor that our packets do not reach keeps dialling, and so nearly always has a link open.
-    fn is_flapping(&self) -> bool {
-        self.follows_short_link && !self.has_lasted()
-    }
-}
-
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Links {
-    /// Every boot that is not sealed.
-    executors: BTreeMap<Boot, Option<NewestLink>>,
+    /// Every boot that is not sealed, with the newest link that it has made, open or not.
+    executors: BTreeMap<Boot, Option<LinkId>>,
     open: BTreeMap<LinkId, Link>,
     /// The boots that the controller listed last, if it ever has.
     listed: Option<BTreeSet<Boot>>,
     /// Those that it listed before and no longer does, oldest first.
     sealed: VecDeque<Boot>,
     allows_unlisted: bool,
-    /// For how long it has, as a sum of inquiry periods.
-    unlisted_for: Duration,
+    round: Round,
+    /// The programs of links that have closed.
+    lost: Vec<ProgramId>,
 }
 
 impl Links {
@@ -107,12 +96,12 @@ impl Links {
         let allowed = boots.iter().map(|boot| (*boot, self.executors.remove(boot).flatten()));
         let allowed = allowed.collect();
         let sealed = std::mem::replace(&mut self.executors, allowed);
-        sealed.into_values().flatten().for_each(|link| self.close(link.id));
+        sealed.into_values().flatten().for_each(|link| self.close(link));
 
         let before = self.listed.replace(boots.iter().copied().collect()).into_iter().flatten();
         self.sealed.extend(before.filter(|boot| !self.executors.contains_key(boot)));
         self.sealed.drain(..self.sealed.len().saturating_sub(SEALED_MAX));
-        (self.allows_unlisted, self.unlisted_for) = (false, Duration::ZERO);
+        self.allows_unlisted = false;
     }
 
     /// An anchor that has lost the controller is told of no new boots, and its programs may fail
@@ -133,33 +122,60 @@ impl Links {
             self.executors.entry(executor).or_default();
         }
         let Some(newest) = self.executors.get_mut(&executor) else { return false };
-        if newest.as_ref().is_some_and(|newest| newest.id > link) {
+        if *newest > Some(link) {
             return false;
         }
-        let follows_short_link = newest.as_ref().is_some_and(|last| !last.has_lasted());
-        let opened = NewestLink { id: link, pings: 0, follows_short_link };
-        if let Some(abandoned) = newest.replace(opened) {
-            self.close(abandoned.id);
+        if let Some(abandoned) = newest.replace(link) {
+            self.close(abandoned);
         }
-        self.open.insert(link, Link::default());
+        self.open.insert(link, Link { echo: self.round, ..Link::default() });
         true
     }
 
-    pub fn handle_ping(&mut self, link: LinkId) {
-        if let Some(newest) = self.executors.values_mut().flatten().find(|it| it.id == link) {
-            newest.pings = newest.pings.saturating_add(1);
+    pub fn handle_ping(&mut self, id: LinkId, echo: Round, has_leader: bool) {
+        if let Some(link) = self.open.get_mut(&id) {
+            (link.echo, link.has_leader) = (echo.clamp(link.echo, self.round), has_leader);
         }
-        self.notify(link, FromAnchor::Pong);
+        self.notify(id, FromAnchor::Pong(self.round));
     }
 
     pub fn close(&mut self, link: LinkId) {
         if let Some(mut link) = self.open.remove(&link) {
             link.wake();
+            self.lost.extend(link.programs);
         }
     }
 
     pub fn close_all(&mut self) {
-        std::mem::take(&mut self.open).values_mut().for_each(Link::wake);
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|link| self.close(link));
+    }
+
+    /// A program whose link has closed.
+    pub fn poll_lost(&mut self) -> Option<ProgramId> {
+        self.lost.pop()
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    /// Begins the next round. Returns the programs of the links that come into doubt, or out of it.
+    pub fn advance_round(&mut self) -> Vec<ProgramId> {
+        self.round.0 += 1;
+        let mut affected = Vec::new();
+        for link in self.open.values_mut() {
+            let is_doubted = self.round.0 - link.echo.0 > ECHO_LAG_MAX
+                && !Safeguard::DoubtingLinks.is_disabled();
+            if std::mem::replace(&mut link.is_doubted, is_doubted) != is_doubted {
+                affected.extend(&link.programs);
+            }
+        }
+        affected
+    }
+
+    /// No executor that was sealed before this round began can attach a program any more.
+    pub fn oldest_echo(&self) -> Round {
+        self.open.values().map(|link| link.echo).min().unwrap_or(self.round)
     }
 
     pub fn admission(&self) -> Admission {
@@ -179,16 +195,9 @@ impl Links {
         self.open.is_empty() && (self.allows_unlisted || !self.executors.is_empty())
     }
 
-    /// Whether at least half of the executors have no link, or none that lasts. With more than half,
-    /// the controller moves only the programs that we ask about, and it also counts one that it is evicting.
-    pub fn are_half_missing(&self) -> bool {
-        self.working().len() * 2 <= self.executors.len()
-    }
-
-    /// The open links that are not flapping.
-    fn working(&self) -> BTreeSet<LinkId> {
-        let links = self.executors.values().flatten().filter(|link| !link.is_flapping());
-        links.map(|link| link.id).filter(|link| self.is_open(*link)).collect()
+    /// Whether it is open, and its executor has lately shown that it is no zombie.
+    pub fn is_trusted(&self, link: LinkId) -> bool {
+        self.open.get(&link).is_some_and(|link| !link.is_doubted)
     }
 
     pub fn is_open(&self, link: LinkId) -> bool {
@@ -199,31 +208,20 @@ impl Links {
         self.open.get_mut(&link)
     }
 
-    /// Has every executor with a working link pass a notice on to the controller, if that has been lost, or
-    /// if some executor has none: we may then hear a controller that does not hear us.
-    pub fn relay(&mut self, notice: &FromAnchor) {
-        let working = self.working();
-        if self.allows_unlisted || working.len() < self.executors.len() {
-            working.into_iter().for_each(|link| self.notify(link, notice.clone()));
-        }
+    /// A few links whose executors have a leader. They take turns, and are spread over all, since
+    /// executors that dialled together tend to be cut off together.
+    pub fn relays(&self) -> Vec<LinkId> {
+        let fit = self.open.iter().filter(|(_, link)| link.has_leader);
+        let turns = fit.clone().count().div_ceil(RELAYS_MAX).max(1);
+        let turn = usize::try_from(self.round.0).unwrap_or_default() % turns;
+        fit.map(|(id, _)| *id).skip(turn).step_by(turns).collect()
     }
 
-    pub fn handle_inquiry_period(&mut self) {
-        if self.allows_unlisted {
-            self.unlisted_for += INQUIRY_PERIOD;
+    pub fn notify_all(&mut self, notice: &FromAnchor) {
+        for link in self.open.values_mut() {
+            link.notices.push_back(notice.clone());
+            link.wake();
         }
-    }
-
-    /// The few working links whose turn it is, once the list of executors is stale. They are spread over
-    /// all, since executors that dialled together tend to be cut off from the controller together.
-    pub fn relays_in_turn(&self) -> Vec<LinkId> {
-        let Some(stale_for) = self.unlisted_for.checked_sub(LIST_STALE_AFTER) else {
-            return Vec::new();
-        };
-        let working = self.working();
-        let turns = working.len().div_ceil(RELAYS_MAX).max(1);
-        let turn = (stale_for.as_millis() / RELAY_TURN.as_millis() % turns as u128) as usize;
-        working.into_iter().skip(turn).step_by(turns).collect()
     }
 
     pub fn notify(&mut self, link: LinkId, notice: FromAnchor) {

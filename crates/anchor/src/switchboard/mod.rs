@@ -5,24 +5,28 @@
 
 mod access;
 mod attach;
+mod finding;
 mod gathering;
 mod handover;
 mod links;
+mod program;
+mod search;
 mod stream;
 mod turned_away;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Access, LIST_ITEMS_MAX, UrlId};
-use driftwood_protocol::link::{FromAnchor, Retirement, Serials, ToAnchor};
+use driftwood_protocol::control::UrlId;
+use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
-use driftwood_protocol::{Boot, Epoch, Frame, ProgramId, Serial};
+use driftwood_protocol::{Boot, Frame, ProgramId, Serial};
 pub use handover::SavedSwitchboard;
 pub use links::LinkId;
 use links::Links;
+use program::{Program, Standing};
+use search::Search;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
@@ -66,53 +70,13 @@ pub enum Refusal {
     TooManyConnections,
 }
 
-/// What outlives a program's streams. It is never forgotten, because it is the fence.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Program {
-    epoch: Epoch,
-    /// From its latest `Attach`.
-    app: String,
-    /// How long an answer's events may gather, from the same.
-    period: Duration,
-    retired: bool,
-    #[serde(skip)]
-    link: Option<LinkId>,
-    /// Whether its executor has said, since that `Attach`, that it answers nobody.
-    #[serde(skip)]
-    is_absent: bool,
-    /// The newest that the controller has named, or that a user has shown.
-    url_generation: u32,
-    access: Option<Arc<Access>>,
-    /// The version of its own secrets that its executor knows of. `access` may be behind that.
-    secrets_version: u64,
-    /// How often it has ended. It may have been retried since.
-    endings: u64,
-    last_ingress: u64,
-    /// The last streams of which it has sent a frame. No egress serial up to that is dialled again.
-    used: Serials,
-    #[serde(skip)]
-    streams: BTreeMap<Serial, Slot>,
-    #[serde(skip)]
-    users: usize,
-    #[serde(skip)]
-    dials: usize,
-    #[serde(skip)]
-    refusals: u64,
-}
-
-impl Program {
-    fn stream_count(&mut self, serial: Serial) -> &mut usize {
-        match serial {
-            Serial::Ingress(_) => &mut self.users,
-            Serial::Egress(_) => &mut self.dials,
-        }
-    }
-}
-
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Switchboard {
     links: Links,
     programs: BTreeMap<ProgramId, Program>,
+    /// The highest serial that any forgotten program's user had. A program takes a lower one for a repeat.
+    ingress_floor: u64,
+    search: Search,
     streams: Slab<Stream>,
     phase: Phase,
     sockets: usize,
@@ -136,6 +100,8 @@ impl Switchboard {
         Self {
             links,
             programs,
+            ingress_floor: 0,
+            search: Search::default(),
             streams,
             phase,
             sockets,
@@ -159,26 +125,13 @@ impl Switchboard {
     /// Closes and refuses the links of every executor but these.
     pub fn allow(&mut self, executors: &[Boot]) {
         self.links.allow(executors);
+        self.seek_lost();
     }
 
     /// Until the next [`Self::allow`], also takes links from executors that the controller has not
     /// listed.
     pub fn allow_unlisted(&mut self) {
         self.links.allow_unlisted();
-    }
-
-    pub fn retire(&mut self, Retirement { program, epoch }: Retirement) {
-        let program = self.programs.entry(program).or_default();
-        if epoch < program.epoch {
-            return;
-        }
-        program.endings += u64::from(!program.retired);
-        (program.epoch, program.retired, program.link) = (epoch, true, None);
-        program.access.take_if(|_| epoch == Epoch(u64::MAX));
-        for slot in std::mem::take(&mut program.streams).into_values() {
-            self.streams[slot.0].orphan();
-            self.after_change(slot);
-        }
     }
 
     pub fn phase(&self) -> Phase {
@@ -223,43 +176,9 @@ impl Switchboard {
         self.streams.iter().filter(|(_, stream)| !stream.delivered && !stream.hung_up).count()
     }
 
-    /// The programs that have not ended or have left secrets, in order.
-    pub fn known_programs(&self, from: ProgramId) -> impl Iterator<Item = ProgramId> {
-        // One that has ended keeps its secrets until it is removed, since it may be retried.
-        let known =
-            self.programs.range(from..).filter(|(_, it)| !it.retired || it.access.is_some());
-        known.map(|(&id, _)| id)
-    }
-
-    /// The programs that have peers here, and no executor that answers them.
-    pub fn awaited_programs(&self) -> Vec<ProgramId> {
-        self.programs_where(|it| !it.streams.is_empty() && !self.seems_attached(it))
-    }
-
-    /// The programs that may have to be moved to an executor that reaches us.
-    ///
-    /// An executor that is sealed does not tell us that a program has left, so an open link does not prove that
-    /// it is still there. If few executors lack us, the controller empties them anyway. If most do, we name
-    /// every program that has peers here, and it picks out those whose owner lacks us.
-    pub fn programs_to_ask_about(&self) -> Vec<ProgramId> {
-        if self.links.are_half_missing() {
-            self.programs_where(|it| !it.streams.is_empty())
-        } else {
-            self.awaited_programs()
-        }
-    }
-
     /// The programs that have lately had no room for a user. Call it once in each inquiry period.
     pub fn poll_turning_away(&mut self) -> Vec<ProgramId> {
         self.turned_away.poll_report()
-    }
-
-    fn seems_attached(&self, program: &Program) -> bool {
-        !program.is_absent && program.link.is_some_and(|link| self.links.is_open(link))
-    }
-
-    fn programs_where(&self, matches: impl Fn(&Program) -> bool) -> Vec<ProgramId> {
-        self.programs.iter().filter(|(_, program)| matches(program)).map(|(id, _)| *id).collect()
     }
 }
 
@@ -267,35 +186,14 @@ impl Switchboard {
 impl Switchboard {
     /// Whether the executor may connect. A link that it made earlier is closed.
     pub fn open_link(&mut self, link: LinkId, executor: Boot) -> bool {
-        self.links.open(link, executor)
+        let is_open = self.links.open(link, executor);
+        self.seek_lost();
+        is_open
     }
 
     pub fn close_link(&mut self, link: LinkId) {
         self.links.close(link);
-    }
-
-    /// While the controller may not hear us, names these programs to it through the executors.
-    pub fn relay_awaited(&mut self, programs: &[ProgramId]) {
-        self.links.relay(&FromAnchor::Awaited(programs.to_vec()));
-    }
-
-    /// Names what [`Self::programs_to_ask_about`] leaves out, if the controller has been lost for long: most
-    /// executors may by now be ones that we have never heard of, and that lack us. Call it once in each
-    /// inquiry period.
-    ///
-    /// That is nearly every program, and while no controller leads every anchor does it, so few links carry it.
-    pub fn relay_attached(&mut self) {
-        self.links.handle_inquiry_period();
-        let relays = self.links.relays_in_turn();
-        if relays.is_empty() || self.links.are_half_missing() {
-            return;
-        }
-        let attached = self.programs_where(|it| !it.streams.is_empty() && self.seems_attached(it));
-        for programs in attached.chunks(LIST_ITEMS_MAX) {
-            for &link in &relays {
-                self.links.notify(link, FromAnchor::Awaited(programs.to_vec()));
-            }
-        }
+        self.seek_lost();
     }
 
     pub fn misses_all_executors(&self) -> bool {
@@ -323,18 +221,30 @@ impl Switchboard {
                 return self.handle_frame(link, id, serial, frame);
             }
             ToAnchor::Attach { program, epoch, app, max_delay_ms, access, holdings } => {
-                self.learn_access_version(program, access);
+                self.record(program);
+                self.set_access(program, access);
                 let max_delay = Duration::from_millis(max_delay_ms);
                 self.attach(link, program, epoch, app, max_delay, &holdings);
             }
-            ToAnchor::Absent(program, epoch) => self.handle_absence(link, program, epoch),
-            ToAnchor::Access(program, version) => {
-                self.learn_access_version(program, version);
-                self.links.notify(link, FromAnchor::AccessKnown(program, version));
+            ToAnchor::Absent(id, epoch) => self.detach(link, id, epoch, Standing::Absent(link)),
+            ToAnchor::Left(id, epoch) => {
+                self.detach(link, id, epoch, Standing::Unknown);
+                self.search.hurry(id);
             }
-            ToAnchor::Retire(retirement) => self.retire(retirement),
-            ToAnchor::Ping => self.links.handle_ping(link),
-            ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.links.close(link),
+            ToAnchor::Access(program, access) => {
+                let known = FromAnchor::AccessKnown(program, access.version);
+                self.set_access(program, access);
+                self.links.notify(link, known);
+            }
+            ToAnchor::Retire(Retirement { program, epoch }) => {
+                self.end(program, epoch, Standing::Ended);
+                self.search.hurry(program);
+            }
+            ToAnchor::Fates(fates) => {
+                fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))
+            }
+            ToAnchor::Ping { echo, has_leader } => self.links.handle_ping(link, echo, has_leader),
+            ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None
     }
@@ -389,7 +299,7 @@ impl Switchboard {
         serial: Serial,
         frame: Frame,
     ) -> Option<Dial> {
-        let program = self.programs.get_mut(&id).filter(|program| program.link == Some(link))?;
+        let program = self.programs.get_mut(&id).filter(|program| program.link() == Some(link))?;
         if let Serial::Ingress(number) = serial {
             program.used.ingress = program.used.ingress.max(number);
         }
@@ -457,7 +367,9 @@ impl Switchboard {
     pub fn admit(&mut self, url: impl Into<UrlId>) -> Result<Slot, Refusal> {
         let UrlId { program: id, generation } = url.into();
         // Only the controller makes a URL, so a newer one works before its order has come.
+        self.record(id);
         self.revoke_urls_before(id, generation);
+        self.review(id);
         if generation < self.programs[&id].url_generation {
             return Err(Refusal::UrlRotated);
         }
@@ -471,8 +383,10 @@ impl Switchboard {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }
-        let program = self.programs.entry(id).or_default();
-        if program.retired {
+        self.record(id);
+        self.review(id);
+        let program = self.programs.get_mut(&id).expect("it has just been made");
+        if program.standing == Standing::Gone {
             return Err(Refusal::Ended);
         }
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
@@ -481,10 +395,13 @@ impl Switchboard {
             return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;
-        let (serial, link) = (Serial::Ingress(program.last_ingress), program.link);
+        let (serial, link) = (Serial::Ingress(program.last_ingress), program.link());
+        if link.is_none() && program.streams.is_empty() {
+            self.search.hurry(id);
+        }
         let slot = self.insert(id, serial);
         self.streams[slot.0].opening = opening.map(Box::new);
-        if let Some(link) = link.filter(|link| self.links.is_open(*link)) {
+        if let Some(link) = link {
             self.announce(link, slot);
         }
         Ok(slot)
@@ -524,7 +441,7 @@ impl Switchboard {
     }
 
     pub fn count_refusal(&mut self, slot: Slot) -> u64 {
-        let program = self.programs.entry(self.streams[slot.0].program).or_default();
+        let program = self.record(self.streams[slot.0].program);
         program.refusals += 1;
         program.refusals
     }
@@ -554,7 +471,7 @@ impl Switchboard {
     }
 
     fn insert(&mut self, id: ProgramId, serial: Serial) -> Slot {
-        let program = self.programs.entry(id).or_default();
+        let program = self.programs.get_mut(&id).expect("the caller has looked at it");
         let period = match serial {
             Serial::Ingress(_) => Duration::ZERO,
             Serial::Egress(_) => program.period,
@@ -567,6 +484,7 @@ impl Switchboard {
         if let Serial::Egress(_) = serial {
             self.dialled.hold(id, &program.app, 1);
         }
+        self.review(id);
         slot
     }
 
@@ -602,12 +520,14 @@ impl Switchboard {
         self.count_buffers(slot);
         let stream = &mut self.streams[slot.0];
         if stream.orphaned {
-            let program = self.programs.entry(stream.program).or_default();
+            let id = stream.program;
+            let program = self.programs.get_mut(&id).expect("a record outlives its streams");
             program.streams.remove(&stream.serial);
             if stream.hung_up {
                 *program.stream_count(stream.serial) -= 1;
                 self.streams.remove(slot.0);
             }
+            self.review(id);
         } else if stream.has_pending_frames()
             && !stream.queued
             && let Some(link) = stream.link.and_then(|link| self.links.get(link))

@@ -290,6 +290,9 @@ impl Stream {
         if self.came_by_url {
             self.is_url_revoked = true;
             self.cut(Failure::PeerLost);
+            if !self.is_announced() {
+                self.orphan();
+            }
             self.wake();
         }
     }

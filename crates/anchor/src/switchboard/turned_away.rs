@@ -16,11 +16,11 @@ const REPORTED_FOR: Duration = Duration::from_secs(60);
 /// A program that stays full frees a connection now and then, and must not come and go in `status`.
 const REPORTED_AFTER_ROOM_FOR: Duration = Duration::from_secs(3);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TurnedAway(BTreeMap<ProgramId, Refusal>);
 
 /// A program's last.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Refusal {
     /// The number of the last user who had come by then.
     last_user: u64,

@@ -488,14 +488,15 @@ async fn nothing_is_sent_of_half_a_request_or_of_one_whose_secret_is_missing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_anchor_that_has_missed_a_programs_own_secrets_does_not_send_the_clusters() {
+async fn an_anchor_that_cannot_decrypt_a_programs_own_secrets_does_not_send_the_clusters() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
-    let version = driftwood_protocol::permit::AccessVersion { url_generation: 0, secrets: 1 };
-    executor.send(driftwood_protocol::link::ToAnchor::Access(crate::executor::PROGRAM, version));
+    let mut access = driftwood_protocol::permit::EncryptedAccess::default();
+    access.version.secrets = 1;
+    executor.send(driftwood_protocol::link::ToAnchor::Access(crate::executor::PROGRAM, access));
     executor.next().await;
     rule.headers.insert("Authorization".into(), "${secret.KEY}".into());
     let serial = post(&mut executor, &rule);
-    expect_failure(&mut executor, serial, "has missed a change").await;
+    expect_failure(&mut executor, serial, "cannot be decrypted").await;
     assert!(server.gets_no_connection().await);
 }

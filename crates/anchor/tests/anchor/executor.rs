@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use driftwood_net::{Encoding, Socket, handshake};
 use driftwood_protocol::link::{FromAnchor, Holdings, Retirement, Seen, ToAnchor};
+use driftwood_protocol::round::Round;
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
 use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{Epoch, FormatRange, Frame, ProgramId, Serial};
@@ -29,7 +30,9 @@ impl Link {
                 && outbound.send(&message).await.is_ok()
             {
                 let waiting = tokio::time::timeout(KEEPALIVE, unsent.recv());
-                next = waiting.await.unwrap_or(Some(ToAnchor::Ping));
+                next = waiting
+                    .await
+                    .unwrap_or(Some(ToAnchor::Ping { echo: Round(u64::MAX), has_leader: true }));
             }
         };
         let read_loop = async move {
@@ -43,7 +46,7 @@ impl Link {
 
     /// Whether the anchor answers, and so has dealt with everything sent before.
     pub async fn answers_ping(&mut self) -> bool {
-        _ = self.to_anchor.send(ToAnchor::Ping);
+        _ = self.to_anchor.send(ToAnchor::PING);
         self.from_anchor.recv().await.is_some()
     }
 }
@@ -202,7 +205,7 @@ impl Executor {
     pub async fn next(&mut self) -> FromAnchor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
-                FromAnchor::Pong | FromAnchor::Awaited(_) => {}
+                FromAnchor::Pong(_) | FromAnchor::Seek(_) | FromAnchor::Inquire(_) => {}
                 FromAnchor::Frame(program, ..) | FromAnchor::Gathered(program, ..)
                     if program != self.program => {}
                 FromAnchor::Gathered(program, serial, frame) => {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use driftwood_anchor::{Anchor, Config, Error, OutsideTcp, Trust};
 use driftwood_net::{Network, Tcp};
+use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
-use driftwood_protocol::link::{Retirement, ToAnchor};
+use driftwood_protocol::inquiry::{Fate, Inquiry};
+use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{Boot, Epoch};
 
 use crate::executor::{Link, PROGRAM};
 use crate::rig::{ANCHOR, EXECUTOR, Rig, settings};
@@ -76,8 +77,9 @@ async fn links_are_only_for_unsealed_executors_that_mean_this_boot() {
 async fn a_user_of_a_removed_program_is_told_once_the_controller_has_been_asked() {
     let mut rig = Rig::on_sockets().await;
     let mut user = rig.get().await;
-    rig.until_reported(AnchorReport::Inquire(vec![PROGRAM])).await;
-    rig.order(AnchorOrder::Retire(vec![Retirement { program: PROGRAM, epoch: Epoch(u64::MAX) }]));
+    let inquiry = Inquiry { program: PROGRAM, url_generation: 0, has_peers: true };
+    rig.until_reported(AnchorReport::Inquire(vec![inquiry])).await;
+    rig.order(AnchorOrder::Fates(vec![(PROGRAM, Fate::Gone)]));
     assert!(user.read_head().await.starts_with("HTTP/1.1 410"));
 }
 

@@ -115,31 +115,22 @@ async fn a_user_who_has_just_connected_outlasts_a_pause_of_the_anchor() {
     assert!(user.read_head().await.starts_with("HTTP/1.1 "));
 }
 
+/// A leader that it hears may not hear it.
 #[tokio::test(start_paused = true)]
-async fn an_anchor_that_has_lost_the_leader_tells_executors_which_programs_it_waits_for() {
-    let rig = Rig::on_pipes().await;
-    let (mut link, _user) = (rig.link().await, rig.get().await);
-    let mut is_told = async || {
-        let awaited = Some(FromAnchor::Awaited(vec![crate::executor::PROGRAM]));
-        let told = async { while link.from_anchor.recv().await != awaited {} };
-        tokio::time::timeout(Duration::from_secs(10), told).await.is_ok()
-    };
-    assert!(!is_told().await);
-    rig.controller.abort();
-    assert!(is_told().await);
-}
-
-/// It cannot tell whether the leader hears it.
-#[tokio::test(start_paused = true)]
-async fn an_anchor_that_hears_the_leader_does_so_too_while_some_executor_has_no_link() {
-    let rig = Rig::on_pipes().await;
-    let (mut link, _user) = (rig.link().await, rig.get().await);
-    let mut settings = crate::rig::settings();
-    settings.executors.push(driftwood_protocol::Boot(77));
-    rig.order(driftwood_protocol::control::AnchorOrder::Settings(settings));
-    let awaited = Some(FromAnchor::Awaited(vec![crate::executor::PROGRAM]));
-    let told = async { while link.from_anchor.recv().await != awaited {} };
-    tokio::time::timeout(Duration::from_secs(10), told).await.expect("it is never told");
+async fn an_anchor_that_the_leader_does_not_answer_asks_the_executors_and_through_them() {
+    for has_leader in [true, false] {
+        let rig = Rig::on_pipes().await;
+        let (mut link, _user) = (rig.link().await, rig.get().await);
+        if !has_leader {
+            rig.controller.abort();
+        }
+        let told = async {
+            let sought = Some(FromAnchor::Seek(vec![crate::executor::PROGRAM]));
+            while link.from_anchor.recv().await != sought {}
+            while !matches!(link.from_anchor.recv().await, Some(FromAnchor::Inquire(_))) {}
+        };
+        tokio::time::timeout(Duration::from_secs(10), told).await.expect("it is never told");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -151,8 +142,8 @@ async fn a_link_that_falls_silent_is_closed() {
             .await
             .unwrap();
     outbound.push(&ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR });
-    outbound.send(&ToAnchor::Ping).await.unwrap();
-    assert_eq!(inbound.recv::<FromAnchor>().await.unwrap(), FromAnchor::Pong);
+    outbound.send(&ToAnchor::PING).await.unwrap();
+    assert!(matches!(inbound.recv().await.unwrap(), FromAnchor::Pong(_)));
     let closed = tokio::time::timeout(HOUR, inbound.recv::<FromAnchor>()).await;
     assert!(closed.unwrap().is_err());
 }

@@ -1,25 +1,23 @@
 //! The commands that change a program's [access](super::accesses), and who is told of a change.
 //!
-//! Anchors get the access itself, and the program's executor gets its version. A command is done once
-//! the executor has passed that on, since an anchor that we do not reach may still serve the program.
+//! The program's executor carries it to each anchor that it attaches to. A command is done once the executor
+//! has passed the change on, since an anchor that we do not reach may still serve the program.
 
 use driftwood_protocol::control::{
     Access, AnchorOrder, Binding, BoundSecret, Incarnation, Order, Secret,
 };
-use driftwood_protocol::permit::{AccessVersion, Permit};
+use driftwood_protocol::permit::{AccessVersion, EncryptedAccess, Permit};
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::accesses::Heir;
 use super::fleet::Program;
 use super::goals::{Goal, require};
 use super::secrets::check_secret;
-use super::{Cluster, Output, SessionId};
+use super::{Cluster, Output};
 use crate::manifest::secrets_named_by;
 use crate::records::{Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 use crate::view::{Refusal, SecretView};
-
-const PROGRAMS_PER_ORDER: usize = 64;
 
 impl Cluster {
     pub(super) fn rotate_url(&mut self, program: &str) -> Result<Goal, Refusal> {
@@ -164,18 +162,21 @@ impl Cluster {
     }
 
     pub(super) fn access_saved(&mut self, id: ProgramId, access: Option<Access>) {
-        self.accesses.handle_saved(id, access.clone());
-        // Anchors forget it when they hear that the program has been removed.
-        let Some(access) = access else { return };
+        let is_removed = access.is_none();
+        self.accesses.handle_saved(id, access);
+        // No anchor knows a program whose own record has yet to be saved.
+        if is_removed || self.fleet.program(id).is_none_or(|it| it.saved.is_none()) {
+            return;
+        }
+        let order = AnchorOrder::Access(id, self.encrypted_access(id));
         for session in self.anchors.sessions() {
-            let order = AnchorOrder::Access(vec![(id, access.clone())]);
-            self.outputs.push_back(Output::AnchorOrder(session, order));
+            self.outputs.push_back(Output::AnchorOrder(session, order.clone()));
         }
         self.send_permit(id);
     }
 
     pub(super) fn permit(&self, id: ProgramId, record: &ProgramRecord) -> Permit {
-        Permit { access: self.accesses.saved_version(id), hold: record.hold.clone() }
+        Permit { access: self.encrypted_access(id), hold: record.hold.clone() }
     }
 
     /// Tells the program's owner what has been saved.
@@ -186,9 +187,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn send_accesses(&mut self, session: SessionId) {
-        let all: Vec<_> = self.accesses.saved().clone().into_iter().collect();
-        let orders = all.chunks(PROGRAMS_PER_ORDER).map(|some| AnchorOrder::Access(some.to_vec()));
-        self.outputs.extend(orders.map(|order| Output::AnchorOrder(session, order)));
+    fn encrypted_access(&self, id: ProgramId) -> EncryptedAccess {
+        let encrypt = |access| EncryptedAccess::new(&self.secrets.record().url_key, id, access);
+        self.accesses.saved().get(&id).map(encrypt).unwrap_or_default()
     }
 }

@@ -3,13 +3,9 @@
 use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{
-    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, LIST_ITEMS_MAX, Order,
-};
-use driftwood_protocol::link::Retirement;
+use driftwood_protocol::control::{AnchorContact, AnchorOrder, AnchorReport, AnchorSettings};
 
 use super::anchor_states::Anchor;
-use super::retirements::Relay;
 use super::{Cluster, Output, SessionId};
 use crate::view::Cause;
 
@@ -17,7 +13,6 @@ impl Cluster {
     pub(super) fn handle_anchor_report(&mut self, session: SessionId, report: AnchorReport) {
         let boot = self.membership.admitted_boot(session).or_else(|| {
             let boot = self.admit(session, true)?;
-            self.send_accesses(session);
             let settings = self.anchor_settings(self.anchors.all().get(&boot)?);
             self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Settings(settings)));
             Some(boot)
@@ -25,15 +20,11 @@ impl Cluster {
         let Some(boot) = boot.filter(|boot| self.anchors.all().contains_key(boot)) else { return };
         self.detector.handle_report(boot);
         self.anchors.handle_report(boot, &report, self.now);
-        if let AnchorReport::Inquire(programs) = &report {
-            self.handle_demand(programs);
-            self.policies.stranded.handle_inquiry(boot, programs, &self.fleet, self.now);
-        }
         match report {
             AnchorReport::Vitals { .. } | AnchorReport::TurningAway(_) => {}
-            AnchorReport::Inquire(programs) | AnchorReport::Known(programs) => {
-                let ended = self.retirements.among(programs, &self.fleet);
-                self.outputs.extend(retirement_orders(session, &ended));
+            AnchorReport::Inquire(inquiries) => {
+                let fates = AnchorOrder::Fates(self.answer_inquiries(boot, inquiries));
+                self.outputs.push_back(Output::AnchorOrder(session, fates));
             }
             AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
@@ -44,21 +35,6 @@ impl Cluster {
         if self.membership.is_live(boot) {
             self.record_event(self.name_of(boot), format!("was declared dead: {cause}"));
             self.end_boot(boot);
-        }
-    }
-
-    pub(super) fn retire(&mut self, ended: &[Retirement]) {
-        self.outputs.extend(self.anchors.sessions().flat_map(|it| retirement_orders(it, ended)));
-        self.retirements.handle_ended(ended, self.now);
-    }
-
-    pub(super) fn relay_retirements(&mut self) {
-        for Relay { executor, anchor, ended } in
-            self.retirements.poll_relays(&self.anchors, &self.fleet, self.now)
-        {
-            for ended in ended.chunks(LIST_ITEMS_MAX) {
-                self.order(executor, Order::Relay(anchor, ended.to_vec()));
-            }
         }
     }
 
@@ -92,9 +68,4 @@ impl Cluster {
             }
         }
     }
-}
-
-fn retirement_orders(session: SessionId, ended: &[Retirement]) -> impl Iterator<Item = Output> {
-    let orders = ended.chunks(LIST_ITEMS_MAX).map(|ended| AnchorOrder::Retire(ended.to_vec()));
-    orders.map(move |order| Output::AnchorOrder(session, order))
 }

@@ -69,7 +69,7 @@ impl Cluster {
             return;
         };
         // A relayed list may have waited for so long that its executor has died since.
-        if !matches!(report, Report::Awaited(..)) {
+        if !matches!(report, Report::Inquire(..)) {
             self.detector.handle_report(boot);
             self.handle_sign_of_life(boot);
         }
@@ -109,9 +109,8 @@ impl Cluster {
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
             }
-            Report::Awaited(anchor, programs) => {
-                self.handle_demand(&programs);
-                self.policies.stranded.handle_inquiry(anchor, &programs, &self.fleet, self.now)
+            Report::Inquire(anchor, inquiries) => {
+                self.handle_relayed_inquiries(boot, anchor, inquiries)
             }
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),

@@ -167,12 +167,9 @@ impl Follower {
                 true => self.loose_ends.insert(id),
                 false => self.loose_ends.remove(&id),
             };
-            cluster.retirements.handle_change(id, &cluster.fleet);
             cluster.fleet.pack();
         }
-        if !std::mem::replace(&mut self.has_caught_up, true) {
-            cluster.retirements.handle_first_reading(&cluster.fleet);
-        }
+        self.has_caught_up = true;
         let is_gone = |it: &&Executor| !cluster.membership.is_live(it.boot) && it.is_empty();
         for boot in
             Vec::from_iter(cluster.fleet.executors().values().filter(is_gone).map(|it| it.boot))
@@ -233,7 +230,6 @@ impl Follower {
         }
         heard.into_iter().for_each(|it| cluster.inherit_heartbeats(it));
         cluster.restatements.begin(cluster.fleet.executors().keys().copied(), now);
-        cluster.retirements.inherit(&cluster.fleet, cluster.unreadable.is_empty(), now);
         cluster.tie_up(&loose_ends);
         self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
         cluster

@@ -15,6 +15,7 @@ mod accesses;
 mod anchor_states;
 mod anchors;
 mod apps;
+mod askers;
 mod audit;
 mod child_requests;
 mod children;
@@ -31,6 +32,7 @@ mod forks;
 mod goals;
 mod holds;
 mod housekeeping;
+mod inquiries;
 mod jobs;
 mod keys;
 mod long_sleep;
@@ -45,7 +47,6 @@ mod program;
 mod repairs;
 mod replicas;
 mod restatements;
-mod retirements;
 mod saving;
 mod secrets;
 mod sessions;
@@ -75,6 +76,7 @@ use serde::Serialize;
 
 use self::anchor_states::AnchorStates;
 use self::apps::Apps;
+use self::askers::Askers;
 use self::audit::Audit;
 pub use self::commands::{Answer, Command};
 use self::controllers::Controllers;
@@ -89,7 +91,6 @@ pub use self::keys::{Census, Expected};
 use self::membership::Membership;
 use self::policies::Policies;
 use self::restatements::Restatements;
-use self::retirements::Retirements;
 use self::settings::ClusterSettings;
 use self::unsaved::{Outdated, Unsaved};
 use crate::Vault;
@@ -258,7 +259,7 @@ pub struct Cluster {
     detector: Detector,
     controllers: Controllers,
     anchors: AnchorStates,
-    retirements: Retirements,
+    askers: Askers,
     restatements: Restatements,
 
     fleet: Fleet,
@@ -290,7 +291,7 @@ impl Cluster {
             accesses: accesses::Accesses::default(),
             membership: Membership::default(),
             apps: Apps::default(),
-            retirements: Retirements::default(),
+            askers: Askers::default(),
             unreadable: Vec::new(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),
@@ -361,7 +362,7 @@ impl Cluster {
         self.detect_failures();
         self.review_executors();
         self.restate_some();
-        self.relay_retirements();
+        self.askers.handle_tick(self.now);
         self.remove_dismissed();
         self.run_policies();
         self.keep_house(Housekeeping::handle_tick);

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
-use driftwood_protocol::link::Retirement;
 use driftwood_protocol::timeouts::{LEASE_CONFIRM_EVERY, LEASE_RENEW_EVERY};
-use driftwood_protocol::{Boot, Epoch, FormatLevel, KeyRing, ProgramId};
+use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
@@ -126,15 +125,15 @@ impl Cluster {
     }
 
     pub(super) fn handle_committed(&mut self) {
-        let mut retirements = Vec::new();
+        let mut ended = Vec::new();
         let mut membership_changed = false;
         self.progressed = true;
         for copy in self.unsaved.handle_committed() {
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
                 Copy::Program(id) => match self.fleet.change(id, |it| it.saving.take()).flatten() {
-                    Some(record) => retirements.extend(self.program_saved(id, record)),
-                    None => retirements.extend(self.program_deleted(id)),
+                    Some(record) => ended.extend(self.program_saved(id, record)),
+                    None => ended.extend(self.program_deleted(id)),
                 },
                 Copy::Access(id, access) => self.access_saved(id, access),
                 Copy::Format(level) => self.format_saved(level),
@@ -145,7 +144,7 @@ impl Cluster {
         if membership_changed {
             self.send_anchor_settings();
         }
-        self.retire(&retirements);
+        self.announce_ends(ended);
     }
 
     /// Returns whether the boot has begun or ended.
@@ -188,8 +187,8 @@ impl Cluster {
         self.outputs.extend(ring.map(|ring| Output::UseKeys(ring, self.settings.format())));
     }
 
-    /// Tells everybody concerned how `new` differs from what was saved before.
-    fn program_saved(&mut self, id: ProgramId, new: ProgramRecord) -> Option<Retirement> {
+    /// Tells everybody concerned how `new` differs from what was saved before. Returns `id` if it has just ended.
+    fn program_saved(&mut self, id: ProgramId, new: ProgramRecord) -> Option<ProgramId> {
         let old = self.fleet.change(id, |it| it.saved.replace(new.clone()))?.unwrap_or_default();
         let incarnation = new.incarnation(id);
         let is_same_incarnation = (old.epoch, old.owner()) == (new.epoch, new.owner());
@@ -201,8 +200,9 @@ impl Cluster {
         if let Some(owner) = new.owner() {
             if !is_same_incarnation {
                 let assignment = self.assignment(self.fleet.program(id)?, &new);
-                self.accesses.handle_in_force(id, assignment.permit.access);
+                self.accesses.handle_in_force(id, assignment.permit.access.version);
                 self.order(owner, Order::Assign(assignment));
+                self.introduce_askers(id, owner);
                 self.events.handle_committed(self.fleet.program(id)?, self.now);
             } else if old.history != new.history {
                 self.order(owner, Order::Saved(incarnation, new.history.clone()));
@@ -225,10 +225,10 @@ impl Cluster {
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
             new.outcome.is_some() && (old.outcome.is_none() || !is_same_incarnation);
-        has_just_ended.then_some(Retirement { program: id, epoch: new.epoch })
+        has_just_ended.then_some(id)
     }
 
-    fn program_deleted(&mut self, id: ProgramId) -> Option<Retirement> {
+    fn program_deleted(&mut self, id: ProgramId) -> Option<ProgramId> {
         let program = self.fleet.remove_program(id)?;
         if program.needs_module() {
             self.release_module(&program.spec.module);
@@ -241,6 +241,6 @@ impl Cluster {
         self.release_parent(id, None);
         self.audit.reconsider(Subject::Program(id), self.now);
         self.record_event(program.spec.name.clone(), "was removed");
-        Some(Retirement { program: id, epoch: Epoch(u64::MAX) })
+        Some(id)
     }
 }

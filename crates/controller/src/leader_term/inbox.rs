@@ -38,12 +38,12 @@ impl Inbox {
     /// the executor's own reports must not wait behind it.
     pub async fn send(&self, message: Incoming) {
         match message {
-            Incoming::Input(list @ Input::Report(_, Report::Awaited(..))) => {
+            Incoming::Input(list @ Input::Report(_, Report::Inquire(..))) => {
                 _ = self.lists.try_send(list);
             }
-            Incoming::Input(
-                list @ Input::AnchorReport(_, AnchorReport::Inquire(_) | AnchorReport::Known(_)),
-            ) => _ = self.lists.send(list).await,
+            Incoming::Input(list @ Input::AnchorReport(_, AnchorReport::Inquire(_))) => {
+                _ = self.lists.send(list).await
+            }
             message => _ = self.messages.send(message).await,
         }
     }
@@ -51,7 +51,7 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{Boot, ProgramId};
+    use driftwood_protocol::Boot;
     use futures::FutureExt;
 
     use super::*;
@@ -61,11 +61,10 @@ mod tests {
     fn no_number_of_lists_comes_before_a_tick_or_holds_up_an_executors_own_reports() {
         let (inbox, queues) = Inbox::new();
         let send = |input| inbox.send(Incoming::Input(input)).now_or_never().is_some();
-        let (session, programs) = (SessionId(1), vec![ProgramId(1)]);
-        assert!(send(Input::AnchorReport(session, AnchorReport::Known(programs.clone()))));
+        let (session, programs) = (SessionId(1), Vec::new());
         assert!(send(Input::AnchorReport(session, AnchorReport::Inquire(programs.clone()))));
         for _ in 0..2 * MESSAGES_MAX {
-            assert!(send(Input::Report(session, Report::Awaited(Boot(1), programs.clone()))));
+            assert!(send(Input::Report(session, Report::Inquire(Boot(1), programs.clone()))));
         }
         assert!(send(Input::Report(session, Report::Leaving)));
         assert_eq!((queues.messages.len(), queues.lists.len()), (1, LISTS_MAX));

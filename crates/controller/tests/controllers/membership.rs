@@ -6,6 +6,7 @@ use driftwood_net::{Encoding, Inbound, Network, Outbound, UplinkEvent, handshake
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, Down, Greeting, Hello, LIST_ITEMS_MAX, Order, Role, Up,
 };
+use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId};
 use tokio::time::{sleep, timeout};
 
@@ -98,8 +99,8 @@ async fn an_anchor_that_leaves_its_answers_unread_is_not_listened_to() {
     let _controller = rig.controller("c0", "").await;
     let anchor = join_as_anchor(&rig, ["a0", "rack", "a0:1", "ws://a0"]).await;
     let (_unread, mut outbound) = anchor.unwrap();
-    // There has never been such a program, so each id gets an answer.
-    let question = Up::Message(AnchorReport::Inquire(vec![ProgramId(0); LIST_ITEMS_MAX]));
+    let inquiry = Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true };
+    let question = Up::Message(AnchorReport::Inquire(vec![inquiry; LIST_ITEMS_MAX]));
     let mut taken = 0;
     while let Ok(Ok(())) = timeout(Duration::from_secs(1), outbound.send(&question)).await {
         taken += 1;

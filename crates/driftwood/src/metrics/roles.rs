@@ -55,6 +55,7 @@ impl Monitored for driftwood_anchor::Monitor {
         let it = self.read();
         page.gauge("anchor_connections", "Connections and effects held.", it.connections);
         page.gauge("anchor_awaited_programs", "Programs that peers wait for.", it.awaited_programs);
+        page.gauge("anchor_known_programs", "Programs that it has a record of.", it.known_programs);
         page.flag("anchor_draining", "Whether it turns new users away.", it.is_draining);
     }
 }

@@ -143,7 +143,7 @@ impl OwnAnchor {
         let mut next = tokio::select! {
             biased;
             _ = self.keepalive.tick() => {
-                self.outbound.push(&ToAnchor::Ping);
+                self.outbound.push(&ToAnchor::PING);
                 None
             }
             message = self.inbound.recv() => Some(message.context(LINK_BROKE)?),

@@ -8,6 +8,7 @@ use driftwood::commands::block_on;
 use driftwood_lab::{Cluster, wait};
 use driftwood_net::{Encoding, Inbound, MutualTls, Network, Outbound, handshake};
 use driftwood_protocol::control::{self, AnchorOrder, AnchorReport, Down, Greeting, Hello, Up};
+use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::{Boot, FormatRange, ProgramId};
 use driftwood_tls::{Authority, Credentials};
 use tokio::runtime::Runtime;
@@ -136,16 +137,16 @@ fn it_gets_few_of_the_leaders_connections_and_few_names() -> Result<()> {
 fn its_questions_are_read_at_no_more_than_10_mb_a_second() -> Result<()> {
     let cluster = cluster().tls(true).executors(1).up()?;
     let thief = Thief::of(&cluster)?;
-    // Each has 0.8 MB, and one answer: there has never been a program 0.
-    let programs = [vec![ProgramId(0)], vec![ProgramId(1); 400_000]].concat();
-    let question = Up::Message(AnchorReport::Inquire(programs));
+    // Each has 0.8 MB.
+    let inquiry = Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true };
+    let question = Up::Message(AnchorReport::Inquire(vec![inquiry; 16_000]));
     block_on(async {
         let (mut inbound, mut outbound) =
             thief.call_as("own", "stolen.invalid:1").await.context("no answer")?;
         let began = Instant::now();
         for _ in 0..50 {
             outbound.send(&question).await?;
-            while !matches!(inbound.recv().await?, Down::Message(AnchorOrder::Retire(_))) {}
+            while !matches!(inbound.recv().await?, Down::Message(AnchorOrder::Fates(_))) {}
         }
         // It may spend one second's worth at once.
         assert!(began.elapsed().as_secs() >= 3, "{:?}", began.elapsed());

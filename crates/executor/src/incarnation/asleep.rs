@@ -1,16 +1,16 @@
-//! A program with no worker, which stays attached to its anchors and notices when it is needed.
+//! A program with no worker, which stays attached to the anchors that it uses, and notices when it is needed.
 //!
 //! Falling asleep is killing the worker, and waking is a restore. Both are followed by a new attach,
 //! so whatever was on its way to the old worker comes again, as it does after a crash.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
-use driftwood_protocol::permit::AccessVersion;
+use driftwood_protocol::permit::EncryptedAccess;
 use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Spec, StreamId};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::Anchors;
+use driftwood_worker::{Anchors, LinkId};
 
 use super::action::Action;
 use super::attempts::Attempts;
@@ -22,13 +22,16 @@ pub struct Asleep {
     pub shift: ClockShift,
     /// The ways to rebuild it, unless it has run here. They lead only to the start of this incarnation.
     pub attempts: Option<Box<Attempts>>,
+    /// The anchors that it is to be attached to, each with the link on which it last did.
+    wanted: BTreeMap<Boot, Option<LinkId>>,
     /// The anchors that have answered our attach on their present link.
     attached: BTreeSet<Boot>,
 }
 
 impl Asleep {
     pub fn new(sleeper: Box<Sleeper>, shift: ClockShift, attempts: Option<Box<Attempts>>) -> Self {
-        Self { sleeper, shift, attempts, attached: BTreeSet::new() }
+        let wanted = sleeper.anchors().map(|anchor| (anchor, None)).collect();
+        Self { sleeper, shift, attempts, wanted, attached: BTreeSet::new() }
     }
 
     /// When its next timer is due.
@@ -36,19 +39,27 @@ impl Asleep {
         self.sleeper.timer().map(|timer| self.shift.reverse(timer))
     }
 
-    /// Attaches on the links that are `new`.
+    pub fn want(&mut self, anchor: Boot) {
+        self.wanted.entry(anchor).or_default();
+    }
+
+    /// Attaches wherever it is wanted, unless it has on the present link.
     pub fn attach(
         &mut self,
-        (spec, epoch, access): (&Spec, Epoch, AccessVersion),
-        (old, new): (&Anchors, &Anchors),
+        (spec, epoch, access): (&Spec, Epoch, &EncryptedAccess),
+        anchors: &Anchors,
         actions: &mut VecDeque<Action>,
     ) {
-        let link = |anchors: &Anchors, anchor| anchors.get(&anchor).and_then(|it| it.link);
-        self.attached.retain(|anchor| link(old, *anchor) == link(new, *anchor));
-        for &anchor in new.keys() {
-            if let Some(link) = link(new, anchor).filter(|it| Some(*it) != link(old, anchor)) {
-                let attach = ToAnchor::attach(spec, epoch, access, self.sleeper.attach(anchor));
-                actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
+        self.wanted.retain(|anchor, _| anchors.contains_key(anchor));
+        self.attached.retain(|anchor| anchors.contains_key(anchor));
+        for (&anchor, last) in &mut self.wanted {
+            let link = anchors[&anchor].link;
+            if std::mem::replace(last, link) != link {
+                self.attached.remove(&anchor);
+                let attach =
+                    ToAnchor::attach(spec, epoch, access.clone(), self.sleeper.attach(anchor));
+                actions
+                    .extend(link.map(|link| Action::Send(anchor, link, attach, Urgency::AtOnce)));
             }
         }
     }
@@ -76,8 +87,10 @@ impl Asleep {
         self.sleeper.resync(anchor, seen).filter(|_| self.sleeper.serials_at(anchor).covers(used))
     }
 
-    /// Whether the frame would be news to the program.
+    /// Whether the frame would be news to the program, and will not come again after an attach.
     pub fn is_woken_by(&self, stream: StreamId, frame: &Frame) -> bool {
-        self.attached.contains(&stream.anchor) && self.sleeper.is_news(stream, frame)
+        let anchor = &stream.anchor;
+        let is_attaching = self.wanted.contains_key(anchor) && !self.attached.contains(anchor);
+        !is_attaching && self.sleeper.is_news(stream, frame)
     }
 }

@@ -77,6 +77,11 @@ impl Log {
         self.update(|commit, now| commit.hold(now, output, urgency));
     }
 
+    /// Holds all later output until an entry is durable that has yet to be appended.
+    pub fn hold_all_for_new_entry(&self) {
+        self.when_synced(drop, Urgency::Whenever);
+    }
+
     /// Calls `synced` once every chunk so far is durable, and all output before now has left. It gets
     /// the position of an entry that was written since, and before which no later chunk lies.
     pub fn when_synced(&self, synced: impl FnOnce(Position) + Send + 'static, urgency: Urgency) {

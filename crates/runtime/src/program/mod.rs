@@ -7,6 +7,7 @@ mod saving;
 mod succession;
 mod takeover;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -157,6 +158,11 @@ impl Program {
     /// This program's side of the attach handshake. Like output, it must wait for the journal.
     pub fn attach(&self, anchor: Boot) -> Holdings {
         self.recorder.lock().state.host.net.streams.holdings(anchor)
+    }
+
+    /// The highest serials that it has used at each anchor.
+    pub fn serials(&self) -> BTreeMap<Boot, Serials> {
+        self.recorder.lock().state.host.net.streams.serials().clone()
     }
 
     /// The highest serials that it has used at an anchor.

@@ -1,6 +1,6 @@
 //! A program that has been replayed: it agrees with its anchors, goes live, and runs on their input.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +21,9 @@ const LEGACY_PIECE_BYTES: usize = 1 << 20;
 
 pub struct Live {
     attachments: Attachments,
-    /// The highest serials at each anchor, when the program last attached there.
-    used: BTreeMap<Boot, Serials>,
+    /// The highest serials at each anchor when the replay ended, and the anchors that have agreed to them.
+    replayed: BTreeMap<Boot, Serials>,
+    agreed: BTreeSet<Boot>,
     phase: Phase,
     /// A hold or a release that the program has not been told of.
     hold: Option<Hold>,
@@ -35,6 +36,8 @@ pub struct Live {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
+    /// It has yet to be told of the anchors.
+    Replayed,
     /// The replay is being checked against what peers saw, before it can add to the journal.
     Agreeing,
     Agreed,
@@ -50,8 +53,9 @@ impl Live {
     pub fn new(program: &Program) -> Self {
         Self {
             attachments: Attachments::new(program.id().0),
-            used: BTreeMap::new(),
-            phase: Phase::Agreeing,
+            replayed: program.serials(),
+            agreed: BTreeSet::new(),
+            phase: Phase::Replayed,
             hold: None,
             capture: None,
             handover: None,
@@ -68,10 +72,15 @@ impl Live {
     ) -> Result<(), Fault> {
         match command {
             Command::Anchors(anchors) => self.handle_anchors(anchors, program, outbox),
+            Command::Sought(anchor) => {
+                self.attachments.want(anchor);
+                self.attach(program, outbox);
+            }
             Command::Attached { anchor, seen, used } => {
-                self.check_used(anchor, used, program)?;
-                program.resync(anchor, &seen)?;
-                self.attachments.handle_attached(anchor);
+                if self.attachments.handle_attached(anchor) {
+                    self.check_used(anchor, used, program)?;
+                    program.resync(anchor, &seen)?;
+                }
             }
             // It was meant for an earlier link, or an earlier worker, and will come again.
             Command::Frame(stream, _) if self.attachments.link(stream.anchor).is_none() => {}
@@ -140,7 +149,9 @@ impl Live {
 
     pub fn activity(&self, program: &Program) -> Activity {
         match self.phase {
-            Phase::Agreeing | Phase::Agreed | Phase::Frozen => Activity::default(),
+            Phase::Replayed | Phase::Agreeing | Phase::Agreed | Phase::Frozen => {
+                Activity::default()
+            }
             Phase::Resting(Step::Blocked { until }) => {
                 let handover = self.handover.as_ref().map(|handover| handover.deadline());
                 let deadlines = [until, self.attachments.deadline(), handover];
@@ -163,9 +174,17 @@ impl Live {
             && program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
     }
 
-    /// What the program has opened since it attached must not pass for what the anchor saw before.
-    fn check_used(&self, anchor: Boot, theirs: Serials, program: &Program) -> Result<(), Fault> {
-        let ours = self.used.get(&anchor).copied().unwrap_or_else(|| program.serials_at(anchor));
+    /// What the program has opened since its replay must not pass for what the anchor saw before.
+    fn check_used(
+        &mut self,
+        anchor: Boot,
+        theirs: Serials,
+        program: &Program,
+    ) -> Result<(), Fault> {
+        let ours = match self.agreed.insert(anchor) {
+            true => self.replayed.remove(&anchor).unwrap_or_default(),
+            false => program.serials_at(anchor),
+        };
         let actual = if ours.covers(theirs) {
             return Ok(());
         } else if theirs.egress > ours.egress {
@@ -187,12 +206,21 @@ impl Live {
     }
 
     fn handle_anchors(&mut self, anchors: Anchors, program: &Program, outbox: &mut Outbox) {
-        for (anchor, link) in self.attachments.handle_anchors(anchors) {
-            self.used.insert(anchor, program.serials_at(anchor));
-            outbox.events.push_back(Event::Attach(anchor, link, program.attach(anchor)));
+        if self.phase == Phase::Replayed {
+            self.phase = Phase::Agreeing;
         }
+        self.attachments.handle_anchors(anchors);
+        self.attach(program, outbox);
         // What came over a link that has gone will come again over the next.
         self.withheld.retain(|(stream, _)| self.attachments.link(stream.anchor).is_some());
+    }
+
+    /// Attaches wherever the program has a stream or is sought, unless it has on the present link.
+    fn attach(&mut self, program: &Program, outbox: &mut Outbox) {
+        program.anchors().for_each(|anchor| self.attachments.want(anchor));
+        while let Some((anchor, link)) = self.attachments.poll_attach() {
+            outbox.events.push_back(Event::Attach(anchor, link, program.attach(anchor)));
+        }
     }
 
     fn handle_frame(
@@ -284,9 +312,14 @@ impl Live {
         // After any other fault the guest may have run on damaged memory, so the slice must not count.
         if matches!(step, Ok(_) | Err(Fault::Trap { .. })) {
             outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
+            let mut is_attached = true;
             while let Some((StreamId { anchor, serial }, frame)) = program.poll_output() {
                 let link = self.attachments.link(anchor);
+                is_attached &= link.is_some();
                 outbox.events.extend(link.map(|link| Event::Frame(anchor, link, serial, frame)));
+            }
+            if !is_attached {
+                self.attach(program, outbox);
             }
         }
         self.phase = match step? {

@@ -76,7 +76,7 @@ enum Stage {
     Loading,
     Replaying(Box<Program>, Replay),
     OnTrial(Box<Program>, Box<Trial>),
-    /// From the first `Anchors` on. It is live only after `GoLive`.
+    /// From the first `Sought` or `Anchors` on. It is live only after `GoLive`.
     Attached(Box<Program>, Box<Live>),
     /// The program is kept for its console, if it was ever started.
     Failed(Option<Box<Program>>),
@@ -217,11 +217,11 @@ impl Runner {
             (Command::TakeOver(legacy), Stage::OnTrial(program, trial)) => {
                 trial.take_over(program, &legacy)?;
             }
-            (Command::Anchors(anchors), Stage::Replaying(..)) => {
+            (command @ (Command::Anchors(_) | Command::Sought(_)), Stage::Replaying(..)) => {
                 let program = self.take_program().expect("it is replaying");
                 let live = Live::new(&program);
                 self.stage = Stage::Attached(program, Box::new(live));
-                return self.obey(Command::Anchors(anchors));
+                return self.obey(command);
             }
             (
                 Command::Prefetch(depth),

@@ -115,8 +115,15 @@ impl Family {
     fn secrets<const N: usize>(&mut self, names: [&str; N]) -> [String; N] {
         names.map(|name| {
             let program = self.world.inspect(name).program;
-            let access = self.world.node("a0").accesses.get(&program.id);
-            match access.and_then(|it| it.secrets.get("KEY")) {
+            let orders = self.world.nodes.values().flat_map(|node| &node.received);
+            let permits = orders.filter_map(|order| match order {
+                Order::Assign(it) if it.spec.id == program.id => Some(&it.permit),
+                Order::Permit(id, permit) if id.program == program.id => Some(permit),
+                _ => None,
+            });
+            let access = &permits.max_by_key(|it| it.access.version.secrets).unwrap().access;
+            let key = &self.world.nodes["a0"].settings.url_key;
+            match access.secrets(key, program.id).unwrap().get("KEY") {
                 Some(it) if it.binding.allows(&program.app, &"https://tool".parse().unwrap()) => {
                     it.value.0.clone()
                 }
@@ -342,7 +349,6 @@ fn children_that_level_1_stored_keep_their_parents_and_get_their_secrets() {
         it["removals"] = json!([["job", removal.key], ["old", removal.key]]);
     });
     family.world.metadata.remove(&format!("access/{job}"));
-    family.world.node("a0").accesses.clear();
     family.world.elect();
 
     assert_eq!(family.ask("p", "GET b/job"), "p.job");

@@ -1,6 +1,7 @@
 //! Programs that are only a record and a checkpoint.
 
 use driftwood_protocol::control::{AnchorReport, Memory, Order, Report, Status};
+use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::{Offset, ProgramId};
 
@@ -41,7 +42,8 @@ impl World {
 
     fn ask_for(&mut self, name: &str) {
         let (session, id) = (self.node("a0").session.unwrap(), self.incarnation(name).program);
-        self.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![id])));
+        let inquiry = Inquiry { program: id, url_generation: 0, has_peers: true };
+        self.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![inquiry])));
     }
 
     fn was_ordered(&self, is_it: fn(&Order) -> bool) -> bool {

@@ -1,9 +1,9 @@
-use driftwood_protocol::control::{AnchorReport, LIST_ITEMS_MAX, Order};
-use driftwood_protocol::{FormatLevel, ProgramId};
+use driftwood_protocol::FormatLevel;
+use driftwood_protocol::control::{LIST_ITEMS_MAX, Order};
 
 use super::world::*;
-use crate::cluster::{Command, Input};
-use crate::records::{AppRecord, Key, encode, encrypt};
+use crate::cluster::Command;
+use crate::records::{AppRecord, Key, encrypt};
 use crate::view::{RefusalKind, Start};
 
 const MANY: usize = 2 * LIST_ITEMS_MAX + 1;
@@ -23,20 +23,6 @@ fn any_number_of_modules_reaches_an_executor_in_pages_and_a_deploy_still_ends() 
     assert_eq!(node.modules.len(), MANY + 1);
     let is_long = |it: &Order| matches!(it, Order::Modules(it) if it.items.len() > LIST_ITEMS_MAX);
     assert!(!node.received.iter().any(is_long));
-}
-
-/// The world checks the length of each answer.
-#[test]
-fn any_number_of_retirements_reaches_an_anchor() {
-    let mut world = World::new(1, 1);
-    let next_id = ProgramId(MANY as u64);
-    world.metadata.insert(Key::NextId.path(), encode(FormatLevel::NEWEST, &next_id));
-    world.elect();
-
-    let session = world.node("a0").session.unwrap();
-    let inquiry = AnchorReport::Inquire((0..next_id.0).map(ProgramId).collect());
-    world.input(Input::AnchorReport(session, inquiry));
-    assert_eq!(world.node("a0").retired.len(), MANY);
 }
 
 #[test]

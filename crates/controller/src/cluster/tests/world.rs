@@ -9,6 +9,7 @@ use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
 use driftwood_protocol::holding::Supply;
+use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::{
     Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Tag, Term,
 };
@@ -358,12 +359,11 @@ impl World {
                 let Some(name) = self.session_names.get(&session).cloned() else { return };
                 match order {
                     AnchorOrder::Settings(settings) => self.node(&name).settings = settings,
-                    AnchorOrder::Retire(all) => {
-                        assert!(all.len() <= LIST_ITEMS_MAX);
-                        self.node(&name).retired.extend(all);
+                    AnchorOrder::Fates(all) => {
+                        self.node(&name).fates.extend(all.iter().filter(|it| it.1 != Fate::Live));
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
-                    AnchorOrder::Access(some) => self.node(&name).accesses.extend(some),
+                    AnchorOrder::Access(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }

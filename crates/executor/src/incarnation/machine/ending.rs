@@ -98,7 +98,7 @@ impl Incarnation {
         let State::Ending(end, _) = std::mem::replace(&mut self.state, State::Ended) else {
             return;
         };
-        self.announce_absence();
+        self.tell_anchors(&ToAnchor::Left(self.id.program, self.id.epoch));
         let status = match end {
             End::Released => Status::Released(at),
             End::PutAway(resting) => {
@@ -161,6 +161,7 @@ mod tests {
             let (limits, anchors) =
                 (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
             let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+            incarnation.handle_sought(Boot(1));
             let retires =
                 |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_), _));
 
@@ -191,10 +192,11 @@ mod tests {
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        incarnation.handle_sought(Boot(1));
         incarnation.end(Duration::ZERO, End::Released);
         let actions = actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
         let tells =
-            |it: &Action| matches!(it, Action::Send(Boot(1), _, ToAnchor::Absent(_, Epoch(2)), _));
+            |it: &Action| matches!(it, Action::Send(Boot(1), _, ToAnchor::Left(_, Epoch(2)), _));
         assert!(actions.iter().any(tells), "{actions:?}");
     }
 }

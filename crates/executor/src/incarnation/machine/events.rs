@@ -20,8 +20,9 @@ impl Incarnation {
             (Event::Console(from, bytes), State::Ending(..)) => self.handle_last_words(from, bytes),
             (_, State::Ending(..)) => {}
             (Event::Attach(anchor, link, holdings), _) => {
-                let attach =
-                    ToAnchor::attach(&self.spec, self.id.epoch, self.permit.access, holdings);
+                self.contacts.activate(anchor);
+                let access = self.permit.access.clone();
+                let attach = ToAnchor::attach(&self.spec, self.id.epoch, access, holdings);
                 self.actions.push_back(Action::Send(anchor, link, attach, Urgency::AtOnce));
             }
             (Event::Agreed, _) => self.go_live(now),

@@ -11,6 +11,7 @@
 //!
 //! Dropping it at any point is as safe as a crash: whatever it has let out was durable.
 
+mod attaching;
 mod ending;
 mod events;
 mod long_sleep;
@@ -30,6 +31,7 @@ use driftwood_protocol::{
 };
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
+use self::attaching::Contacts;
 use self::ending::Step;
 use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
@@ -107,6 +109,7 @@ pub struct Incarnation {
     limits: CheckpointLimits,
     state: State,
     anchors: Anchors,
+    contacts: Contacts,
     /// Each anchor's first answer since the program last ran. An anchor drops a stream that the program
     /// cannot go on with, so later attempts would not hear what its peer had seen.
     first_seen: BTreeMap<Boot, Vec<Seen>>,
@@ -150,6 +153,7 @@ impl Incarnation {
             actions: [Action::Restore(attempts.source())].into(),
             state: State::Restoring(Origin::Assignment(attempts)),
             anchors,
+            contacts: Contacts::default(),
             first_seen: BTreeMap::new(),
             format_level: level,
             around: Conditions::default(),
@@ -280,6 +284,7 @@ impl Incarnation {
             // It was meant for an earlier incarnation.
             Mail::Attached { .. } => {}
             Mail::Anchors(anchors) => self.handle_anchors(anchors),
+            Mail::Sought(anchor) => self.handle_sought(anchor),
             Mail::Permit(permit) => self.handle_permit(permit),
             Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
             Mail::FormatLevel(level) => {
@@ -313,13 +318,17 @@ impl Incarnation {
     fn handle_frame(&mut self, now: Duration, stream: StreamId, frame: Frame, urgency: Urgency) {
         match &self.state {
             State::Agreeing(_) | State::Live(_) => {
+                self.handle_sought(stream.anchor);
                 self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
                 let (_, wanted) = self.asked.get_or_insert((now, urgency));
                 *wanted = urgency.max(*wanted);
                 self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
             }
-            State::Asleep(asleep) if asleep.is_woken_by(stream, &frame) => self.wake(),
-            _ => {}
+            State::Asleep(asleep) if !asleep.is_woken_by(stream, &frame) => {}
+            _ => {
+                self.contacts.activate(stream.anchor);
+                self.wake();
+            }
         }
     }
 
@@ -333,6 +342,9 @@ impl Incarnation {
                 self.first_seen.entry(anchor).or_insert_with(|| seen.clone());
             }
             self.command(Command::Attached { anchor, seen, used });
+            if self.contacts.activate(anchor) {
+                self.command(Command::Sought(anchor));
+            }
             return self.wake();
         };
         let Some(link) = self.anchors.get(&anchor).and_then(|anchor| anchor.link) else { return };
@@ -343,14 +355,15 @@ impl Incarnation {
     }
 
     fn handle_anchors(&mut self, anchors: Anchors) {
-        let old = std::mem::replace(&mut self.anchors, anchors);
+        self.contacts.forget_dead(&anchors);
+        self.anchors = anchors;
         self.forget_broken_links();
         match &mut self.state {
             State::Asleep(asleep) if asleep.is_affected_by(&self.anchors) => self.wake(),
             State::Asleep(asleep) => {
                 asleep.attach(
-                    (&self.spec, self.id.epoch, self.permit.access),
-                    (&old, &self.anchors),
+                    (&self.spec, self.id.epoch, &self.permit.access),
+                    &self.anchors,
                     &mut self.actions,
                 );
             }
@@ -429,17 +442,6 @@ impl Incarnation {
     fn command(&mut self, command: Command) {
         if matches!(self.state, State::Agreeing(_) | State::Live(_)) {
             self.actions.push_back(Action::Command(command));
-        }
-    }
-
-    fn announce_absence(&mut self) {
-        self.tell_anchors(&ToAnchor::Absent(self.id.program, self.id.epoch));
-    }
-
-    fn tell_anchors(&mut self, message: &ToAnchor) {
-        for (&anchor, it) in self.anchors.iter() {
-            let send = |link| Action::Send(anchor, link, message.clone(), Urgency::AtOnce);
-            self.actions.extend(it.link.map(send));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Passes a program's permit on: the version of its access to the anchors, and its hold to its host.
+//! Passes a program's permit on: its access to its anchors, and its hold to its host.
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::Report;
@@ -16,11 +16,10 @@ impl Incarnation {
     pub(super) fn handle_permit(&mut self, permit: Permit) {
         let old = std::mem::replace(&mut self.permit, permit);
         if old.access != self.permit.access {
-            // On a later link, the program attaches with the new version.
-            let links = self.anchors.iter().filter_map(|(boot, it)| Some((*boot, it.link?)));
-            self.uninformed = links.collect();
+            // On any other link, the program attaches with the new version.
+            self.uninformed = self.contacts.links(&self.anchors).collect();
             for (&anchor, &link) in &self.uninformed {
-                let notice = ToAnchor::Access(self.id.program, self.permit.access);
+                let notice = ToAnchor::Access(self.id.program, self.permit.access.clone());
                 self.actions.push_back(Action::Send(anchor, link, notice, Urgency::AtOnce));
             }
         }
@@ -41,7 +40,7 @@ impl Incarnation {
     }
 
     pub(super) fn handle_access_known(&mut self, anchor: Boot, version: AccessVersion) {
-        if version == self.permit.access && self.uninformed.remove(&anchor).is_some() {
+        if version == self.permit.access.version && self.uninformed.remove(&anchor).is_some() {
             self.report_access();
         }
     }
@@ -57,9 +56,9 @@ impl Incarnation {
     }
 
     fn report_access(&mut self) {
-        if self.uninformed.is_empty() && self.permit.access != AccessVersion::default() {
-            self.actions
-                .push_back(Action::Answer(Report::AccessKnown(self.id, self.permit.access)));
+        let version = self.permit.access.version;
+        if self.uninformed.is_empty() && version != AccessVersion::default() {
+            self.actions.push_back(Action::Answer(Report::AccessKnown(self.id, version)));
         }
     }
 }
@@ -89,13 +88,18 @@ mod tests {
         let limits = CheckpointLimits::default();
         let mut incarnation =
             Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::NEWEST);
+        [1, 2].into_iter().for_each(|anchor| incarnation.handle_sought(Boot(anchor)));
         let mut is_reported_after = |mail| {
             incarnation.handle(Duration::ZERO, Input::Mail(mail));
             let actions = Vec::from_iter(std::iter::from_fn(|| incarnation.poll_action()));
             actions.iter().any(|it| matches!(it, Action::Answer(Report::AccessKnown(..))))
         };
         let [first, second] = [1, 2].map(|secrets| AccessVersion { url_generation: 0, secrets });
-        let permit = |access| Mail::Permit(Permit { access, ..Permit::default() });
+        let permit = |version| {
+            let mut permit = Permit::default();
+            permit.access.version = version;
+            Mail::Permit(permit)
+        };
 
         assert!(!is_reported_after(permit(first)));
         assert!(!is_reported_after(permit(second)));

@@ -6,7 +6,7 @@ use driftwood_protocol::control::{Status, micros};
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::{ClockShift, Layer};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::{Activity, Anchors, Command};
+use driftwood_worker::{Activity, Command};
 
 use super::{Agreeing, Incarnation, Live, Origin, State};
 use crate::incarnation::action::{Action, End, Source};
@@ -75,7 +75,7 @@ impl Incarnation {
         for (anchor, seen) in self.first_seen.clone() {
             self.command(Command::Check(anchor, seen));
         }
-        self.command(Command::Anchors(self.anchors.clone()));
+        self.attach_worker();
     }
 
     /// The worker has found that an anchor saw something else, or has failed in some other way.
@@ -217,11 +217,7 @@ impl Incarnation {
     }
 
     fn fall_asleep(&mut self, mut asleep: Asleep) {
-        let (sender, anchors) = (
-            (&*self.spec, self.id.epoch, self.permit.access),
-            (&Anchors::default(), &self.anchors),
-        );
-        asleep.attach(sender, anchors, &mut self.actions);
+        self.attach_sleeper(&mut asleep);
         self.state = State::Asleep(asleep);
         self.tell(News::Status(self.id, Status::Sleeping));
         self.tell_if_idle();
@@ -230,6 +226,7 @@ impl Incarnation {
 
     pub(super) fn wake(&mut self) {
         let State::Asleep(asleep) = &mut self.state else { return };
+        asleep.sleeper.anchors().for_each(|anchor| _ = self.contacts.activate(anchor));
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
         let source =
             Source::Sleep(self.checkpointer().checkpoint().clone(), self.checkpointer().draft());
@@ -252,7 +249,7 @@ mod tests {
     use driftwood_protocol::stream::Opening;
     use driftwood_protocol::{Boot, Epoch, FormatLevel, Frame, History, Serial, Spec, StreamId};
     use driftwood_runtime::{Engine, Files, Program, Step, module_hash, prepare};
-    use driftwood_worker::{Anchor, Event, LinkId, SystemWorld};
+    use driftwood_worker::{Anchor, Anchors, Event, LinkId, SystemWorld};
 
     use super::*;
     use crate::incarnation::CheckpointLimits;

@@ -237,6 +237,10 @@ impl Streams {
         }
     }
 
+    pub fn serials(&self) -> &BTreeMap<Boot, Serials> {
+        &self.serials
+    }
+
     pub fn serials_at(&self, anchor: Boot) -> Serials {
         self.serials.get(&anchor).copied().unwrap_or_default()
     }

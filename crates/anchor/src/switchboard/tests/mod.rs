@@ -1,11 +1,13 @@
+mod finding;
+
 use bytes::Bytes;
-use driftwood_protocol::Offset;
-use driftwood_protocol::link::{Holdings, Seen};
+use driftwood_protocol::inquiry::Fate;
+use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::{Ending, FRAME_BYTES, Receiver, Sender, WINDOW_BYTES_MIN};
-use driftwood_protocol::timeouts::{INQUIRIES_SPAN, INQUIRY_PERIOD, LIST_STALE_AFTER, RELAY_TURN};
+use driftwood_protocol::timeouts::INQUIRY_PERIOD;
+use driftwood_protocol::{Epoch, Offset};
 use proptest::prelude::*;
 
-use super::links::RELAYS_MAX;
 use super::*;
 use crate::budget::PROGRAM_BYTES_MAX;
 
@@ -153,184 +155,11 @@ fn what_gathered_for_one_executor_goes_to_its_successor_at_once_and_gathers_ther
 }
 
 #[test]
-fn a_program_without_streams_is_asked_after_until_it_is_known_to_have_ended() {
-    let mut board = switchboard();
-    attach(&mut board, A, 1, Holdings::default());
-    assert_eq!(
-        (Vec::from_iter(board.known_programs(ProgramId(0))), board.awaited_programs()),
-        (vec![PROGRAM], vec![])
-    );
-    board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
-    assert_eq!(Vec::from_iter(board.known_programs(ProgramId(0))), []);
-}
-
-/// Like [`with_user`], with a third executor that has made no link.
-fn with_user_and_three_executors() -> (Switchboard, Slot) {
-    let (mut board, user) = with_user();
-    board.allow(&[Boot(1), Boot(2), Boot(3)]);
-    (board, user)
-}
-
-#[test]
-fn a_program_that_seems_attached_is_asked_about_only_while_half_the_executors_have_no_link() {
-    let (mut board, user) = with_user_and_three_executors();
-    assert_eq!(board.programs_to_ask_about(), []);
-    board.close_link(B);
-    assert_eq!((board.programs_to_ask_about(), board.awaited_programs()), (vec![PROGRAM], vec![]));
-
-    // If it is still there, it notices nothing.
-    board.with(user, |stream| stream.write(b"hi"));
-    assert_eq!(received(&mut board, A), [on(USER, data(0, b"hi"))]);
-    assert!(board.open_link(LinkId(3), Boot(3)));
-    assert_eq!(board.programs_to_ask_about(), []);
-    board.allow(&[Boot(1), Boot(2), Boot(3), Boot(4)]);
-    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
-}
-
-#[test]
-fn a_program_without_peers_is_not_asked_about_however_few_executors_have_a_link() {
-    let mut board = switchboard();
-    attach(&mut board, A, 1, Holdings::default());
-    board.allow(&[Boot(1), Boot(3), Boot(4)]);
-    assert_eq!(board.programs_to_ask_about(), []);
-}
-
-#[test]
-fn an_executor_whose_link_broke_early_counts_as_having_none_until_one_lasts() {
-    let (mut board, _user) = with_user_and_three_executors();
-    let ping = |board: &mut Switchboard, link, count| {
-        (0..count).for_each(|_| _ = board.handle_message(link, ToAnchor::Ping));
-    };
-    assert!(board.open_link(LinkId(3), Boot(2)));
-    // As many as a link can carry that its executor still calls short.
-    ping(&mut board, LinkId(3), 7);
-    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
-    ping(&mut board, LinkId(3), 3);
-    assert_eq!(board.programs_to_ask_about(), []);
-    assert!(board.open_link(LinkId(4), Boot(2)));
-    assert_eq!(board.programs_to_ask_about(), []);
-}
-
-#[test]
-fn a_question_is_relayed_on_the_links_that_work_while_another_does_not() {
-    let (mut board, _user) = with_user();
-    let relays = |board: &mut Switchboard, link| {
-        board.relay_awaited(&[PROGRAM]);
-        received(board, link).contains(&FromAnchor::Awaited(vec![PROGRAM]))
-    };
-    assert!(!relays(&mut board, A));
-    assert!(board.open_link(LinkId(3), Boot(2)));
-    assert!(relays(&mut board, A));
-
-    // Or after two brief outages, every executor would name every program to the leader.
-    board.allow(&[Boot(1), Boot(2), Boot(3)]);
-    assert!(!relays(&mut board, LinkId(3)));
-}
-
-/// Each executor has a link of its own number, and each program is attached and has a user.
-fn with_attached_users(executors: u64, programs: u64) -> Switchboard {
-    let mut board = Switchboard::new(REQUEST_BYTES_DEFAULT, 1 << 20);
-    board.allow(&Vec::from_iter((1..=executors).map(Boot)));
-    (1..=executors).for_each(|it| assert!(board.open_link(LinkId(it), Boot(it))));
-    for number in 0..programs {
-        let (link, program) = (LinkId(1 + number % executors), ProgramId(number));
-        let (epoch, app, holdings) = (Epoch(1), String::new(), Holdings::default());
-        let attach = ToAnchor::Attach {
-            program,
-            epoch,
-            app,
-            max_delay_ms: 15,
-            access: Default::default(),
-            holdings,
-        };
-        board.handle_message(link, attach);
-        board.admit(program).unwrap();
-        received(&mut board, link);
-    }
-    board
-}
-
-/// Plays one inquiry period, and returns how many names each link has carried, if any.
-fn count_relayed_names(board: &mut Switchboard, executors: u64) -> BTreeMap<LinkId, usize> {
-    for programs in board.programs_to_ask_about().chunks(LIST_ITEMS_MAX) {
-        board.relay_awaited(programs);
-    }
-    board.relay_attached();
-    let mut counts = BTreeMap::new();
-    for link in (1..=executors).map(LinkId) {
-        for message in received(board, link) {
-            let FromAnchor::Awaited(programs) = message else { panic!("{message:?}") };
-            assert!(programs.len() <= LIST_ITEMS_MAX);
-            *counts.entry(link).or_default() += programs.len();
-        }
-    }
-    counts
-}
-
-fn periods_in(time: Duration) -> u128 {
-    time.as_millis() / INQUIRY_PERIOD.as_millis()
-}
-
-#[test]
-fn programs_that_seem_attached_are_named_only_once_the_leader_has_been_lost_for_long() {
-    let mut board = with_attached_users(2, 5);
-    for _ in 0..2 {
-        for _ in 0..periods_in(2 * LIST_STALE_AFTER) {
-            assert_eq!(count_relayed_names(&mut board, 2), [].into());
-        }
-        for _ in 1..periods_in(LIST_STALE_AFTER) {
-            // A connection that breaks before it has brought a list does not begin a new count.
-            board.allow_unlisted();
-            assert_eq!(count_relayed_names(&mut board, 2), [].into());
-        }
-        assert_eq!(count_relayed_names(&mut board, 2), [(A, 5), (B, 5)].into());
-        board.allow(&[Boot(1), Boot(2)]);
-    }
-}
-
-#[test]
-fn an_anchor_without_a_leader_names_no_program_twice_on_one_link() {
-    let mut board = with_attached_users(3, 6);
-    board.allow_unlisted();
-    (0..periods_in(LIST_STALE_AFTER)).for_each(|_| board.relay_attached());
-    (1..=3).for_each(|link| _ = received(&mut board, LinkId(link)));
-    board.close_link(LinkId(3));
-    assert_eq!(count_relayed_names(&mut board, 3), [(A, 6), (B, 6)].into());
-    board.close_link(B);
-    assert_eq!(count_relayed_names(&mut board, 3), [(A, 6)].into());
-    board.close_link(A);
-    assert_eq!(count_relayed_names(&mut board, 3), [].into());
-}
-
-#[test]
-fn in_a_long_outage_of_the_controllers_few_links_at_a_time_carry_names_and_each_has_its_turn() {
-    const EXECUTORS: u64 = 300;
-    const PROGRAMS: usize = 40_000;
-    let mut board = with_attached_users(EXECUTORS, PROGRAMS as u64);
-    board.allow_unlisted();
-    let mut periods_carried = BTreeMap::<_, Vec<_>>::new();
-    for period in 1..periods_in(LIST_STALE_AFTER + RELAY_TURN * 100) {
-        let counts = count_relayed_names(&mut board, EXECUTORS);
-        assert!(counts.len() <= RELAYS_MAX, "{counts:?}");
-        for (link, names) in counts {
-            assert_eq!(names, PROGRAMS);
-            periods_carried.entry(link).or_default().push(period);
-        }
-    }
-    // Any one of them may be the only one that the leader hears.
-    assert_eq!(periods_carried.len() as u64, EXECUTORS);
-    for periods in periods_carried.values() {
-        assert!(periods.windows(2).all(|pair| pair[1] == pair[0] + 1), "{periods:?}");
-        assert!(periods.len() as u128 - 1 > periods_in(INQUIRIES_SPAN), "{periods:?}");
-    }
-}
-
-#[test]
 fn users_who_came_early_are_opened_in_order_once_the_program_attaches() {
     let mut board = switchboard();
     let (first, _second) = (board.admit(PROGRAM).unwrap(), board.admit(PROGRAM).unwrap());
     board.with(first, |stream| stream.write(b"hi"));
-    assert_eq!(board.programs_to_ask_about(), [PROGRAM]);
+    assert_eq!(board.awaited_programs(), 1);
 
     attach(&mut board, A, 1, Holdings::default());
     let opens = [on(USER, open()), on(Serial::Ingress(2), open())];
@@ -367,7 +196,7 @@ fn a_zombie_can_neither_attach_nor_send_nor_dial_nor_retire_its_successor() {
     attach(&mut board, A, 1, holding(USER, b""));
     send(&mut board, A, USER, data(0, b"boo"));
     assert!(send(&mut board, A, Serial::Egress(1), open()).is_none());
-    board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
+    board.end(PROGRAM, Epoch(1), Standing::Ended);
     board.with(user, |stream| stream.write(b"hi"));
 
     assert_eq!(received(&mut board, A), []);
@@ -486,7 +315,7 @@ fn retiring_delivers_held_output_and_closes_cleanly_only_what_the_program_ended(
     send(&mut board, A, USER, data(0, b"bye"));
     send(&mut board, A, USER, Frame::End { offset: Offset(3), ending: Ending::Clean });
     send(&mut board, A, Serial::Ingress(2), data(0, b"ha"));
-    board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
+    board.end(PROGRAM, Epoch(1), Standing::Ended);
 
     assert_eq!(drain(&mut board, ended), (b"bye".into(), Some(Ending::Clean)));
     let broken = Some(Ending::Broken(Failure::Aborted));
@@ -496,12 +325,15 @@ fn retiring_delivers_held_output_and_closes_cleanly_only_what_the_program_ended(
 #[test]
 fn a_retired_program_turns_users_away_until_a_higher_epoch_attaches() {
     let (mut board, _) = with_user();
-    board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
+    board.end(PROGRAM, Epoch(1), Standing::Ended);
     attach(&mut board, A, 1, Holdings::default());
-    assert_eq!(board.admit(PROGRAM), Err(Refusal::Ended));
+    let late = board.admit(PROGRAM).unwrap();
+    board.handle_leaders_answer(PROGRAM, Fate::Failed(Epoch(1)));
+    assert_eq!(drain(&mut board, late).1, Some(Ending::Broken(Failure::Aborted)));
+    assert_eq!(received(&mut board, A), []);
     attach(&mut board, B, 2, Holdings { accepted: 1, streams: vec![] });
     board.admit(PROGRAM).unwrap();
-    assert_eq!(received(&mut board, B), [attached(2, &[]), on(Serial::Ingress(2), open())]);
+    assert_eq!(received(&mut board, B), [attached(2, &[]), on(Serial::Ingress(3), open())]);
 }
 
 #[test]
@@ -560,7 +392,7 @@ fn the_users_of_a_program_that_reads_nothing_hold_only_its_share_even_once_they_
         let [late, neighbour] = [PROGRAM, ProgramId(8)].map(|id| board.admit(id).unwrap());
         assert_eq!([fill(board, late), fill(board, neighbour)], [WINDOW_BYTES_MIN, sent[0]]);
         assert!(board.charge(late, 8 << 20), "its requests still have room");
-        board.retire(Retirement { program: PROGRAM, epoch: Epoch(1) });
+        board.end(PROGRAM, Epoch(1), Standing::Ended);
         board.hang_up(neighbour);
         assert!(board.buffers.is_unused());
     }
@@ -749,14 +581,18 @@ fn users_who_take_all_of_a_programs_descriptors_leave_it_some_to_dial_with() {
 fn a_program_is_awaited_from_when_its_executor_says_that_it_is_absent_until_it_attaches() {
     let (mut board, _user) = with_user();
     board.handle_message(A, ToAnchor::Absent(PROGRAM, Epoch(1)));
-    assert_eq!(board.awaited_programs(), [PROGRAM]);
+    assert_eq!(board.awaited_programs(), 1);
     attach(&mut board, B, 2, holding(USER, b""));
-    assert_eq!(board.awaited_programs(), []);
+    assert_eq!(board.awaited_programs(), 0);
 
     // An earlier incarnation's word may come late.
     board.handle_message(A, ToAnchor::Absent(PROGRAM, Epoch(1)));
     board.handle_message(B, ToAnchor::Absent(PROGRAM, Epoch(1)));
-    assert_eq!(board.awaited_programs(), []);
+    assert_eq!(board.awaited_programs(), 0);
+}
+
+fn periods_in(time: Duration) -> u128 {
+    time.as_millis() / INQUIRY_PERIOD.as_millis()
 }
 
 #[test]

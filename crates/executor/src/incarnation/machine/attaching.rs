@@ -1,0 +1,85 @@
+//! Which anchors an incarnation deals with. The others never hear of it.
+
+use std::collections::BTreeSet;
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::link::ToAnchor;
+use driftwood_worker::{Anchors, Command, LinkId};
+
+use super::{Incarnation, State};
+use crate::incarnation::action::Action;
+use crate::incarnation::asleep::Asleep;
+use crate::mail::Urgency;
+
+#[derive(Default)]
+pub struct Contacts {
+    /// The anchors that may take this incarnation to be attached.
+    all: BTreeSet<Boot>,
+    /// Those that its present worker attaches to, or else its next. The rest have sent nothing since an
+    /// earlier attach, so a wake need not wait for them.
+    active: BTreeSet<Boot>,
+}
+
+impl Contacts {
+    /// Returns whether it was not active yet.
+    pub fn activate(&mut self, anchor: Boot) -> bool {
+        let is_new = self.active.insert(anchor);
+        if is_new {
+            self.all.insert(anchor);
+        }
+        is_new
+    }
+
+    pub fn forget_dead(&mut self, anchors: &Anchors) {
+        self.all.retain(|anchor| anchors.contains_key(anchor));
+        self.active.retain(|anchor| anchors.contains_key(anchor));
+    }
+
+    pub fn links(&self, anchors: &Anchors) -> impl Iterator<Item = (Boot, LinkId)> {
+        self.all.iter().filter_map(|anchor| Some((*anchor, anchors.get(anchor)?.link?)))
+    }
+}
+
+impl Incarnation {
+    /// The anchor has asked for the program, or has sent it something.
+    pub(super) fn handle_sought(&mut self, anchor: Boot) {
+        if let State::Asleep(asleep) = &mut self.state {
+            self.contacts.all.insert(anchor);
+            asleep.want(anchor);
+            let sender = (&*self.spec, self.id.epoch, &self.permit.access);
+            asleep.attach(sender, &self.anchors, &mut self.actions);
+        } else if self.contacts.activate(anchor) {
+            self.command(Command::Sought(anchor));
+        }
+    }
+
+    /// Tells a worker that has just been restored where to attach.
+    pub(super) fn attach_worker(&mut self) {
+        for anchor in self.contacts.active.clone() {
+            self.command(Command::Sought(anchor));
+        }
+        self.command(Command::Anchors(self.anchors.clone()));
+    }
+
+    /// Whatever was on its way to the last worker comes again.
+    pub(super) fn attach_sleeper(&mut self, asleep: &mut Asleep) {
+        self.contacts.all.extend(asleep.sleeper.anchors());
+        std::mem::take(&mut self.contacts.active).into_iter().for_each(|it| asleep.want(it));
+        let sender = (&*self.spec, self.id.epoch, &self.permit.access);
+        asleep.attach(sender, &self.anchors, &mut self.actions);
+    }
+
+    pub(super) fn announce_absence(&mut self) {
+        let links = self.contacts.links(&self.anchors);
+        for (anchor, link) in links.filter(|(it, _)| self.contacts.active.contains(it)) {
+            let absent = ToAnchor::Absent(self.id.program, self.id.epoch);
+            self.actions.push_back(Action::Send(anchor, link, absent, Urgency::AtOnce));
+        }
+    }
+
+    pub(super) fn tell_anchors(&mut self, message: &ToAnchor) {
+        for (anchor, link) in self.contacts.links(&self.anchors) {
+            self.actions.push_back(Action::Send(anchor, link, message.clone(), Urgency::AtOnce));
+        }
+    }
+}
