@@ -72,7 +72,9 @@ impl AnchorStates {
         let heard = fleet.executors().iter().filter(|(boot, it)| {
             it.presence.session.is_some() && now < detector.heard_at(**boot) + REPORTED_WITHIN
         });
-        let heard = Vec::from_iter(heard.map(|(_, executor)| executor));
+        let mut heard = Vec::from_iter(heard.map(|(_, executor)| executor));
+        // So that the searches below end at once for an anchor that is well.
+        heard.sort_by_key(|executor| executor.joined_at);
         if heard.len() * 2 <= fleet.executors().len() || !can_commit {
             self.may_judge_at = now + REPORTED_WITHIN;
         }
@@ -92,8 +94,8 @@ impl AnchorStates {
             }
 
             // An executor that has only just joined may not miss it because it has not heard of it.
-            let linked = heard.iter().filter(|it| !it.vitals.unreachable.contains_key(&boot));
-            let oldest = linked.map(|executor| executor.joined_at).min();
+            let linked = heard.iter().find(|it| !it.vitals.unreachable.contains_key(&boot));
+            let oldest = linked.map(|executor| executor.joined_at);
             if oldest.is_some_and(|joined_at| joined_at + REPORTED_WITHIN < now) {
                 anchor.absence = Absence::default();
             }
@@ -103,8 +105,8 @@ impl AnchorStates {
             let Absence { missed_for, refused_for, since_refusal } = anchor.absence;
             let is_silent = detector.verdict(boot) == Verdict::Failed(Cause::Silent);
             let is_refusing = refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK);
-            let has_lifeline = heard.iter().any(|it| it.vitals.lifelines.contains(&boot));
-            if counts && is_refusing && !has_lifeline {
+            let has_lifeline = || heard.iter().any(|it| it.vitals.lifelines.contains(&boot));
+            if counts && is_refusing && !has_lifeline() {
                 findings.push((boot, Finding::Dead(Cause::Dropped)));
             } else if counts && missed_for > ANCHOR_SILENCE_MAX && is_silent {
                 findings.push((boot, Finding::Dead(Cause::Silent)));

@@ -75,13 +75,21 @@ impl Fleet {
     pub fn find_the_cut_off(&mut self, committed_at: Duration, reached: &BTreeMap<Boot, Duration>) {
         let stored_at = self.few_lack_store().then_some(self.store_written_at);
         let committed_at = self.is_minority(|it| it.metadata_down).then_some(committed_at);
+        // Only the anchors that some executor complains of are looked at.
+        let all_vitals = self.executors.values().map(|it| &it.vitals);
+        let flapping =
+            BTreeSet::from_iter(all_vitals.clone().flat_map(|it| it.flapping.keys().copied()));
+        let mut badly_connected = flapping.clone();
+        badly_connected.extend(all_vitals.flat_map(|it| it.unreachable.keys()));
         // Each of these says which programs it waits for, if need be through the executors that reach it.
-        let badly_connected = BTreeSet::from_iter(reached.keys().copied().filter(|anchor| {
-            self.executors.values().filter(|it| it.lacks(*anchor)).count() * 2
-                > self.executors.len()
-        }));
+        badly_connected.retain(|anchor| {
+            let lacking = self.executors.values().filter(|it| it.lacks(*anchor));
+            reached.contains_key(anchor) && lacking.count() * 2 > self.executors.len()
+        });
         let responsive = self.executors.values().filter(|it| it.presence.is_responsive());
-        let steady = BTreeSet::from_iter(responsive.flat_map(|it| &it.vitals.steady).copied());
+        let is_steady =
+            |anchor: &Boot| responsive.clone().any(|it| it.vitals.steady.contains(anchor));
+        let steady = BTreeSet::from_iter(flapping.into_iter().filter(is_steady));
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(stored_at);
             executor.metadata.handle_tick(committed_at);
