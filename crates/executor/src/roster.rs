@@ -3,7 +3,7 @@
 //! Watermarks come from here, and the log is trimmed by them. So they rest only on histories that the
 //! controller has confirmed, never on checkpoints that it has merely been told of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Report, Status};
@@ -59,6 +59,8 @@ impl Entry {
 #[derive(Default)]
 pub struct Roster {
     entries: BTreeMap<Incarnation, Entry>,
+    /// Those that may pin the log or have something to ask for. Most sleepers do neither.
+    unsettled: BTreeSet<Incarnation>,
     watermarks: Watermarks,
 }
 
@@ -109,6 +111,7 @@ impl Roster {
             .take_if(|(checkpoint, _)| checkpoint.is_same_capture(&history.latest.checkpoint));
         entry.adoption.take_if(|shift| history.has_adopted(*shift));
         entry.confirmed = history;
+        self.unsettled.insert(id);
         entry.ask_at = match entry.request(id) {
             // It has waited for the checkpoint, without which the spans that it drops would hold records.
             Some(Report::Adopted(..)) if confirmed.is_some() => now,
@@ -119,6 +122,12 @@ impl Roster {
 
     pub fn handle_forget(&mut self, id: Incarnation) {
         self.entries.remove(&id);
+        self.unsettled.remove(&id);
+    }
+
+    /// The program may have written a chunk. Call it before [`Self::watermarks`].
+    pub fn handle_activity(&mut self, id: Incarnation) {
+        self.unsettled.extend(self.entries.contains_key(&id).then_some(id));
     }
 
     pub fn handle_status(&mut self, id: Incarnation, status: Status) -> Option<Report> {
@@ -151,6 +160,7 @@ impl Roster {
         from: Position,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
+        self.unsettled.insert(id);
         (entry.unconfirmed, entry.computation) = (Some((checkpoint, from)), None);
         entry.ask_at = now + REPEAT_AFTER;
         entry.checkpointed(id)
@@ -165,6 +175,7 @@ impl Roster {
         chunks: u64,
     ) {
         if let Some(entry) = self.entries.get_mut(&id) {
+            self.unsettled.insert(id);
             (entry.computation, entry.ask_at) = (Some((at, chunks)), now);
         }
     }
@@ -176,6 +187,7 @@ impl Roster {
         shift: ClockShift,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
+        self.unsettled.insert(id);
         (entry.adoption, entry.ask_at) = (Some(shift), now + REPEAT_AFTER);
         entry.request(id)
     }
@@ -191,8 +203,8 @@ impl Roster {
         now: Duration,
         chunks: impl Fn(Incarnation) -> u64,
     ) -> Vec<Report> {
-        let due = self.entries.iter_mut().filter(|(_, entry)| entry.ask_at <= now);
-        let reports = due.filter_map(|(&id, entry)| {
+        let reports = self.unsettled.iter().filter_map(|&id| {
+            let entry = self.entries.get_mut(&id).filter(|entry| entry.ask_at <= now)?;
             entry.ask_at = now + REPEAT_AFTER;
             let History { latest, fallback } = &entry.confirmed;
             let is_idle = fallback.is_some() && chunks(id) == latest.checkpoint.chunks;
@@ -209,15 +221,20 @@ impl Roster {
         chunks: impl Fn(Incarnation) -> u64,
     ) -> Watermarks {
         let (mut latest, mut fallback) = (durable, durable);
-        for (&id, entry @ Entry { confirmed, .. }) in &self.entries {
-            let chunks = chunks(id);
+        self.unsettled.retain(|&id| {
+            let (entry @ Entry { confirmed, .. }, chunks) = (&self.entries[&id], chunks(id));
             let pin = |lineage: &Lineage| {
-                let span = lineage.open_span().filter(|_| chunks > entry.chunks_before(lineage));
-                span.map_or(durable, |span| span.from)
+                lineage
+                    .open_span()
+                    .filter(|_| chunks > entry.chunks_before(lineage))
+                    .map(|span| span.from)
             };
-            latest = latest.min(pin(&confirmed.latest));
-            fallback = confirmed.lineages().map(pin).fold(fallback, Position::min);
-        }
+            latest = pin(&confirmed.latest).into_iter().fold(latest, Position::min);
+            fallback = confirmed.lineages().filter_map(pin).fold(fallback, Position::min);
+            pin(&confirmed.latest).is_some()
+                || confirmed.fallback.is_some()
+                || entry.request(id).is_some()
+        });
         // A program that wakes pins a span from long ago, but its new records lie above the watermark.
         self.watermarks.latest = self.watermarks.latest.max(latest);
         self.watermarks.fallback = self.watermarks.fallback.max(fallback);
@@ -242,6 +259,7 @@ mod tests {
     }
 
     fn watermarks(roster: &mut Roster, durable: u64, chunks: u64) -> (u64, u64) {
+        roster.handle_activity(ID);
         let watermarks = roster.watermarks(Position(durable), |_| chunks);
         (watermarks.latest.0, watermarks.fallback.0)
     }
@@ -275,6 +293,7 @@ mod tests {
         history.fallback = None;
         roster.handle_saved(NOW, ID, history);
         assert_eq!(watermarks(&mut roster, 200, 5), (200, 200));
+        assert!(roster.unsettled.is_empty());
         assert_eq!(watermarks(&mut roster, 300, 6), (200, 200));
     }
 

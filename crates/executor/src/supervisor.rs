@@ -22,7 +22,7 @@ use tracing::Instrument;
 use crate::connections::Connections;
 use crate::holder::Holders;
 use crate::idlers::{Idlers, Pressure};
-use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Usage};
+use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::repair::Repairer;
 use crate::restore::Preparation;
@@ -64,6 +64,9 @@ pub struct Supervisor {
     roster: Roster,
     idlers: Idlers,
     slots: BTreeMap<ProgramId, Slot>,
+    /// Those whose gauges are read in each tick.
+    active: BTreeSet<ProgramId>,
+    stirred: Stirred,
     /// The last epoch that was started here, of each program that has no slot any more.
     forgotten: BTreeMap<ProgramId, Epoch>,
     needs_seal: bool,
@@ -94,6 +97,8 @@ impl Supervisor {
             roster: Roster::default(),
             idlers: Idlers::new(executor.limits.store_only_after),
             slots: BTreeMap::new(),
+            active: BTreeSet::new(),
+            stirred: Stirred::default(),
             forgotten: BTreeMap::new(),
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
@@ -208,6 +213,12 @@ impl Supervisor {
     pub fn handle_tick(&mut self, vitals: &mut Vitals) -> Duration {
         let now = self.now();
         let durable = self.ports.log.durable();
+        // After `durable`, so that no chunk before that is of a program which is passed over.
+        self.active.extend(self.stirred.lock().drain(..));
+        self.active
+            .iter()
+            .filter_map(|it| self.slots.get(it))
+            .for_each(|it| self.roster.handle_activity(it.id));
         let chunks = |id: Incarnation| self.slots[&id.program].gauges.get().chunks;
         vitals.watermarks = self.roster.watermarks(durable, chunks);
         let reports = self.roster.poll_reports(now, chunks);
@@ -224,7 +235,10 @@ impl Supervisor {
         vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
-        for Slot { gauges, counted, .. } in self.slots.values_mut() {
+        self.active.retain(|program| {
+            let Some(Slot { gauges, counted, .. }) = self.slots.get_mut(program) else {
+                return false;
+            };
             let before = std::mem::replace(counted, gauges.get());
             // These two are a worker's word, and a guest may have taken that over.
             vitals.memory_bytes = vitals.memory_bytes.saturating_add(counted.memory_bytes);
@@ -232,7 +246,11 @@ impl Supervisor {
             vitals.events += counted.events - before.events;
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
-        }
+            counted.memory_bytes > 0
+                || counted.is_starved
+                || *counted != before
+                || !gauges.stop_reading(before)
+        });
         self.offer_idlers(now, vitals.memory);
         self.admit_extra_heap(now, vitals.memory);
         vitals.largest =
@@ -248,7 +266,7 @@ impl Supervisor {
     }
 
     fn admit_extra_heap(&mut self, now: Duration, memory: Memory) {
-        let largest = self.slots.values().map(|slot| slot.counted.memory_bytes).max().unwrap_or(0);
+        let largest = self.active_slots().map(|slot| slot.counted.memory_bytes).max().unwrap_or(0);
         if now >= self.next_extra_heap_at && memory.can_spare(largest.saturating_mul(2)) {
             self.next_extra_heap_at = now + EXTRA_HEAP_EVERY;
             self.ports.restorer.scheduler.admit_extra_heap();
@@ -258,11 +276,11 @@ impl Supervisor {
     /// Whether the guests that compute are too many for the cores, as of the last tick. Nothing else need
     /// be late for that, since the executor and the guests that answer quickly go ahead of them.
     pub fn is_crowded(&self) -> bool {
-        self.slots.values().filter(|slot| slot.counted.is_starved).count() >= STARVED_MIN
+        self.active_slots().filter(|slot| slot.counted.is_starved).count() >= STARVED_MIN
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {
-        let sizes = self.slots.iter().map(|(&program, slot)| (program, slot.counted.memory_bytes));
+        let sizes = self.active_slots().map(|slot| (slot.id.program, slot.counted.memory_bytes));
         let mut sizes: Vec<_> = sizes.filter(|(_, bytes)| *bytes > 0).collect();
         sizes.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
         sizes.truncate(LARGEST_MAX);
@@ -323,7 +341,8 @@ impl Supervisor {
             return self.post_to(id, Mail::Permit(assignment.permit));
         }
 
-        let ((mailbox, mail), gauges) = (mpsc::unbounded_channel(), Arc::<Gauges>::default());
+        let ((mailbox, mail), gauges) =
+            (mpsc::unbounded_channel(), Arc::new(Gauges::new(id.program, self.stirred.clone())));
         self.ports.links.register(id.program, mailbox.clone());
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
         let preparation = self.preparations.remove(&id.program);
@@ -447,6 +466,10 @@ impl Supervisor {
             });
         }
         self.report_modules();
+    }
+
+    fn active_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.active.iter().filter_map(|program| self.slots.get(program))
     }
 
     fn slot(&self, id: Incarnation) -> Option<&Slot> {

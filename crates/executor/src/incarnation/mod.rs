@@ -18,6 +18,6 @@ mod rate_limiter;
 mod starvation;
 
 pub use self::driver::{Driver, Ports};
-pub use self::gauges::Gauges;
+pub use self::gauges::{Gauges, Stirred};
 pub use self::limits::{CheckpointLimits, TailLimit};
 pub use self::machine::Usage;

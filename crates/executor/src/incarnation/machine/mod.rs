@@ -84,7 +84,7 @@ struct Live {
 }
 
 /// What an incarnation adds to its executor's figures.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     /// The sequence number of the program's next chunk, or zero until it has been restored.
     pub chunks: u64,
