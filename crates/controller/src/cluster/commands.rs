@@ -4,6 +4,7 @@
 //! URL is rotated twice. A name may be another program's by the time of a repeat, so such a caller
 //! also gives [the id](Command::On).
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Sp
 
 use super::fleet::Program;
 use super::goals::Goal;
+use super::keys::CensusList;
 use super::{Census, Cluster, Expected, Output, RequestId, millis};
 use crate::manifest::{check_env, check_env_fits, check_name};
 use crate::records::{App, Key, ProgramRecord};
@@ -426,10 +428,21 @@ impl Cluster {
 
     fn count_keys(&mut self) {
         if self.keys.begin_census(&self.fleet) {
-            let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
-            let logs = writers.map(|it| it.boot).collect();
-            let objects = self.audit_facts().all_named();
-            self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
+            self.census_list = Some(CensusList::default());
+            self.prepare_census();
+        }
+    }
+
+    /// Takes the list of what a census must find a step further, and begins the census once it is whole.
+    pub(super) fn prepare_census(&mut self) {
+        match self.census_list.take().map(|list| list.extend(&self.audit_facts())) {
+            Some(ControlFlow::Continue(list)) => self.census_list = Some(list),
+            Some(ControlFlow::Break(objects)) => {
+                let writers = self.fleet.executors().values().filter(|it| it.vitals.durable.0 > 0);
+                let logs = writers.map(|it| it.boot).collect();
+                self.outputs.push_back(Output::TakeCensus(Expected { objects, logs }));
+            }
+            None => {}
         }
     }
 

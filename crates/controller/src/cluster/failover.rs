@@ -9,9 +9,10 @@
 //! Every arrow is taken the moment that it can be, and executors do not wait for one another.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use driftwood_protocol::timeouts::TICK;
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::anchor_states::Finding;
 use super::controllers::Standing;
@@ -19,6 +20,7 @@ use super::fleet::{Executor, Fitness, Purpose};
 use super::policies::recovery;
 use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Verdict;
+use crate::records::Key;
 use crate::view::{Cause, Ending};
 
 /// Acting on the [failure detector](crate::detector)'s verdicts, where that would do any good.
@@ -138,6 +140,7 @@ impl Cluster {
         self.outputs.push_back(Output::Seal(boot));
         let event =
             self.events.handle_eviction(executor, cause, self.detector.heard_at(boot), self.now);
+        self.fleet.each(executor.owned()).for_each(|it| self.policies.victims.handle_eviction(it));
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);
         self.fleet.handle_eviction(boot, cause, event);
@@ -152,8 +155,34 @@ impl Cluster {
         self.events.handle_sealed(event, self.now);
         for id in self.fleet.duties(boot, Executor::owned) {
             self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
-            self.reassign(id, None);
+            match self.policies.victims.handle_sealed(id, self.now) {
+                Duration::ZERO => self.reassign(id, None),
+                delay => {
+                    self.reassign_after(id, delay);
+                    self.unsaved.postpone(Key::Program(id));
+                }
+            }
         }
         self.fleet.remove_executor(boot);
+    }
+
+    /// Peers wait for this program, so it must not wait for its turn in a failover.
+    pub(super) fn hasten_failover(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.programs().get(&id).filter(|it| it.failover.is_some())
+        else {
+            return;
+        };
+        match self.fleet.owner_of(program) {
+            Some(owner) if owner.eviction.is_some() => self.policies.victims.handle_demand(id),
+            None if program
+                .record
+                .past
+                .last()
+                .is_some_and(|it| matches!(it.ending, Ending::Lost(_))) =>
+            {
+                self.reassign(id, None)
+            }
+            _ => {}
+        }
     }
 }

@@ -8,12 +8,14 @@
 //! Whether an old key is still used is found by a census of the stores, when an operator asks.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use driftwood_protocol::audit::Object;
+use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::{Boot, KeyId, KeyProgress, KeyRing};
 
 use super::Leader;
+use super::audit::Facts;
 use super::fleet::Fleet;
 use super::goals::require;
 use super::unsaved::Unsaved;
@@ -40,6 +42,27 @@ pub struct Keys {
 pub struct Expected {
     pub objects: Vec<Object>,
     pub logs: Vec<Boot>,
+}
+
+/// The objects of an [`Expected`] so far. One that comes to be named meanwhile is no worse off than one that
+/// does during the census.
+#[derive(Default)]
+pub struct CensusList {
+    objects: Vec<Object>,
+    last: Option<Subject>,
+}
+
+impl CensusList {
+    /// Does one tick's share, and breaks with the whole list.
+    pub fn extend(mut self, facts: &Facts) -> ControlFlow<Vec<Object>, Self> {
+        const SUBJECTS_PER_TICK: usize = 1_024;
+        for _ in 0..SUBJECTS_PER_TICK {
+            self.last = facts.subject_after(self.last.as_ref());
+            let Some(subject) = &self.last else { return ControlFlow::Break(self.objects) };
+            self.objects.extend(facts.named(subject));
+        }
+        ControlFlow::Continue(self)
+    }
 }
 
 /// What the stores hold under each key.

@@ -78,6 +78,7 @@ impl Cluster {
 impl Cluster {
     /// Peers wait for these programs at some anchor.
     pub(super) fn handle_demand(&mut self, programs: &[ProgramId]) {
+        programs.iter().for_each(|&id| self.hasten_failover(id));
         for program in self.fleet.each(programs) {
             self.policies.wakes.handle_demand(program, self.now);
         }

@@ -252,6 +252,7 @@ pub struct Cluster {
 
     settings: ClusterSettings,
     keys: Keys,
+    census_list: Option<keys::CensusList>,
     secrets: secrets::ClusterSecrets,
     apps: Apps,
 
@@ -280,6 +281,7 @@ impl Cluster {
         Self {
             settings: ClusterSettings::new(Settings::default(), leader.format, now),
             keys: Keys::new(None, &mut leader),
+            census_list: None,
             restatements: Restatements::new(leader.policy.restated_per_tick),
             detector: Detector::new(leader.policy.evict_after, now),
             audit: Audit::new(now, leader.term, None),
@@ -369,6 +371,7 @@ impl Cluster {
         if self.knows_node_states() {
             self.run_audit(Audit::handle_tick);
         }
+        self.prepare_census();
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.policies.wakes.handle_tick(self.now);
         self.fleet.pack();

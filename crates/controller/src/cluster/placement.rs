@@ -43,7 +43,7 @@ impl Cluster {
                 self.grant_some(proposal);
             }
         }
-        if self.knows_node_states() {
+        if self.knows_node_states() && !self.policies.victims.is_in_head_start(now) {
             self.review_due_standbys();
         }
     }

@@ -107,6 +107,12 @@ impl Unsaved {
         }
     }
 
+    /// Makes a routine change of an urgent one.
+    pub fn postpone(&mut self, key: Key) {
+        self.urgent.remove(&key);
+        self.routinely(key);
+    }
+
     pub fn tick(&mut self, now: Duration, renew_every: Duration) {
         if now >= self.routine_turn_at {
             let room = OUTDATED_QUEUE_MAX.saturating_sub(self.routine.len());

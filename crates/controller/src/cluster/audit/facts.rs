@@ -76,12 +76,6 @@ impl<'a> Facts<'a> {
         })
     }
 
-    pub fn all_named(&self) -> Vec<Object> {
-        let all =
-            std::iter::successors(self.subject_after(None), |it| self.subject_after(Some(it)));
-        all.flat_map(|subject| self.named(&subject)).collect()
-    }
-
     pub(super) fn program(&self, subject: &Subject) -> Option<&'a Program> {
         if let Subject::Program(id) = subject { self.fleet.program(*id) } else { None }
     }

@@ -11,6 +11,7 @@ pub mod requests;
 pub mod shedding;
 pub mod standbys;
 pub mod stranded;
+pub mod victims;
 pub mod wakes;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use super::placer::Wish;
 /// Those that have any state.
 pub struct Policies {
     pub recovery: recovery::Recovery,
+    pub victims: victims::Victims,
     pub races: races::Races,
     pub stranded: stranded::Stranded,
     pub wakes: wakes::Wakes,
@@ -31,6 +33,7 @@ impl Policies {
     pub fn new(now: Duration) -> Self {
         Self {
             recovery: recovery::Recovery::default(),
+            victims: victims::Victims::default(),
             races: races::Races::default(),
             stranded: stranded::Stranded::default(),
             wakes: wakes::Wakes::default(),

@@ -3,7 +3,7 @@ use driftwood_protocol::{KeyId, KeyRing, Term};
 
 use super::world::*;
 use crate::Vault;
-use crate::cluster::{Census, Command};
+use crate::cluster::{Census, Command, Input, Output, RequestId};
 use crate::records::decrypt;
 use crate::view::{KeyState, RefusalKind};
 
@@ -147,4 +147,20 @@ fn every_record_is_moved_to_a_new_key_file_and_status_says_so_until_then() {
     world.elect();
     let read = (world.cluster.fleet.programs().len(), world.cluster.apps().len(), saved(&world));
     assert_eq!(read, (300, 1, ring));
+}
+
+#[test]
+fn a_census_of_many_programs_is_prepared_over_several_ticks_and_expects_them_all() {
+    let mut world = World::with_programs(3, 3, 1_500);
+    (0..1_500).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1]));
+    world.command(Command::RotateKey).unwrap();
+    let mut expected_after = |input| {
+        world.cluster.handle(world.now, input);
+        std::iter::from_fn(|| world.cluster.poll_output()).find_map(|output| match output {
+            Output::TakeCensus(expected) => Some(expected.objects.len()),
+            _ => None,
+        })
+    };
+    assert_eq!(expected_after(Input::Command(RequestId(0), Command::CountKeys)), None);
+    assert_eq!(expected_after(Input::Tick), Some(1 + 1_500));
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Secret};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatVerifier, LogProgress};
-use driftwood_protocol::{FormatLevel, Spec};
+use driftwood_protocol::{FormatLevel, ProgramId, Spec};
 
 use super::world::*;
+use crate::cluster::fleet::Executor;
 use crate::cluster::{Heard, Input, TICK};
 use crate::records::{ProgramRecord, decode, decrypt, encode, encrypt};
 use crate::view::ProgramState;
@@ -27,29 +28,50 @@ fn orders(world: &World) -> impl Iterator<Item = &Order> {
 }
 
 #[test]
-fn a_rack_that_is_lost_with_the_leader_fails_over_in_one_commit_before_the_rest_is_restated() {
-    let mut world = World::with_programs(8, 4, 8_000);
+fn the_programs_that_were_awake_in_a_rack_fail_over_in_one_commit() {
+    let mut world = World::with_programs(6, 3, 6_000);
     world.pass(secs(5));
-    ["e0", "e4", "a0"].iter().for_each(|it| world.node(it).is_paused = true);
-    hear_all(&mut world, ms(500));
-    world.nodes.values_mut().for_each(|it| it.received.clear());
     world.commits.clear();
-    world.elect();
-    world.pass(3 * TICK);
-
-    assert_eq!(world.evictions().len(), 2);
-    assert_eq!(orders(&world).filter(|it| matches!(it, Order::Assign(_))).count(), 2_000);
+    world.kill(&["e0", "e3"]);
     let programs = world
         .commits
         .iter()
         .map(|it| it.iter().filter(|it| it.path.starts_with("programs/")).count());
     assert_eq!(programs.max(), Some(2_000));
+}
+
+#[test]
+fn when_a_rack_is_lost_with_the_leader_awaited_programs_go_first_and_restating_comes_last() {
+    let mut world = World::with_programs(8, 4, 8_000);
+    world.pass(secs(5));
+    ["e0", "e4", "a0"].iter().for_each(|it| world.node(it).is_paused = true);
+    hear_all(&mut world, ms(500));
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    world.is_journal_down = true;
+    world.elect();
+    world.pass(3 * TICK);
+
+    assert_eq!(world.evictions().len(), 2);
+    let victims = world.cluster.fleet.duties(world.nodes["e4"].hello.boot, Executor::owned);
+    let assigned = |world: &World| -> Vec<ProgramId> {
+        orders(world)
+            .filter_map(|it| if let Order::Assign(it) = it { Some(it.spec.id) } else { None })
+            .collect()
+    };
+    world.cluster.handle_demand(&victims[999..]);
+    world.is_journal_down = false;
+    world.run_until_idle();
+    assert!(assigned(&world).contains(&victims[999]) && !assigned(&world).contains(&victims[998]));
+    world.cluster.handle_demand(&victims[998..]);
+    world.run_until_idle();
+    assert!(assigned(&world).contains(&victims[998]) && assigned(&world).len() < 300);
+
     let synced = |world: &World| {
         orders(world).filter(|it| matches!(it, Order::Sync(it) if it.is_last)).count()
     };
     assert!(synced(&world) <= 1);
     world.pass(secs(3));
-    assert_eq!(synced(&world), 6);
+    assert_eq!((synced(&world), assigned(&world).len()), (6, 2_000));
 }
 
 #[test]
