@@ -212,9 +212,9 @@ fn heaps_that_wait_for_the_store_keep_no_other_from_being_captured() -> Result<(
             }
         })?;
     }
-    // Drafts are the only shared memory that it maps.
-    wait::until(
-        "five heaps to be captured",
-        || Ok(executors_mib(&cluster, "RssShmem:")? >= 5 * MIB),
-    )
+    wait::until("five heaps to be on its disk", || {
+        let files = fs::read_dir(cluster.node("executor-0")?.dir.join("cache"))?.flatten();
+        let parts = files.filter(|file| file.file_name().to_string_lossy().contains("part-"));
+        Ok(parts.flat_map(|file| file.metadata()).map(|it| it.len()).sum::<u64>() >> 20 >= 5 * MIB)
+    })
 }

@@ -135,7 +135,9 @@ fn a_second_cluster_is_refused_the_checkpoint_store_of_the_first() -> Result<()>
     let cluster = cluster().executors(1).set("DRIFTWOOD_SLEEP_AFTER_MS", "500").up()?;
     let load = Load::start(&cluster, idle(1))?;
     let (store, staging) = (cluster.dir().join("embedded/store"), tempfile::tempdir()?);
-    wait::until("a checkpoint", || Ok(cluster.program(&load.program(0))?.state == "sleeping"))?;
+    wait::until("a checkpoint", || {
+        Ok(crate::inspect(&cluster, &load.program(0))?.history.layers().next().is_some())
+    })?;
     fs::create_dir(staging.path().join("embedded"))?;
     std::os::unix::fs::symlink(&store, staging.path().join("embedded/store"))?;
     let run = |args: &[&str]| {
