@@ -20,9 +20,16 @@ pub const JOB_NICENESS: i32 = 15;
 const FAVOUR_MAX: Duration = Duration::from_millis(300);
 const TIME_PER_FAVOUR: u32 = 10;
 
+/// After a capture that took this long, the next gets as much of the cores as its guest, and during one that
+/// takes four times as long the guest is not favoured. Otherwise it
+/// would outrun its drafts on a starved machine, and a failover would have all that to replay.
+const SLOW_CAPTURE: Duration = Duration::from_secs(1);
+
 /// Times are the machine's uptime.
 #[derive(Default)]
 pub struct Priority {
+    /// When the capture that is under way began, and how long the last one took.
+    capture: (Option<Duration>, Duration),
     state: State,
     /// When all the favour that it has had will have been earned.
     paid_off_at: Duration,
@@ -47,13 +54,24 @@ impl Priority {
         }
     }
 
+    /// One of a capture's jobs begins. Returns its niceness.
+    pub fn handle_capturing(&mut self, now: Duration) -> i32 {
+        self.capture.0.get_or_insert(now);
+        if self.capture.1 >= SLOW_CAPTURE { USUAL_NICENESS } else { JOB_NICENESS }
+    }
+
+    pub fn handle_captured(&mut self, now: Duration) {
+        self.capture.1 = self.capture.0.take().map_or(Duration::ZERO, |since| now - since);
+    }
+
     /// The niceness to change to after a time slice, if any.
     pub fn poll_niceness(&mut self, now: Duration, is_computing: bool) -> Option<i32> {
         let was_favoured = self.is_favoured();
         if let State::Favoured(since) = self.state {
             self.paid_off_at = self.paid_off_at.max(since) + (now - since) * TIME_PER_FAVOUR;
         }
-        let has_credit = self.paid_off_at < now + FAVOUR_MAX * TIME_PER_FAVOUR;
+        let is_ahead = self.capture.0.is_some_and(|since| now >= since + 4 * SLOW_CAPTURE);
+        let has_credit = self.paid_off_at < now + FAVOUR_MAX * TIME_PER_FAVOUR && !is_ahead;
         self.state = match self.state {
             State::Restoring => State::Restoring,
             _ if !is_computing => State::Usual,
@@ -83,6 +101,19 @@ mod tests {
             niceness == FAVOURED_NICENESS
         };
         (0..100_000).filter(is_favoured).count()
+    }
+
+    #[test]
+    fn a_guest_gets_no_more_of_the_cores_than_its_capture_once_that_is_slow() {
+        let (mut priority, at) = (Priority::default(), Duration::from_secs);
+        priority.handle_restored(at(0));
+        priority.poll_niceness(at(0), false);
+        assert_eq!(priority.handle_capturing(at(1)), JOB_NICENESS);
+        assert_eq!(priority.poll_niceness(at(9), true), None);
+        priority.handle_captured(at(9));
+        assert_eq!(priority.handle_capturing(at(10)), USUAL_NICENESS);
+        priority.handle_captured(at(10));
+        assert_eq!(priority.handle_capturing(at(11)), JOB_NICENESS);
     }
 
     #[test]

@@ -94,12 +94,21 @@ fn work(
         slices::begin();
         runner.run(thread_cpu);
         while let Some(job) = runner.poll_job() {
-            jobs.start(job)?;
+            let niceness = match job {
+                Job::Precopy(_) | Job::Compress(_) => {
+                    priority.handle_capturing(SystemWorld.uptime())
+                }
+                _ => JOB_NICENESS,
+            };
+            jobs.start(job, niceness)?;
         }
         while let Some(event) = runner.poll_event() {
             // A guest on trial makes chunks without going live.
             if matches!(event, Event::Live { .. } | Event::SlowReplay { .. } | Event::Chunk(_)) {
                 priority.handle_restored(SystemWorld.uptime());
+            }
+            if let Event::Layer(_) = event {
+                priority.handle_captured(SystemWorld.uptime());
             }
             channel.push(&event);
         }
@@ -148,10 +157,10 @@ impl Jobs {
         Ok(Self { finish, finished, signal: Arc::new(eventfd(0, EventfdFlags::NONBLOCK)?) })
     }
 
-    fn start(&self, job: Job) -> io::Result<()> {
+    fn start(&self, job: Job, niceness: i32) -> io::Result<()> {
         let (finish, signal) = (self.finish.clone(), self.signal.clone());
         let thread = std::thread::Builder::new().name("job".into()).spawn(move || {
-            be_nice(JOB_NICENESS);
+            be_nice(niceness);
             _ = finish.send(catch_unwind(AssertUnwindSafe(|| job.run())));
             _ = rustix::io::write(signal, &1u64.to_ne_bytes());
         });
