@@ -382,6 +382,7 @@ impl Supervisor {
 
     fn prepare(&mut self, assignment: Assignment) {
         let program = assignment.spec.id;
+        self.holders.hush();
         let earlier = self.preparations.remove(&program);
         self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
     }

@@ -209,7 +209,10 @@ impl Chain {
         let mut runs = lacking.chunk_by(|below, _| {
             !self.is_kept(below.label.top) && Some(below.label.top) != self.outline.settled
         });
-        runs.next().map(|run| first_few(run).into())
+        let run = first_few(runs.next()?);
+        // Merging a little into much would cost more than sending it.
+        let is_most = |part: &Part| part.label.bytes > (total_bytes(run) / 3 * 2).max(1 << 20);
+        Some(run[..run.iter().position(is_most).map_or(run.len(), |index| index.max(1))].into())
     }
 
     fn unsettled_bytes(&self, paths: &Paths, settled: Option<Moment>) -> u64 {

@@ -20,6 +20,8 @@ use crate::scheduler::{LARGE_BYTES, Work};
 
 /// With the scheduler's seats, this bounds the bulk that is on its way, and so how long it holds others up.
 const PIECE_BYTES: usize = 256 << 10;
+/// The pieces from this far into a part give way to failovers, at both ends.
+pub const BULK_FROM_BYTES: u64 = 1 << 20;
 /// A second standby is sent drafts once so many have gathered, or once the first has waited this long.
 const GATHERED_DRAFTS: usize = 4;
 const GATHER_FOR: Duration = Duration::from_secs(4);
@@ -120,6 +122,7 @@ impl Feed {
             return Some((self.send(answer, &outline, &run).await?, outline));
         }
         drop(run);
+        let asked_at = Instant::now();
         let has_caught_up = |it: &Arc<Gauge>| it.has_caught_up.load(Ordering::Relaxed);
         let is_spare = match has_caught_up(&self.gauge) {
             true => self.is_behind(has_caught_up),
@@ -131,11 +134,14 @@ impl Feed {
         let _turn = self.gauge.peer.seeding[usize::from(is_spare)].lock().await;
         let work = if is_spare { Work::SpareSeed } else { Work::Seed };
         let _seat = self.holders.layers.scheduler.admit(work).await;
+        self.holders.until_unhushed().await;
+        let waited = asked_at.elapsed();
         let (mut told, mut goal, mut _pin) = (Outline::default(), None, None);
         loop {
             let Lack { outline, run } = self.lack(&answer.has.as_ref()?.moments);
             let goal = *goal.get_or_insert(outline.tip);
             let Some(run) = run.filter(|run| run[0].label.after < goal) else {
+                tracing::debug!(is_spare, ?waited, took = ?asked_at.elapsed(), "seeded a standby");
                 return Some((answer, told));
             };
             _pin = Some(self.pin(run[run.len() - 1].label.top));
@@ -162,6 +168,9 @@ impl Feed {
             |has: &Has| has.partial.filter(|(it, _)| *it == label).map(|(_, offset)| offset);
         let mut offset = offset_in(answer.has.as_ref()?).or(Some(0));
         while let Some(from) = offset {
+            if from >= BULK_FROM_BYTES {
+                holders.until_unhushed().await;
+            }
             let Ok(bytes) = self.read(&object, from).await else { break };
             holders.layers.meters.fed_bytes.add(bytes.len());
             answer = self.offer(outline, Some((label, from, bytes))).await?;

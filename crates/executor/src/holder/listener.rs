@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::feed::BULK_FROM_BYTES;
 use super::held::{Duty, Line};
 use super::part::{Part, Place};
 use super::peer::{SILENCE_MAX, send_all};
@@ -97,6 +98,9 @@ impl Holders {
         line: &Line,
     ) {
         let Incarnation { program, epoch } = sender;
+        if piece.as_ref().is_some_and(|(_, offset, _)| *offset >= BULK_FROM_BYTES) {
+            self.until_unhushed().await;
+        }
         let piece = piece.filter(|(label, offset, _)| {
             *offset > 0 || label.bytes <= PART_BYTES_MAX && self.has_memory(label.bytes)
         });

@@ -35,7 +35,7 @@ use driftwood_protocol::holding::{Holding, Supply};
 use driftwood_protocol::{History, Layer, ProgramId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::chain::IN_MEMORY_BYTES_MAX;
 use self::chain::Job;
@@ -52,6 +52,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const REPORT_GAP: Duration = Duration::from_millis(20);
 /// Drafts outlast a duty by this much, since one is often followed by another.
 const DRAFTS_LINGER: Duration = Duration::from_secs(5);
+/// Bases wait this long for a failover, and then go on for at least as long.
+const HUSH: Duration = Duration::from_millis(500);
 const WRITES_MAX: usize = 4;
 
 /// One boot's. Clones share everything.
@@ -80,6 +82,7 @@ struct Book {
     jobs: Vec<(ProgramId, Job)>,
     /// What standbys have in memory, or are being sent.
     standby_bytes: u64,
+    hushed_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -199,6 +202,21 @@ impl Holders {
         if !self.has_duty(program) {
             self.shared.book.lock().entries.remove(&program);
             self.layers.cache.retain(&program.prefix(), |_| false);
+        }
+    }
+
+    /// A program is being taken over here, and needs the link and the cores more than seeding does.
+    pub fn hush(&self) {
+        let (book, now) = (&mut *self.shared.book.lock(), Instant::now());
+        if book.hushed_until.is_none_or(|until| now >= until + HUSH) {
+            book.hushed_until = Some(now + HUSH);
+        }
+    }
+
+    async fn until_unhushed(&self) {
+        let until = self.shared.book.lock().hushed_until;
+        if let Some(until) = until.filter(|until| *until > Instant::now()) {
+            sleep_until(until).await;
         }
     }
 

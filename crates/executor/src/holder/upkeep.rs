@@ -67,9 +67,15 @@ impl Holders {
             true => Some(self.layers.scheduler.admit(Work::Maintenance).await),
             false => None,
         };
-        let object = match run[0].stored_layer() {
-            Some(layer) => self.layers.fetch_once(program, layer).await?,
-            None => self.merge(program, run).await?,
+        let object = match &run[0].place {
+            Place::Store(layer) => self.layers.fetch_once(program, *layer).await?,
+            // What a standby has was verified when it came.
+            Place::Memory(object)
+                if !takes_memory && self.look(program, |it| it.line().is_some()) =>
+            {
+                object.clone()
+            }
+            _ => self.merge(program, run).await?,
         };
         let label = merged_label(run, &object);
         Ok(match job {
