@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::control::Memory;
+use driftwood_protocol::feed::{Label, Offer};
 use driftwood_protocol::holding::Supply;
 use driftwood_protocol::{Epoch, ProgramId};
 use tokio::time::sleep;
@@ -200,4 +201,32 @@ async fn a_standby_that_no_owner_calls_reads_the_store_and_keeps_what_it_has_if_
     sleep(MINUTE).await;
     cluster.stop_store();
     b.assert_restores(&owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(KIB);
+    let (top, peer) = (owner.tip.unwrap(), a.peers.get(&b.address));
+    let label = a.holders.labels(PROGRAM, top)[0];
+    let sound = a.holders.span(PROGRAM, None, top, &[]).await.unwrap().read_all().unwrap();
+    let mut damaged = sound.to_vec();
+    damaged[KIB / 2] ^= 1;
+    b.holders.hold(PROGRAM, Vec::new());
+    peer.until_connected().await;
+    for (label, bytes, is_taken) in [
+        (label, damaged.into(), false),
+        (Label { bytes: label.bytes - 1, ..label }, sound.clone(), false),
+        (Label { bytes: label.bytes + 1, ..label }, sound.clone(), false),
+        (Label { bytes: u64::MAX, ..label }, sound.clone(), false),
+        (Label { after: Some(top), ..label }, sound.clone(), false),
+        (label, sound, true),
+    ] {
+        let offer =
+            Offer { sender: owner.id, outline: Default::default(), piece: Some((label, 0, bytes)) };
+        let has = peer.offer(offer).await.unwrap().has.unwrap();
+        assert_eq!(has.moments.contains(&top), is_taken, "{label:?}");
+    }
 }

@@ -161,8 +161,8 @@ pub struct Node {
     pub holders: Holders,
     pub disk: SharedDisk,
     pub platform: Arc<FakePlatform>,
-    peers: Peers,
-    address: String,
+    pub peers: Peers,
+    pub address: String,
     reports: Mutex<(mpsc::UnboundedReceiver<Report>, Holdings)>,
     _task: AbortOnDropHandle<()>,
 }
