@@ -1,15 +1,10 @@
-"""While the store takes no writes, a large program's drafts stop if its executor has no memory to
-spare, so a failover replays the whole outage.
-
-Guarantee 8 holds out 30 s if "one of the program's last two checkpoints" is on the successor's
-disk, as it is here. Drafts are kept only in memory.
+"""While the store takes no writes, a large program's drafts go on, to its holders' disks, even if they
+have no memory to spare. So a failover does not replay the whole outage.
 
 Steps: a program keeps changing a heap of 40 MiB, with most of a core, on executors of 300 MiB. Make
 the store read-only, as when it is full. After 80 s, kill the program's executor, and send a request.
 
-What shows: the answer takes about as long as the program has computed since the outage began.
-
-Takes about 260 s.
+Takes about 105 s.
 """
 
 import subprocess
