@@ -179,6 +179,11 @@ impl Scheduler {
         self.platform.memory()
     }
 
+    /// How many of this kind have started, and have yet to end.
+    pub fn running(&self, work: Work) -> usize {
+        self.state.lock().0.running[work as usize]
+    }
+
     pub fn request(&self, work: Work) -> Ticket {
         let number = self.update(|queue, _| queue.request(work));
         Ticket { scheduler: self.clone(), work, number }

@@ -14,12 +14,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::part::{Part, merged_label, total_bytes};
 use super::peer::{Answer, Peer};
-use super::{Backlog, Holders};
+use super::{Backlog, HUSH, Holders};
 use crate::layers::LayerError;
-use crate::scheduler::{LARGE_BYTES, Work};
+use crate::scheduler::{LARGE_BYTES, Ticket, Work};
 
-/// With the scheduler's seats, this bounds the bulk that is on its way, and so how long it holds others up.
-const PIECE_BYTES: usize = 256 << 10;
+/// All of an executor's seeding has this much on its way. More would overflow the queue of a slow link,
+/// and users' packets would be lost with it.
+const IN_FLIGHT_BYTES: usize = 256 << 10;
+/// While a program waits for its only standby, the others' pieces are this small, and so is their share.
+const SPARE_PIECE_BYTES: usize = 16 << 10;
 /// The pieces from this far into a part give way to failovers, at both ends.
 pub const BULK_FROM_BYTES: u64 = 1 << 20;
 /// A second standby is sent drafts once so many have gathered, or once the first has waited this long.
@@ -119,38 +122,76 @@ impl Feed {
         run: Vec<Part>,
     ) -> Option<(Answer, Outline)> {
         if run[0].label.after.is_some() && total_bytes(&run) <= LARGE_BYTES {
-            return Some((self.send(answer, &outline, &run).await?, outline));
+            return Some((self.send(answer, &outline, &run, None).await?, outline));
         }
         drop(run);
         let asked_at = Instant::now();
-        let has_caught_up = |it: &Arc<Gauge>| it.has_caught_up.load(Ordering::Relaxed);
-        let is_spare = match has_caught_up(&self.gauge) {
-            true => self.is_behind(has_caught_up),
-            false => {
-                self.all.lock().iter().any(has_caught_up)
-                    || self.is_behind(|it| it.is_open.load(Ordering::Relaxed))
-            }
-        };
-        let _turn = self.gauge.peer.seeding[usize::from(is_spare)].lock().await;
-        let work = if is_spare { Work::SpareSeed } else { Work::Seed };
-        let _seat = self.holders.layers.scheduler.admit(work).await;
         self.holders.until_unhushed().await;
+        let (_turn, seat) = self.take_seat().await;
         let waited = asked_at.elapsed();
         let (mut told, mut goal, mut _pin) = (Outline::default(), None, None);
         loop {
             let Lack { outline, run } = self.lack(&answer.has.as_ref()?.moments);
             let goal = *goal.get_or_insert(outline.tip);
             let Some(run) = run.filter(|run| run[0].label.after < goal) else {
-                tracing::debug!(is_spare, ?waited, took = ?asked_at.elapsed(), "seeded a standby");
+                tracing::debug!(work = ?seat.work(), ?waited, took = ?asked_at.elapsed(), "seeded a standby");
                 return Some((answer, told));
             };
             _pin = Some(self.pin(run[run.len() - 1].label.top));
-            (answer, told) = (self.send(answer, &outline, &run).await?, outline);
+            (answer, told) = (self.send(answer, &outline, &run, Some(&seat)).await?, outline);
+        }
+    }
+
+    /// Changes queues if the program's other standbys come or go meanwhile.
+    async fn take_seat(&self) -> (tokio::sync::MutexGuard<'_, ()>, Ticket) {
+        loop {
+            let work = self.urgency();
+            let seated = async {
+                let turn = self.gauge.peer.seeding[usize::from(work == Work::Seed)].lock().await;
+                (turn, self.holders.layers.scheduler.admit(work).await)
+            };
+            let until_changed = async {
+                while self.urgency() == work {
+                    sleep(HUSH).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = until_changed => {}
+                seated = seated => if self.urgency() == work {
+                    return seated;
+                },
+            }
+        }
+    }
+
+    fn urgency(&self) -> Work {
+        let has_caught_up = |it: &Arc<Gauge>| it.has_caught_up.load(Ordering::Relaxed);
+        let is_spare = match has_caught_up(&self.gauge) {
+            true => self.is_behind(has_caught_up),
+            false if self.is_behind(|it| it.is_open.load(Ordering::Relaxed)) => true,
+            false => self.all.lock().iter().any(has_caught_up),
+        };
+        if is_spare { Work::SpareSeed } else { Work::Seed }
+    }
+
+    fn piece_bytes(&self, seat: Option<&Ticket>) -> usize {
+        let running = |work| self.holders.layers.scheduler.running(work);
+        match seat.map(Ticket::work) {
+            Some(Work::SpareSeed) if running(Work::Seed) > 0 => SPARE_PIECE_BYTES,
+            Some(work) => IN_FLIGHT_BYTES / running(work),
+            None => IN_FLIGHT_BYTES,
         }
     }
 
     /// Sends `run` as one part, from where the standby has got to.
-    async fn send(&self, mut answer: Answer, outline: &Outline, run: &[Part]) -> Option<Answer> {
+    async fn send(
+        &self,
+        mut answer: Answer,
+        outline: &Outline,
+        run: &[Part],
+        seat: Option<&Ticket>,
+    ) -> Option<Answer> {
         answer.has.as_ref().filter(|has| has.has_memory || has.partial.is_some())?;
         let (program, holders) = (self.sender.program, &self.holders);
         let object = match run {
@@ -171,7 +212,7 @@ impl Feed {
             if from >= BULK_FROM_BYTES {
                 holders.until_unhushed().await;
             }
-            let Ok(bytes) = self.read(&object, from).await else { break };
+            let Ok(bytes) = self.read(&object, from, self.piece_bytes(seat)).await else { break };
             holders.layers.meters.fed_bytes.add(bytes.len());
             answer = self.offer(outline, Some((label, from, bytes))).await?;
             offset = offset_in(answer.has.as_ref()?).filter(|offset| *offset > from);
@@ -186,9 +227,14 @@ impl Feed {
         None
     }
 
-    async fn read(&self, object: &Source, offset: u64) -> Result<bytes::Bytes, Corrupt> {
+    async fn read(
+        &self,
+        object: &Source,
+        offset: u64,
+        bytes: usize,
+    ) -> Result<bytes::Bytes, Corrupt> {
         let from = usize::try_from(offset).unwrap_or(usize::MAX).min(object.size());
-        let (range, object) = (from..object.size().min(from + PIECE_BYTES), object.clone());
+        let (range, object) = (from..object.size().min(from + bytes), object.clone());
         Ok(match object.in_memory() {
             Some(_) => object.read(range)?,
             None => {
