@@ -14,13 +14,13 @@ what the guest has changed, however long the outage is. On the standby a merge r
 repeats the last draft of an idle chain, so that it is kept. One more heap is let in each second. The old limits still hold on an executor that has no memory to
 spare: one that is over half full, or that the work could fill to over three quarters.
 
-**What remains.** On such an executor, drafts stop as before, and [a test shows it](../known-issues/failover_during_a_store_outage_replays_all_of_it.py).
+**What remained,** until [holders](holders.md) put drafts on disk. On such an executor, drafts stop as before, and [a test shows it](../known-issues/fixed/failover_during_a_store_outage_replays_little_of_it.py).
 Going on regardless would have its workers killed for memory, during an outage in which few can be restored. Drafts would have to go to the disk, which
 needs encryption, a budget and a watch for a disk that hangs. That was not built.
 
 With memory to spare, drafts go on, but fall far behind if cores are short. Each is most of a heap that is constantly rewritten, and is compressed and merged at a
 lower priority than the guest's. On starved cores, a failover took 17 s with a heap of 0.8 GB, 27 s with 1.5 GB and 54 s with 1.9 GB.
-[A test shows it](../known-issues/drafts_fall_behind_on_a_starved_core_in_a_store_outage.py) with 300 MiB, on one core that four other processes compete for. A run like it with three took 41 s, nearly all of it in replay.
+[A test shows it](../known-issues/fixed/drafts_keep_up_on_a_starved_core_in_a_store_outage.py) with 300 MiB, on one core that four other processes compete for. A run like it with three took 41 s, nearly all of it in replay.
 
 Two more were found by reading. [A refused draft is now sent again](bug-refused-draft-is-never-sent-again.md). [An upload that hangs still holds up other huge layers](bug-hung-upload-holds-up-huge-layers.md).
 
