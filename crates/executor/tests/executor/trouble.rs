@@ -175,6 +175,8 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     user.say(b'r').await;
     rig.assign();
     rig.until_status(|status| matches!(status, Status::GivenUp(..))).await;
+    // No checksum shows the damage, so the copy must not land on the disk after that has been emptied.
+    rig.during(sleep(MINUTE)).await;
     replace(sound).await;
     rig.assign();
     assert_eq!(rig.during(user.hear()).await, b'f');
