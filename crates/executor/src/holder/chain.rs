@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use driftwood_protocol::Layer;
 use driftwood_protocol::feed::{Label, Outline};
@@ -20,6 +21,10 @@ use driftwood_protocol::holding::Moment;
 
 use super::part::{Part, Place, Point, total_bytes};
 
+/// Drafts go to disk, as one, once they are this heavy or this old. Less of either would write the pages
+/// that always change more often. More would take memory on every holder.
+pub const SETTLE_BYTES: u64 = 4 << 20;
+pub const SETTLE_AFTER: Duration = Duration::from_secs(30);
 /// Parts are gathered into one only up to this size, unless that frees much.
 pub const RUN_BYTES_MAX: u64 = 64 << 20;
 /// Drafts that cannot go to disk are merged in memory once there are this many, or this much.
@@ -201,13 +206,16 @@ impl Chain {
         })
     }
 
-    /// The next parts for a standby that has `moments`, which are to be sent as one.
+    /// The next parts for a standby that has `moments`, which are to be sent as one. One that is being seeded
+    /// does without the checkpoints before the latest, which would make its chain much longer.
     pub fn run_after(&self, paths: &Paths, moments: &[Moment]) -> Option<Vec<Part>> {
         let path = paths.to(self.outline.tip?)?;
         let had = path.iter().rposition(|part| moments.contains(&part.label.top));
         let lacking = &path[had.map_or(0, |index| index + 1)..];
         let mut runs = lacking.chunk_by(|below, _| {
-            !self.is_kept(below.label.top) && Some(below.label.top) != self.outline.settled
+            let top = below.label.top;
+            (!self.is_kept(top) || Some(top) < self.stored_top())
+                && Some(top) != self.outline.settled
         });
         let run = first_few(runs.next()?);
         // Merging a little into much would cost more than sending it.
@@ -225,7 +233,15 @@ impl Chain {
     fn unsettled<'a>(&'a self, path: &'a [Part], may_download: bool) -> Option<&'a [Part]> {
         let due = &path[..path.partition_point(|it| Some(it.label.top) <= self.outline.settled)];
         let is_wanted = |part: &Part| part.is_in_memory() || may_download && !part.is_on_disk();
-        self.runs(due, Part::is_in_memory).find(|run| is_wanted(&run[0])).map(first_few)
+        let run = self.runs(due, Part::is_in_memory).find(|run| is_wanted(&run[0]))?;
+        // An outline comes before the draft that it settles, which would then need a file of its own.
+        let top = run[run.len() - 1].label.top;
+        let is_unfinished = top == path[path.len() - 1].label.top
+            && Some(top) < self.outline.settled
+            && !self.is_kept(top)
+            && run[0].is_in_memory()
+            && run[0].label.after.is_some();
+        (!is_unfinished || total_bytes(run) >= SETTLE_BYTES).then(|| first_few(run))
     }
 
     /// The last part on disk is left out, since a standby may have yet to get what follows the one before.

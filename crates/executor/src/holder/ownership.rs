@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use driftwood_checkpoint::Error;
 use driftwood_image::{self as image, Source};
@@ -16,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::chain::Chain;
+use super::chain::{Chain, SETTLE_AFTER, SETTLE_BYTES};
 use super::feed::{Feed, Gauge, Gauges};
 use super::held::{Duty, Owner};
 use super::part::{Part, Place, total_bytes};
@@ -25,10 +24,8 @@ use super::{Holders, REVIEW_EVERY};
 use crate::layers::LayerError;
 use crate::scheduler::{LARGE_BYTES, Work};
 
-/// Drafts go to disk, as one, once they are this heavy or this old. Less of either would write the pages
-/// that always change more often. More would take memory on every holder.
-const SETTLE_BYTES: u64 = 4 << 20;
-const SETTLE_AFTER: Duration = Duration::from_secs(30);
+/// An upload leaves the link to programs that wait for their only standby, for so many seconds at most.
+const UPLOAD_YIELDS_MAX: usize = 10;
 
 /// How far an owner's chain is from being on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -213,6 +210,11 @@ impl Holders {
         mut layers: Vec<Layer>,
         top: Moment,
     ) -> Result<Vec<Layer>, LayerError> {
+        for _ in 0..UPLOAD_YIELDS_MAX {
+            if self.layers.scheduler.running(Work::Seed) > 0 {
+                sleep(REVIEW_EVERY).await;
+            }
+        }
         let (Outline { stored, memory_bytes, .. }, path) = self.path(program, top)?;
         let is_held = path.iter().all(|part| part.stored_layer().is_none());
         // Its drafts must be able to leave memory while the store is out.

@@ -25,9 +25,8 @@ async fn a_new_standby_gets_the_whole_chain_while_the_store_is_out() {
     owner.feed(&a, &[&b]);
     until(|| b.supply() == Some(Supply::Current(Epoch(1)))).await;
     b.assert_restores(&owner).await;
-    for lineage in owner.history.lineages() {
-        assert!(b.holders.has(PROGRAM, lineage.checkpoint.layers.last().unwrap().moment()));
-    }
+    assert!(b.holders.has(PROGRAM, owner.history.latest.checkpoint.layers[2].moment()));
+    assert!(a.fed_bytes() < 400 * KIB, "what it lacked was not merged first");
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,7 +39,7 @@ async fn a_standby_is_whole_at_every_moment_keeps_little_and_tells_the_leader_no
     sleep(MINUTE).await;
     let reports = b.reports().len();
     for round in 1..=200 {
-        owner.capture(200 * KIB);
+        owner.capture(300 * KIB);
         until(|| b.has(&owner)).await;
         if round % 10 == 0 {
             owner.store().await;
@@ -52,9 +51,14 @@ async fn a_standby_is_whole_at_every_moment_keeps_little_and_tells_the_leader_no
     }
     cluster.stop_store();
     b.assert_restores(&owner).await;
-    assert!(b.disk.used_bytes() < 8 * MIB && a.disk.used_bytes() < 8 * MIB);
-    assert!(a.fed_bytes() < 202 * 201 * KIB, "a merge was sent, and not made by the standby");
+    assert!(b.disk.used_bytes() < 10 * MIB && a.disk.used_bytes() < 10 * MIB);
+    assert!(a.fed_bytes() < 202 * 301 * KIB, "a merge was sent, and not made by the standby");
     assert_eq!(b.reports().len(), reports);
+    let [written, by_owner] = [&b, &a].map(|it| it.holders.layers.meters.held_bytes.get());
+    assert!(
+        written <= by_owner * 11 / 10,
+        "the standby wrote {written} bytes, and the owner {by_owner}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
