@@ -57,6 +57,14 @@ pub enum Fault {
     SlowDisk,
     /// An executor's disk answers nothing.
     HungDisk,
+    /// An executor's disk is full.
+    FullCache,
+    /// An executor loses power, and comes back without any of the files of which the store has good copies.
+    CacheLoss,
+    /// An executor is cut off from some other executors, and from nothing else.
+    CutFromHolders,
+    /// Two or three executors lose power together, and the object store is out for a part of that time.
+    HoldersLoss,
     /// The store corrupts or loses an object, of which an executor has a good copy.
     ObjectCorruption,
     /// It loses all such objects at once.
@@ -75,7 +83,9 @@ use Fault::*;
 /// The faults that hit one node with no warning.
 pub const SUDDEN: [Fault; 6] = [CutFromControllers, Kill, PowerCut, Pause, Isolate, Partition];
 /// Those that the cluster must survive, however long they last.
-pub const SURVIVABLE: [Fault; 12] = [
+pub const SURVIVABLE: [Fault; 14] = [
+    FullCache,
+    CutFromHolders,
     CutFromMetadata,
     LargePacketLoss,
     HungDisk,
@@ -89,7 +99,11 @@ pub const SURVIVABLE: [Fault; 12] = [
     Partition,
     RackLoss,
 ];
-pub const ALL: [Fault; 30] = [
+pub const ALL: [Fault; 34] = [
+    FullCache,
+    CacheLoss,
+    CutFromHolders,
+    HoldersLoss,
     CutFromMetadata,
     LargePacketLoss,
     HungDisk,
@@ -151,6 +165,10 @@ impl Fault {
             Outage => "fault: store outage",
             Flakiness => "fault: flaky store",
             SlowDisk => "fault: slow disk",
+            FullCache => "fault: executor's disk full",
+            CacheLoss => "fault: executor's disk lost",
+            CutFromHolders => "fault: executor without other executors",
+            HoldersLoss => "fault: several executors lost, and the store out",
             HungDisk => "fault: hung disk",
             ObjectCorruption => "fault: corrupt or lost object",
             StoreLoss => "fault: emptied store",

@@ -19,6 +19,7 @@ mod cluster;
 mod faults;
 mod guest;
 mod history;
+mod lost_holders;
 mod nemesis;
 mod operator;
 mod peers;

@@ -148,6 +148,33 @@ impl Nemesis {
                 self.note(executor, Impairment::Unreliable, until);
                 cluster.cache_disk(executor).slowness.hang(until);
             }
+            FullCache => {
+                let executor = self.any(Host::Executor);
+                self.note(executor, Impairment::Unreliable, until);
+                cluster.history().has_executor_without_cache = true;
+                cluster.cache_disk(executor).fill(until);
+            }
+            CacheLoss => {
+                let executor = self.any(Host::Executor);
+                cluster.cut_power(executor, until);
+                cluster.lose_cache(executor);
+            }
+            CutFromHolders => {
+                let (executor, mut others) =
+                    (self.any(Host::Executor), cluster.all(Host::Executor));
+                others.retain(|it| *it != executor && !chance::one_in(3));
+                self.partition(executor, others, length);
+            }
+            HoldersLoss => {
+                let back_at = chance::within(now()..=until);
+                self.note(Host::Store, Impairment::Paused, back_at);
+                net::silence(Host::Store, back_at);
+                let (all, count) = (cluster.all(Host::Executor), chance::pick(&[2, 3]));
+                let first = self.any(Host::Executor);
+                let lost =
+                    all.iter().cycle().skip_while(|it| **it != first).take(all.len().min(count));
+                lost.for_each(|it| cluster.cut_power(*it, until));
+            }
             ObjectCorruption => cluster.damage_object(),
             StoreLoss => cluster.empty_store(),
             CacheCorruption => cluster.damage_cache(self.any(Host::Executor)),

@@ -65,6 +65,8 @@ pub enum Scenario {
     TwoShortLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
+    /// Two of a program's holders are lost together while the store is out, and stalls are not excused. Or all three are.
+    LostHolders,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
@@ -96,6 +98,7 @@ impl Scenario {
             Self::Sustained(_)
                 | Self::Changes
                 | Self::ChangesAmidDamage
+                | Self::LostHolders
                 | Self::RestartAtRackLoss
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
@@ -134,6 +137,7 @@ impl FromStr for Scenario {
             Self::Replacements,
             Self::Changes,
             Self::ChangesAmidDamage,
+            Self::LostHolders,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
             Self::UnheardWithBadLinks,
@@ -161,7 +165,9 @@ pub async fn play(scenario: Option<Scenario>) {
     let has_many =
         matches!(scenario, Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner);
     let executors = has_many.then_some(2 * MANY_RELAYS + 1);
+    let executors = executors.or((scenario == Scenario::LostHolders).then_some(5));
     let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
+    cluster.history().all_have_caches = scenario == Scenario::LostHolders;
     let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
@@ -217,6 +223,10 @@ pub async fn play(scenario: Option<Scenario>) {
         Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner => {
             leave_one_good_relay(&operator, scenario == Scenario::OneGoodRelayAndASilentOwner)
                 .await;
+            false
+        }
+        Scenario::LostHolders => {
+            crate::lost_holders::play(&operator).await;
             false
         }
         Scenario::TwoShortLinks => {
@@ -420,7 +430,7 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
 
 /// Every node must be back, and the controller must have nothing to complain of but programs that
 /// have ended badly, each of which the history has judged.
-async fn await_health(operator: &Operator) {
+pub async fn await_health(operator: &Operator) {
     let nodes = [Host::Executor, Host::Anchor].map(|role| operator.cluster.all(role).len());
     let check = async |leader: Handle| match leader.status().await? {
         it if it.is_settled() && [it.executors_up, it.anchors_up] == nodes => Ok(()),

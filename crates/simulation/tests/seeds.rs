@@ -47,7 +47,7 @@ fn no_seed_breaks_a_promise() {
         report.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
     }
     let faults = tally.keys().filter(|what| what.starts_with("fault")).count();
-    assert_eq!(faults, 32, "some kind of fault never struck: {tally:#?}");
+    assert_eq!(faults, 36, "some kind of fault never struck: {tally:#?}");
     for rarity in [
         "effects sent again",
         "objects restored",
@@ -92,6 +92,7 @@ fn mark_of(scenario: Scenario) -> Option<&'static str> {
         | Scenario::UnheardWithBadLinks
         | Scenario::OneGoodRelayAmongMany
         | Scenario::MovesToUnknownExecutor => Some("programs brought back within reach"),
+        Scenario::LostHolders => Some("programs that went on while the store was out"),
         Scenario::TwoShortLinks => Some("effects on a third link that had yet to last"),
         _ => None,
     }
@@ -227,6 +228,18 @@ fn programs_leave_an_executor_whose_disk_hangs() {
 }
 
 #[test]
+fn a_program_outlives_two_of_its_holders_without_the_store_and_all_three_with_it() {
+    assert_survived(Scenario::LostHolders, 0..24);
+}
+
+#[test]
+fn programs_go_on_while_their_holders_have_full_disks_or_cannot_reach_each_other() {
+    for fault in [Fault::FullCache, Fault::CutFromHolders] {
+        assert_survived(Scenario::RandomDuringSustained(fault), 0..12);
+    }
+}
+
+#[test]
 fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
     for fault in [Fault::BadWrites, Fault::EarlyCorruption] {
         assert_survived(Scenario::Sustained(fault), 0..20);
@@ -235,7 +248,9 @@ fn programs_outlive_a_store_that_corrupts_and_loses_what_they_write() {
 
 #[test]
 fn no_program_is_lost_while_a_good_copy_of_it_is_left() {
-    for fault in [Fault::ObjectCorruption, Fault::StoreLoss, Fault::CacheCorruption] {
+    for fault in
+        [Fault::ObjectCorruption, Fault::StoreLoss, Fault::CacheCorruption, Fault::CacheLoss]
+    {
         assert_survived(Scenario::RandomOf(fault), 0..20);
     }
 }

@@ -43,6 +43,12 @@ impl Cluster {
         }
     }
 
+    /// Deletes all of an executor's files but those that the store lacks.
+    pub fn lose_cache(&self, executor: Host) {
+        let disk = self.cache_disk(executor);
+        disk.keys().iter().filter(|it| self.is_all_stored(it)).for_each(|key| disk.remove(key));
+    }
+
     /// Deletes all of an executor's files, whatever the store has.
     pub fn wipe_cache(&self, executor: Host) {
         let disk = self.cache_disk(executor);
@@ -148,7 +154,7 @@ impl Cluster {
     }
 
     /// A holder verifies its own copy too, before others drop theirs. One that has no
-    /// cache cannot, and the store's copy is then the only one by design. So where there is such an
+    /// cache or no room cannot, and the store's copy is then the only one by design. So where there is such an
     /// executor, damage between the two steps is undone before anybody can look again. If the store's
     /// copy was not verified after the others were made, or if the cluster has since tried to repair
     /// it, the cluster gets no such help.

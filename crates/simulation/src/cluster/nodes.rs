@@ -84,7 +84,8 @@ impl Cluster {
     /// Some executors keep nothing on disk. One that has done so goes on, as it may have last copies.
     fn open_cache(&self, host: Host, store: Store) -> Cache {
         let disk = self.cache_disk(host);
-        let keeps_copies = !disk.keys().is_empty() || !chance::one_in(5);
+        let keeps_copies =
+            !disk.keys().is_empty() || !chance::one_in(5) || self.history().all_have_caches;
         self.history().has_executor_without_cache |= !keeps_copies;
         let cache =
             if keeps_copies { Cache::new(disk, store, u64::MAX) } else { Cache::none(store) };

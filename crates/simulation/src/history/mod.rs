@@ -36,6 +36,8 @@ pub struct History {
     pub has_early_corruption: bool,
     /// Whether any executor has been started with `--cache-gib 0`.
     pub has_executor_without_cache: bool,
+    /// Set before any executor starts.
+    pub all_have_caches: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
     has_faulty_processor: bool,
@@ -54,6 +56,7 @@ impl History {
             has_random_faults: false,
             has_early_corruption: false,
             has_executor_without_cache: false,
+            all_have_caches: false,
             traps_often: false,
             has_faulty_processor,
             programs: BTreeMap::new(),

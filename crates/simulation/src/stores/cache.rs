@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_checkpoint::{Disk, Fill, Stamp, Trust};
 use driftwood_image::Source;
+use driftwood_protocol::disk_room::Space;
 use parking_lot::Mutex;
 
 use super::{Slowness, with_bit_flipped};
@@ -17,6 +18,7 @@ use crate::world::{chance, now, sleep};
 #[derive(Clone, Default)]
 pub struct CacheDisk {
     files: Arc<Mutex<BTreeMap<String, File>>>,
+    full_until: Arc<Mutex<Duration>>,
     pub slowness: Slowness,
 }
 
@@ -35,6 +37,15 @@ impl CacheDisk {
     /// When the file was written, if it is there and sound.
     pub fn good_since(&self, key: &str) -> Option<Duration> {
         self.files.lock().get(key).filter(|file| !file.is_corrupt).map(|file| file.written_at)
+    }
+
+    pub fn fill(&self, until: Duration) {
+        let mut full_until = self.full_until.lock();
+        *full_until = until.max(*full_until);
+    }
+
+    fn is_full(&self) -> bool {
+        now() < *self.full_until.lock()
     }
 
     /// Flips a bit, and leaves the file's stamp as it was.
@@ -67,6 +78,9 @@ impl Disk for CacheDisk {
     }
 
     fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>> {
+        if self.is_full() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         tracing::debug!(key, "cached");
         let mut contents = Vec::new();
         fill(&mut contents)?;
@@ -74,6 +88,10 @@ impl Disk for CacheDisk {
         let file = File { contents, stamp, written_at: now(), is_corrupt: false };
         self.files.lock().insert(key.to_owned(), file);
         Ok(Some(stamp))
+    }
+
+    fn space(&self) -> Space {
+        Space { bytes: 1 << 40, free_bytes: if self.is_full() { 0 } else { 1 << 39 } }
     }
 
     fn exists(&self, key: &str) -> bool {
