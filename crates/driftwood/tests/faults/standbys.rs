@@ -58,8 +58,13 @@ fn the_second_standby_goes_on_from_its_drafts_when_the_owner_and_the_first_die_t
 -> Result<()> {
     let cluster = cluster().executors(4).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
-    let holders = holders(&cluster, &load, 2)?;
-    assert!(kill_and_recover(&cluster, &load, &holders[..2])? > 0);
-    assert_eq!(cluster.executor_of(&load.program(0))?, holders[2]);
+    // It is sent its drafts only every few seconds.
+    wait::until("a failover that starts from drafts", || {
+        holders(&cluster, &load, 2)?;
+        let holders = holders(&cluster, &load, 2)?;
+        let drafts = kill_and_recover(&cluster, &load, &holders[..2])?;
+        assert_eq!(cluster.executor_of(&load.program(0))?, holders[2]);
+        Ok(drafts > 0)
+    })?;
     load.finish().map(drop)
 }

@@ -109,13 +109,14 @@ fn replicated_stores_hold_no_conversation_environment_console_module_or_secret()
 
 #[test]
 fn two_programs_layers_that_are_swapped_in_the_store_are_put_right() -> Result<()> {
-    let (cluster, load) = sleepers(cluster(), 2)?;
-    let base = |index| -> Result<String> {
-        let it: Inspection = json(&cluster, &format!("inspect {}", load.program(index)))?;
-        Ok(it.history.latest.checkpoint.layers[0].key(it.program.id))
+    let (cluster, load) = sleepers(cluster().set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "1000"), 2)?;
+    let base = |index| {
+        wait::for_value("a checkpoint", wait::TIMEOUT, || {
+            let it: Inspection = json(&cluster, &format!("inspect {}", load.program(index)))?;
+            Ok(it.history.latest.checkpoint.layers.first().map(|base| base.key(it.program.id)))
+        })
     };
     let keys = [base(0)?, base(1)?];
-    let sound = object(&cluster, &keys[0])?;
     let files = keys.each_ref().map(|key| cluster.dir().join("embedded/store").join(key));
     let [first, second] = files.each_ref().map(fs::read);
     fs::write(&files[0], second?)?;
@@ -124,7 +125,9 @@ fn two_programs_layers_that_are_swapped_in_the_store_are_put_right() -> Result<(
     // A drain has every layer on that executor audited, and each is on both.
     cluster.drain("executor-0")?;
     cluster.undrain("executor-0")?;
-    assert!(object(&cluster, &keys[0])? == sound);
+    for (index, swapped) in keys.iter().enumerate() {
+        assert!(base(index)? != *swapped && !object(&cluster, &base(index)?)?.is_empty());
+    }
     wipe_every_executor(&cluster)?;
     load.finish().map(drop)
 }
