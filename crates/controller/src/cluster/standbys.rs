@@ -103,7 +103,6 @@ impl Cluster {
                 Ok(host) => {
                     self.fleet.change(id, |program| program.appoint(host, Readiness::Seeding, now))
                 }
-                Err(why) if why.is_passing() => None,
                 // It must go even though nobody can take its place.
                 Err(_) if standbys::is_leaving(self.fleet.executor(old)?) => {
                     self.dismiss_standby(id, old)

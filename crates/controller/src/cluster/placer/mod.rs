@@ -127,7 +127,11 @@ impl Case<'_> {
             Duty::Own | Duty::StandBy { replaces: None } | Duty::Replica(Purpose::Suspicion) => {
                 return false;
             }
-            Duty::StandBy { .. } => return executor.unready().len() >= SEEDS_PER_DESTINATION_MAX,
+            // A drain must not wait for executors that may never catch up. It asks for a few at a time.
+            Duty::StandBy { replaces: Some(old) } => {
+                let may_stay = self.fleet.executor(old).is_some_and(Executor::may_stand_by);
+                return may_stay && executor.unready().len() >= SEEDS_PER_DESTINATION_MAX;
+            }
             Duty::Wake => return executor.waking().len() >= WAKES_PER_EXECUTOR_MAX,
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,

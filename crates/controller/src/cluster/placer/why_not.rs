@@ -80,11 +80,6 @@ impl WhyNot {
         }
     }
 
-    /// Whether an executor that would do is only busy.
-    pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Nobody(clauses) if clauses.iter().any(|(it, _)| *it == Obstacle::Busy))
-    }
-
     /// Whether some executor works and stays, so that it is room that is lacking, and not executors.
     pub fn is_for_lack_of_room(&self) -> bool {
         let works = |it: &Obstacle| !matches!(it, Obstacle::Unfit(it) if *it > Fitness::CutOff);

@@ -134,9 +134,12 @@ impl<'a> Holders<'a> {
         }
     }
 
+    /// None is while the program waits for an owner, which may take for ever.
     fn is_any_awaited(&self) -> bool {
-        self.standbys()
-            .any(|(host, it)| !(it.is_ready() || self.has_failed(it) || is_leaving(host)))
+        self.program.standbys_needed() > 0
+            && self
+                .standbys()
+                .any(|(host, it)| !(it.is_ready() || self.has_failed(it) || is_leaving(host)))
     }
 
     /// The limit moves as programs come and go, so an executor is relieved only once it is well over.

@@ -332,11 +332,28 @@ fn a_standby_that_has_the_layers_stays_until_a_better_one_has_them_too() {
     assert!(!world.node("e2").warm.contains_key(&id) && !world.has_problem("standby"));
 }
 
+/// Prints how long it takes to choose one more standby for each program of these executors.
+fn time_choices(world: &World, executors: &[String]) {
+    use crate::cluster::fleet::Fitness;
+    use crate::cluster::placer::{Duty, Needs, Wish};
+
+    let fleet = &world.cluster.fleet;
+    let owners = executors.iter().filter_map(|name| fleet.executor(world.nodes[name].hello.boot));
+    let wishes = Vec::from_iter(owners.flat_map(|it| fleet.each(it.owned())).map(|it| {
+        let duty = Duty::StandBy { replaces: it.record.standbys.first().copied() };
+        Wish::new(it, duty, Needs::at_worst(Fitness::Good))
+    }));
+    let stopwatch = std::time::Instant::now();
+    assert!(wishes.iter().all(|wish| world.cluster.place(wish).is_ok()));
+    println!("{} standbys chosen in {:?}", wishes.len(), stopwatch.elapsed());
+}
+
 #[test]
 fn a_rack_of_a_full_size_fleet_fails_over_in_a_few_commits_and_spreads_widely() {
     let mut world = World::with_programs(300, 15, 40_000);
     let rack: Vec<_> = (0..20).map(|index| format!("e{}", index * 15)).collect();
     world.commits.clear();
+    time_choices(&world, &rack);
     let stopwatch = std::time::Instant::now();
     world.kill(&rack.iter().map(String::as_str).collect::<Vec<_>>());
     let took = stopwatch.elapsed();
