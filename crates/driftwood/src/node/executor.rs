@@ -36,7 +36,7 @@ pub struct Args {
     stores: Stores,
     #[command(flatten)]
     compile_limits: CompileLimits,
-    /// The racks that may fail together with this one's. Standbys go to another zone, if there is one
+    /// The racks that may fail together with this one's. A standby goes to another zone, if there is one
     #[arg(long, value_parser = label)]
     zone: Option<String>,
     /// Where other executors send drafts of the programs that would fail over to this one.
