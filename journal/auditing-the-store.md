@@ -1,6 +1,6 @@
 # Auditing the store
 
-2027-01-01
+2027-01-01. Repairs, and the rule for dropping copies, have [since been replaced](repair-by-a-new-checkpoint.md).
 
 ## The problem
 

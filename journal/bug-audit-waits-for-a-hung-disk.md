@@ -1,5 +1,7 @@
 # A repair waited without end for an executor whose disk hung
 
+The rounds and hedges below have [since been replaced](repair-by-a-new-checkpoint.md), and what was left is fixed.
+
 **How it showed.** In seed 30049689 of the simulation, the store's copy of a layer was corrupt, and the program's owner was evicted. A sound executor had a good copy, while another's
 disk hung. The layer was not repaired, and a user waited for over 30 s.
 
