@@ -165,16 +165,7 @@ impl Nemesis {
                 others.retain(|it| *it != executor && !chance::one_in(3));
                 self.partition(executor, others, length);
             }
-            HoldersLoss => {
-                let back_at = chance::within(now()..=until);
-                self.note(Host::Store, Impairment::Paused, back_at);
-                net::silence(Host::Store, back_at);
-                let (all, count) = (cluster.all(Host::Executor), chance::pick(&[2, 3]));
-                let first = self.any(Host::Executor);
-                let lost =
-                    all.iter().cycle().skip_while(|it| **it != first).take(all.len().min(count));
-                lost.for_each(|it| cluster.cut_power(*it, until));
-            }
+            HoldersLoss => self.lose_holders(until),
             ObjectCorruption => cluster.damage_object(),
             StoreLoss => cluster.empty_store(),
             CacheCorruption => cluster.damage_cache(self.any(Host::Executor)),
@@ -253,6 +244,16 @@ impl Nemesis {
             net::block(from, to, now() + length);
         }
         self.note(host, Impairment::CutOffFrom(other), now() + length);
+    }
+
+    fn lose_holders(&self, until: Duration) {
+        let back_at = chance::within(now()..=until);
+        self.note(Host::Store, Impairment::Paused, back_at);
+        net::silence(Host::Store, back_at);
+        let (all, count) = (self.cluster.all(Host::Executor), chance::pick(&[2, 3]));
+        let first = self.any(Host::Executor);
+        let lost = all.iter().cycle().skip_while(|it| **it != first).take(all.len().min(count));
+        lost.for_each(|it| self.cluster.cut_power(*it, until));
     }
 
     fn lose_disk(&mut self, until: Duration) {

@@ -110,6 +110,25 @@ impl Scenario {
         )
     }
 
+    fn tempo_ms(self) -> u64 {
+        match self {
+            Self::RandomOf(_) => 20,
+            Self::Changes | Self::ChangesAmidDamage => chance::pick(&[20, 50, 100]),
+            _ => chance::pick(&[50, 100, 150, 150]),
+        }
+    }
+
+    /// How many it needs, if that matters.
+    fn executors(self) -> Option<u8> {
+        match self {
+            Self::OneGoodRelayAmongMany | Self::OneGoodRelayAndASilentOwner => {
+                Some(2 * MANY_RELAYS + 1)
+            }
+            Self::LostHolders => Some(5),
+            _ => None,
+        }
+    }
+
     fn draw() -> Self {
         match chance::within(0..40) {
             0..4 => Self::RandomOf(chance::pick(&faults::ALL)),
@@ -155,17 +174,10 @@ impl FromStr for Scenario {
 pub async fn play(scenario: Option<Scenario>) {
     let scenario = scenario.unwrap_or_else(Scenario::draw);
     let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
-    let tempo_ms = match scenario {
-        Scenario::RandomOf(_) => 20,
-        Scenario::Changes | Scenario::ChangesAmidDamage => chance::pick(&[20, 50, 100]),
-        _ => chance::pick(&[50, 100, 150, 150]),
-    };
+    let tempo_ms = scenario.tempo_ms();
     let may_block =
         !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
-    let has_many =
-        matches!(scenario, Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner);
-    let executors = has_many.then_some(2 * MANY_RELAYS + 1);
-    let executors = executors.or((scenario == Scenario::LostHolders).then_some(5));
+    let executors = scenario.executors();
     let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
     cluster.history().all_have_caches = scenario == Scenario::LostHolders;
     let operator = Operator::new(cluster, may_block);
