@@ -118,6 +118,9 @@ impl Relay {
                     (self.writing, again) = (Writing::Answered, true);
                 }
                 (Poll::Ready(Err(_)), _) => {
+                    if self.port.with(Stream::suspend) {
+                        return Poll::Ready(());
+                    }
                     // Keep reading: the peer may have sent data before it closed.
                     self.port.with(Stream::refuse_output);
                     (self.writing, again) = (Writing::Failed, true);

@@ -59,6 +59,11 @@ impl Trust {
         Self(Connector::of(config))
     }
 
+    /// For a client of one's own.
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        self.0.config()
+    }
+
     /// Has this, and all its clones, judge future connections as `newer` does.
     pub fn replace_with(&self, newer: &Self) {
         self.0.replace_with(&newer.0);

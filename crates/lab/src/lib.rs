@@ -53,6 +53,7 @@ mod quiet_cores;
 mod record;
 pub mod replacement;
 mod report;
+mod resuming;
 mod revocations;
 mod run;
 mod server;

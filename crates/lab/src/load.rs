@@ -124,7 +124,8 @@ impl Load {
     /// Like [`start`](Self::start), with options.
     pub fn start_with(client: &Client, workload: Workload, options: &Options) -> Result<Self> {
         let Options { never_retry_tools: at_most_once, anchors_may_die, .. } = *options;
-        let rules = Rules { at_most_once, anchors_may_die, ..Rules::default() };
+        let users_resume = workload.socket_life_ms.is_some();
+        let rules = Rules { at_most_once, anchors_may_die, users_resume, ..Rules::default() };
         let mut load = Self::new(workload, rules, options)?;
         let launch = load.serve(options)?;
         let manifest = launch.manifest(client, options)?;

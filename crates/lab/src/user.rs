@@ -1,5 +1,5 @@
 //! A simulated user: asks, reads the answer, thinks, and asks again, through a stock WebSocket
-//! client that knows nothing of resuming.
+//! client that knows nothing of resuming. A workload can put the resuming client beneath it.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::{SinkExt, StreamExt};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use tokio::io::DuplexStream;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_rustls::client::TlsStream;
@@ -22,6 +23,7 @@ use crate::certificate::CERTIFICATE;
 use crate::check::Breach;
 use crate::observer::{Harness, Observer};
 use crate::record::Entry;
+use crate::resuming;
 use crate::wire::{Reply, ReplyBody, Request, RequestBody};
 
 /// How often a user checks whether the run has begun or ended.
@@ -44,7 +46,8 @@ pub struct User {
     vanish_at: Option<Instant>,
 }
 
-pub type Socket = WebSocketStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+pub type Direct = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Socket = WebSocketStream<Either<Direct, DuplexStream>>;
 
 struct Connection {
     socket: Socket,
@@ -82,9 +85,17 @@ impl User {
 
     /// Talks through one of `urls` (by anchor), and through the next whenever that one is lost.
     pub async fn run(mut self, urls: BTreeMap<String, String>) {
+        let anchors = urls.len();
         let mut urls = urls.iter().cycle().skip(self.harness).peekable();
         while let Some(&(anchor, url)) = urls.peek() {
-            let connected = timeout(CONNECT_TIMEOUT, connect(url)).await;
+            let (connected, carrier) = match self.observer.workload.socket_life_ms {
+                Some(life_ms) => {
+                    let all = urls.clone().take(anchors).filter_map(|(_, url)| url.parse().ok());
+                    let (stream, carrier) = resuming::open(all.collect(), life_ms);
+                    (Ok(shake_hands(url, Either::Right(stream)).await), Some(carrier))
+                }
+                None => (timeout(CONNECT_TIMEOUT, connect(url)).await, None),
+            };
             if let Ok(Err(tungstenite::Error::Http(refusal))) = &connected {
                 let text = String::from_utf8_lossy(refusal.body().as_deref().unwrap_or_default());
                 self.observer.judge(self.harness, |history| {
@@ -97,7 +108,13 @@ impl User {
                 let mut connection =
                     Connection { socket, sent: 0, greeted: false, asked_for_audit: false };
                 match self.converse(&mut connection).await {
-                    Err(Lost::Broken { code, why }) => {
+                    Err(Lost::Broken { code, mut why }) => {
+                        drop(connection);
+                        if let Some(carrier) = carrier
+                            && let Ok(Err(error)) = carrier.await
+                        {
+                            why = error.to_string();
+                        }
                         self.record(Entry::Lost { code });
                         self.observer.judge(self.harness, |history| {
                             history.handle_disconnect(code, &why, Instant::now())
@@ -298,8 +315,9 @@ impl User {
 impl Connection {
     fn reset(self) {
         let socket = match self.socket.get_ref() {
-            Either::Left(plain) => plain,
-            Either::Right(tls) => tls.get_ref().0,
+            Either::Left(Either::Left(plain)) => plain,
+            Either::Left(Either::Right(tls)) => tls.get_ref().0,
+            Either::Right(_) => return,
         };
         _ = rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO));
     }
@@ -307,17 +325,28 @@ impl Connection {
 
 pub async fn connect(url: impl IntoClientRequest) -> tungstenite::Result<Socket> {
     let request = url.into_client_request()?;
-    let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-    let has_tls = request.uri().scheme_str() == Some("wss");
-    let port = request.uri().port_u16().unwrap_or(if has_tls { 443 } else { 80 });
+    let stream = dial(request.uri()).await?;
+    shake_hands(request, Either::Left(stream)).await
+}
+
+pub async fn dial(url: &http::Uri) -> std::io::Result<Direct> {
+    let host = url.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+    let has_tls = url.scheme_str() == Some("wss");
+    let port = url.port_u16().unwrap_or(if has_tls { 443 } else { 80 });
     let stream = TcpStream::connect((&*host, port)).await?;
     stream.set_nodelay(true)?;
-    let stream = if has_tls {
+    Ok(if has_tls {
         let name = host.try_into().map_err(std::io::Error::other)?;
         Either::Right(Box::new(CERTIFICATE.connector().connect(name, stream).await?))
     } else {
         Either::Left(stream)
-    };
+    })
+}
+
+async fn shake_hands(
+    request: impl IntoClientRequest + Unpin,
+    stream: Either<Direct, DuplexStream>,
+) -> tungstenite::Result<Socket> {
     // The default buffer of 128 KiB would be zeroed before every read.
     let config = WebSocketConfig::default().read_buffer_size(4096);
     Ok(client_async_with_config(request, stream, Some(config)).await?.0)

@@ -67,6 +67,8 @@ pub struct Workload {
     /// The chance that a user drops their connection during a turn, and makes a new one.
     #[serde(default)]
     pub vanish_share: f64,
+    /// With this, users have the resuming client, and each of their sockets breaks after so long.
+    pub socket_life_ms: Option<Range>,
     /// The harness's `GOGC`: how far garbage may grow its heap, in percent. Go's default is 100.
     pub garbage_percent: Option<u32>,
     /// The cluster to start, unless one is running already.
@@ -178,6 +180,7 @@ impl Workload {
             slow_reader_pause_ms: 0,
             model_cut_share: 0.0,
             vanish_share: 0.0,
+            socket_life_ms: None,
             garbage_percent: None,
             cluster: Shape { executors: 2, racks: 2, anchors: 2 },
             faults: Vec::new(),
@@ -191,6 +194,7 @@ impl Workload {
             ("events_per_turn", self.events_per_turn, 1),
             ("prompt_bytes", self.prompt_bytes, 0),
             ("think_ms", self.think_ms, 0),
+            ("socket_life_ms", self.socket_life_ms.unwrap_or(Range(0, 0)), 0),
         ] {
             ensure!(least <= low && low <= high, "`{key}` must be a range from {least} or more");
         }

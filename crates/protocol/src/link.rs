@@ -46,6 +46,8 @@ pub enum ToAnchor {
         app: String,
         /// How long the events of an answer that is under way may be delayed, so that they gather.
         max_delay_ms: u64,
+        /// How long the connection of a user who can resume waits for that user.
+        resume_ms: u64,
         /// From the controller too.
         access: EncryptedAccess,
         /// What it has of this anchor's streams.
@@ -84,8 +86,16 @@ impl ToAnchor {
 
     /// The `Attach` for the incarnation of `spec` with that `epoch`.
     pub fn attach(spec: &Spec, epoch: Epoch, access: EncryptedAccess, holdings: Holdings) -> Self {
-        let Spec { id: program, max_delay_ms, .. } = *spec;
-        Self::Attach { program, epoch, app: spec.app.clone(), max_delay_ms, access, holdings }
+        let Spec { id: program, max_delay_ms, resume_ms, .. } = *spec;
+        Self::Attach {
+            program,
+            epoch,
+            app: spec.app.clone(),
+            max_delay_ms,
+            resume_ms,
+            access,
+            holdings,
+        }
     }
 }
 

@@ -37,6 +37,12 @@ pub enum Safeguard {
     SeekingWithoutPeers,
     /// An anchor seeks the programs of an executor that echoes no rounds.
     DoubtingLinks,
+    /// An anchor acknowledges a resuming user's output only once the user has confirmed it.
+    Confirmation,
+    /// What a resuming user sends again does not reach the guest again.
+    ResumedInput,
+    /// Only a later claim takes a resuming user's connection over.
+    ClaimOrder,
 }
 
 #[cfg(feature = "sabotage")]

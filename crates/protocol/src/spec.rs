@@ -38,6 +38,9 @@ pub struct Spec {
     pub journal: JournalMode,
     /// How long the events of an answer that is under way may be delayed, so that they gather.
     pub max_delay_ms: u64,
+    /// How long the connection of a user who can resume waits for that user.
+    #[serde(default = "Spec::default_resume_ms")]
+    pub resume_ms: u64,
     /// Where it may connect to. Everything else is refused.
     pub egress: Vec<EgressRule>,
 }
@@ -45,6 +48,11 @@ pub struct Spec {
 impl Spec {
     /// The environment variable that tells a program its name.
     pub const NAME_VARIABLE: &str = "DRIFTWOOD_PROGRAM";
+
+    /// For manifests that name no window, and specs that level 1 stored.
+    pub const fn default_resume_ms() -> u64 {
+        120_000
+    }
 
     /// The same for another program, which is its fork or its parent.
     #[must_use]

@@ -78,6 +78,9 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                         interface: interface.store(),
                     }
                 }
+                Arrival::Resumable { anchor: Boot(anchor), serial, claim, request } => {
+                    Stored::Resumable { anchor, serial, claim: claim.store(), request }
+                }
                 Arrival::ParentsCalls(carried) => Stored::ParentsCalls(carried),
                 Arrival::Route(anchor) => Stored::Route { anchor: anchor.store() },
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
@@ -121,6 +124,12 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 let interface = Convert::load(interface)?;
                 Arrival::FromParent { anchor: Boot(anchor), serial, key, attempt, interface }
             }
+            Stored::Resumable { anchor, serial, claim, request } => Arrival::Resumable {
+                anchor: Boot(anchor),
+                serial,
+                claim: Convert::load(claim)?,
+                request,
+            },
             Stored::ParentsCalls(carried) => Arrival::ParentsCalls(carried),
             Stored::KeyTag { tag } => return Ok(Self::KeyTag(tag)),
             Stored::Route { anchor } => Arrival::Route(anchor.map(Boot)),

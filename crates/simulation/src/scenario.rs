@@ -33,6 +33,8 @@ const RECLAIMED_WITHIN: Duration = Duration::from_secs(400);
 const LEDGERS_PER_LOG_MAX: usize = 8;
 /// So many that an anchor takes longer than a stall may last to ask through each in turn.
 const MANY_RELAYS: u8 = 39;
+const WHILE_RESUMING: [Scenario; 4] =
+    [Scenario::Random, Scenario::RandomOf(Fault::Kill), Scenario::Replacements, Scenario::Changes];
 
 /// Which faults a run injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,9 @@ pub enum Scenario {
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
     ChangesAmidDamage,
+    /// Users who can resume lose their sockets again and again, amid random faults, or anchors' deaths,
+    /// drains or replacements, or upgrades and forks.
+    Resuming,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -154,6 +159,7 @@ impl FromStr for Scenario {
         let plain = [
             Self::Random,
             Self::Replacements,
+            Self::Resuming,
             Self::Changes,
             Self::ChangesAmidDamage,
             Self::LostHolders,
@@ -173,6 +179,8 @@ impl FromStr for Scenario {
 
 pub async fn play(scenario: Option<Scenario>) {
     let scenario = scenario.unwrap_or_else(Scenario::draw);
+    let has_resuming_users = scenario == Scenario::Resuming;
+    let scenario = if has_resuming_users { chance::pick(&WHILE_RESUMING) } else { scenario };
     let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
     let tempo_ms = scenario.tempo_ms();
     let may_block =
@@ -180,6 +188,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let executors = scenario.executors();
     let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
     cluster.history().all_have_caches = scenario == Scenario::LostHolders;
+    cluster.history().has_resuming_users = has_resuming_users;
     let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
     let opening = operator.tasks.spawn(open(operator.clone()));
@@ -187,6 +196,7 @@ pub async fn play(scenario: Option<Scenario>) {
         opening.await.expect("it does not panic");
     }
     let has_lost_disk = match scenario {
+        Scenario::Resuming => unreachable!("another has been drawn in its place"),
         Scenario::Random => random_faults(&operator, None).await,
         Scenario::Replacements => {
             let (cluster, faults) = (&operator.cluster, random_faults(&operator, None));

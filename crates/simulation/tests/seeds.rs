@@ -427,6 +427,29 @@ fn without_a_relay_users_of_a_stopped_program_wait_until_a_controller_reaches_th
 }
 
 #[test]
+fn users_who_resume_see_each_byte_once_whichever_sockets_and_nodes_are_lost() {
+    let play_one = |seed| simulate_scenario(Scenario::Resuming, seed);
+    let reports = play(0..120, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
+        assert_eq!(report.violation, None, "in seed {seed}");
+    }
+    for what in ["users' sockets lost", "stale sockets that came back", "upgrades seen by users"] {
+        assert!(reports.values().any(|it| it.tally.contains_key(what)), "no seed got to {what}");
+    }
+}
+
+#[test]
+fn without_any_one_safeguard_a_user_who_resumes_loses_its_connection_or_is_heard_twice() {
+    for (safeguard, symptom) in [
+        (Safeguard::Confirmation, "a resuming user got"),
+        (Safeguard::ResumedInput, "gap or duplicate"),
+        (Safeguard::ClaimOrder, "a resuming user got"),
+    ] {
+        assert_missed(safeguard, |seed| simulate_scenario(Scenario::Resuming, seed), &[symptom]);
+    }
+}
+
+#[test]
 fn sabotage_cannot_be_released() {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol/src/sabotage.rs");
     let mut rustc = std::process::Command::new("rustc");

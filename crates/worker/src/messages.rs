@@ -252,6 +252,8 @@ pub enum Activity {
         code: i32,
         /// Whether anchors have acknowledged all its output.
         is_drained: bool,
+        /// Whether a connection still waits for a user who may resume.
+        has_absent_users: bool,
         /// Whether it is attached to every anchor that holds one of its streams.
         is_attached: bool,
     },

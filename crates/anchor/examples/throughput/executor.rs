@@ -43,6 +43,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
             epoch: Epoch(1),
             app: String::new(),
             max_delay_ms: 0,
+            resume_ms: 0,
             access: Default::default(),
             holdings: Holdings::default(),
         });

@@ -82,10 +82,7 @@ impl Front {
         // Balancers pass `Host` on as it is, and many pass a user's `X-Forwarded-Host` on too.
         let host = headers.values("host").next().map(<[u8]>::to_vec);
 
-        headers.retain(|name, _| {
-            let name = name.to_ascii_lowercase().replace('_', "-");
-            !name.starts_with("x-forwarded-") && !CLAIMS.contains(&&*name)
-        });
+        headers.retain(|name, _| !is_claim(name));
         if let Some(user) = user {
             headers.add("X-Forwarded-For", user.to_string());
             headers.add("X-Forwarded-Proto", if has_tls { "https" } else { "http" });
@@ -96,6 +93,12 @@ impl Front {
     fn is_proxy(&self, address: IpAddr) -> bool {
         self.proxies.iter().any(|range| range.0.contains(&address))
     }
+}
+
+/// Whether a header says where a request comes from.
+pub fn is_claim(name: &str) -> bool {
+    let name = name.to_ascii_lowercase().replace('_', "-");
+    name.starts_with("x-forwarded-") || CLAIMS.contains(&&*name)
 }
 
 /// Some balancers add the port.

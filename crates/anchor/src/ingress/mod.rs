@@ -3,6 +3,7 @@
 mod forwarded;
 mod host_paths;
 mod idle;
+mod resuming;
 mod route;
 
 use std::future::pending;
@@ -12,7 +13,8 @@ use std::time::Duration;
 
 use driftwood_http::{Notice, Request, StatusCode, may_have_ended};
 use driftwood_net::{Listener, Socket, pre_auth};
-use driftwood_protocol::control::AnchorSettings;
+use driftwood_protocol::control::{AnchorSettings, UrlId};
+use driftwood_protocol::stream::Opening;
 use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
 pub use host_paths::refuse as refuse_host_paths;
@@ -26,7 +28,7 @@ use crate::hub::{Hub, Port};
 use crate::scheduler::yield_turn;
 use crate::session::Session;
 use crate::site::Recipient;
-use crate::switchboard::Refusal;
+use crate::switchboard::{Phase, Refusal};
 use crate::wire::Wire;
 use crate::{outside, relay};
 
@@ -92,7 +94,15 @@ async fn attend(
         () = displaced => None,
     };
     let mut wire = visitor.wire;
-    let Some(admission) = admission else { return close(wire).await };
+    let admission = match admission {
+        Some(Reception::Decided(admission)) => admission,
+        Some(Reception::Resuming(route)) => tokio::select! {
+            biased;
+            () = hub.gate.until(Stage::HandedOver) => return Ok(()),
+            admission = timeout(IDLE_TIMEOUT, resuming::admit(hub, &mut wire, *route)) => admission??,
+        },
+        None => return close(wire).await,
+    };
     let answer = match admission {
         Admission::Admitted(port, session) => {
             relay::start(port, wire, *session);
@@ -108,6 +118,12 @@ async fn close(wire: Wire) -> io::Result<()> {
     timeout(CLOSE_TIMEOUT, outside::close_gracefully(wire)).await?
 }
 
+enum Reception {
+    Decided(Admission),
+    /// The user can resume, and has yet to say what it wants.
+    Resuming(Box<Route>),
+}
+
 enum Admission {
     Admitted(Port, Box<Session>),
     /// The anchor has this answer, and the program is not asked.
@@ -115,19 +131,20 @@ enum Admission {
 }
 
 /// Cancel safe: all that it has read is still in `visitor`.
-async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Admission> {
+async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Reception> {
+    let answer = |bytes| Reception::Decided(Admission::Answered(bytes));
     let (mut request, length) = loop {
         match Request::parse(&visitor.received) {
             Ok(None) => read_until_head_may_end(visitor).await?,
             Ok(Some(head)) => break head,
-            Err(problem) => return Ok(Admission::Answered(Notice::from(problem).to_user())),
+            Err(problem) => return Ok(answer(Notice::from(problem).to_user())),
         }
     };
     if request.target == "/healthz" {
-        return Ok(Admission::Answered(health(hub).to_user_with(request.method != "HEAD")));
+        return Ok(answer(health(hub).to_user_with(request.method != "HEAD")));
     }
     let recipient = Recipient::of(&request);
-    let refuse = |notice| Admission::Answered(recipient.refuse(&notice));
+    let refuse = |notice| answer(recipient.refuse(&notice));
     hub.front.vouch(&mut request.headers, visitor.wire.socket.peer.map(|peer| peer.ip()));
     let Ok(settings) = timeout(SETTINGS_TIMEOUT, hub.settings()).await else {
         let message = "this anchor has not reached a controller yet; use another of the URLs";
@@ -160,28 +177,42 @@ async fn admit(
     settings: &AnchorSettings,
     request: Request,
     rest: &[u8],
-) -> Result<Admission, Notice> {
-    let Route { url, site, request, body, wants_websocket, wants_reuse } =
-        Route::of(request, &settings.url_key, hub.domain.as_ref())?;
-    if let Some(answer) = site.preflight(&request) {
-        return Ok(Admission::Answered(answer));
+) -> Result<Reception, Notice> {
+    let route = Route::of(request, &settings.url_key, hub.domain.as_ref())?;
+    if resuming::is_asked_for(&route) {
+        // A user who is asked to move keeps its socket until another handshake succeeds.
+        let is_serving = hub.switchboard().phase() == Phase::Serving;
+        return is_serving
+            .then(|| Reception::Resuming(route.into()))
+            .ok_or_else(|| explain(Refusal::Draining));
     }
-    let slot = loop {
-        hub.gate.until(Stage::Open).await;
-        let mut switchboard = hub.switchboard();
-        // Under the lock, so that a freeze either counts this stream or prevents it.
-        if hub.gate.is_open() {
-            break switchboard.admit(url).map_err(explain)?;
-        }
-    };
-    let port = Port::new(hub.clone(), slot);
+    let Route { url, site, request, body, wants_websocket, wants_reuse } = route;
+    if let Some(answer) = site.preflight(&request) {
+        return Ok(Reception::Decided(Admission::Answered(answer)));
+    }
+    let port = open_stream(hub, url, None).await.map_err(explain)?;
     let mut session = Session::user(site, &request, body, wants_websocket, wants_reuse);
     let head = request.encode();
     port.with(|stream| {
         stream.write(&head);
         session.handle_input(rest, stream);
     });
-    Ok(Admission::Admitted(port, Box::new(session)))
+    Ok(Reception::Decided(Admission::Admitted(port, Box::new(session))))
+}
+
+async fn open_stream(
+    hub: &Arc<Hub>,
+    url: UrlId,
+    opening: Option<Opening>,
+) -> Result<Port, Refusal> {
+    loop {
+        hub.gate.until(Stage::Open).await;
+        let mut switchboard = hub.switchboard();
+        // Under the lock, so that a freeze either counts this stream or prevents it.
+        if hub.gate.is_open() {
+            return Ok(Port::new(hub.clone(), switchboard.admit_as(url, opening)?));
+        }
+    }
 }
 
 pub fn explain(refusal: Refusal) -> Notice {

@@ -4,6 +4,8 @@
 //!                    ┌── 101, if asked for ──▶ WebSocket
 //!   a user: Asking ──┤                                        a tcp:// or tls:// peer: Raw
 //!                    └── any other answer ───▶ Answering
+//!
+//!   a user who can resume: Tunnel
 //! ```
 //!
 //! Clients accept malformed HTTP, each in its own way. So a user is sent only heads that were
@@ -13,6 +15,7 @@ mod framer;
 mod outgoing;
 mod pings;
 mod reuse;
+pub mod tunnel;
 
 use driftwood_http::websocket::{self, frame};
 use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCode};
@@ -22,6 +25,7 @@ use framer::Framer;
 use outgoing::Outgoing;
 use pings::{Piece, PingFilter};
 use serde::{Deserialize, Serialize};
+use tunnel::Tunnel;
 
 use crate::site::Site;
 use crate::switchboard::{Demand, Output, Stream};
@@ -36,7 +40,7 @@ const IDLE_OUTBOX_BYTES_MAX: usize = 512;
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
-const POLICY_VIOLATION: u16 = 1008;
+pub const POLICY_VIOLATION: u16 = 1008;
 const INTERNAL_ERROR: u16 = 1011;
 const SERVICE_RESTART: u16 = 1012;
 
@@ -69,6 +73,7 @@ enum Stage {
         next: Next,
     },
     WebSocket(PingFilter, Framer),
+    Tunnel(Box<Tunnel>),
 }
 
 /// What the user has sent after its request, for as long as the connection may be used again.
@@ -87,6 +92,10 @@ impl Session {
     pub fn raw() -> Self {
         let stage = Stage::Raw(Outgoing::default());
         Self { stage, outbox: Vec::new(), written: 0, pong_bytes: 0, shutdown: None }
+    }
+
+    pub fn tunnel(tunnel: Tunnel) -> Self {
+        Self { stage: Stage::Tunnel(Box::new(tunnel)), ..Self::raw() }
     }
 
     /// A user whose request's head has been passed on.
@@ -139,6 +148,11 @@ impl Session {
                     Err(_) => stream.end(Ending::Broken(Failure::PeerLost)),
                 }
             }
+            Stage::Tunnel(tunnel) => {
+                let before = self.outbox.len();
+                tunnel.handle_input(bytes, stream, &mut self.outbox);
+                self.pong_bytes += self.outbox.len() - before;
+            }
             Stage::WebSocket(filter, framer) => {
                 let before = self.outbox.len();
                 filter.push(bytes, |piece| match piece {
@@ -155,7 +169,9 @@ impl Session {
         if let Stage::WebSocket(filter, _) = &self.stage {
             stream.write(filter.remainder());
         }
-        stream.end(ending);
+        if !stream.suspend() {
+            stream.end(ending);
+        }
     }
 
     /// Fills an empty outbox from the stream. Returns whether to call it again once that is written.
@@ -167,6 +183,10 @@ impl Session {
         let framer = match &mut self.stage {
             Stage::WebSocket(_, framer) => Some(framer),
             Stage::Raw(outgoing) => outgoing.framer(),
+            Stage::Tunnel(tunnel) => {
+                gathered_bytes = tunnel.held_bytes();
+                None
+            }
             Stage::Asking { .. } | Stage::Answering { .. } => None,
         };
         if let Some(framer) = framer {
@@ -180,6 +200,11 @@ impl Session {
     }
 
     fn pull_slice(&mut self, stream: &mut Stream) -> bool {
+        if let Stage::Tunnel(tunnel) = &mut self.stage {
+            let has_more = tunnel.pull(stream, &mut self.outbox);
+            self.shutdown = tunnel.is_closed().then_some(Shutdown::Close);
+            return has_more;
+        }
         let mut has_pulled = false;
         while self.shutdown.is_none() {
             if let Stage::Answering { answer, next: Some(_), .. } = &self.stage
@@ -246,6 +271,7 @@ impl Session {
                 self.outbox.extend_from_slice(&bytes[..answer.advance(bytes)?]);
             }
             Stage::WebSocket(_, framer) => framer.push(bytes, &mut self.outbox),
+            Stage::Tunnel(_) => unreachable!("a tunnel pulls its own output"),
             Stage::Asking { answer, .. } => {
                 answer.push(bytes);
                 return self.read_answer();
@@ -317,27 +343,13 @@ impl Session {
                     return self.refuse_answer(Malformed("its head is cut short"));
                 }
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),
-                Stage::Raw(_) | Stage::Asking { .. } | Stage::Answering { .. } => {}
+                _ => {}
             }
             return Shutdown::Close;
         };
-        let (code, status, reason) = match failure {
-            _ if stream.is_url_revoked() => {
-                (POLICY_VIOLATION, StatusCode::NOT_FOUND, "this URL has been replaced")
-            }
-            Failure::AnchorLost => {
-                (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, "this anchor is restarting")
-            }
-            Failure::Unreachable => {
-                (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, "the program cannot be reached")
-            }
-            _ if !stream.is_announced() => {
-                (INTERNAL_ERROR, StatusCode::GONE, "the program has ended")
-            }
-            _ => (INTERNAL_ERROR, StatusCode::BAD_GATEWAY, "the program broke off"),
-        };
+        let (code, status, reason) = explain(failure, stream);
         let explained = match &mut self.stage {
-            Stage::Raw(_) | Stage::Answering { .. } => false,
+            Stage::Raw(_) | Stage::Answering { .. } | Stage::Tunnel(_) => false,
             Stage::WebSocket(_, framer) => framer.close(code, reason, &mut self.outbox),
             Stage::Asking { site, .. } => {
                 self.outbox.extend(site.refuse(&Notice::new(status, reason)));
@@ -345,6 +357,23 @@ impl Session {
             }
         };
         if explained { Shutdown::Close } else { Shutdown::Reset }
+    }
+}
+
+/// What a user is told of a broken stream: a close code, a status and a reason.
+fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str) {
+    match failure {
+        _ if stream.is_url_revoked() => {
+            (POLICY_VIOLATION, StatusCode::NOT_FOUND, "this URL has been replaced")
+        }
+        Failure::AnchorLost => {
+            (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, "this anchor is restarting")
+        }
+        Failure::Unreachable => {
+            (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, "the program cannot be reached")
+        }
+        _ if !stream.is_announced() => (INTERNAL_ERROR, StatusCode::GONE, "the program has ended"),
+        _ => (INTERNAL_ERROR, StatusCode::BAD_GATEWAY, "the program broke off"),
     }
 }
 

@@ -93,6 +93,7 @@ fn frames_that_a_program_never_finishes_are_held_back_only_within_its_share() {
             epoch,
             app,
             max_delay_ms,
+            resume_ms: 0,
             access: Default::default(),
             holdings,
         },

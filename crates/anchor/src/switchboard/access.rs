@@ -49,7 +49,15 @@ mod tests {
         board.allow(&[Boot(1)]);
         board.open_link(LINK, Boot(1));
         let (program, epoch, app, holdings) = (PROGRAM, Epoch(1), "a".into(), Holdings::default());
-        let attach = ToAnchor::Attach { program, epoch, app, max_delay_ms: 0, access, holdings };
+        let attach = ToAnchor::Attach {
+            program,
+            epoch,
+            app,
+            max_delay_ms: 0,
+            resume_ms: 0,
+            access,
+            holdings,
+        };
         board.handle_message(LINK, attach);
     }
 

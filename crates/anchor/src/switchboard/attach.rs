@@ -9,7 +9,13 @@ use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 
 use super::{LinkId, Standing, Switchboard};
-use crate::rhythm::period_within;
+
+/// What an `Attach` says of the program's manifest.
+pub(super) struct Terms {
+    pub app: String,
+    pub period: Duration,
+    pub resume_ms: u64,
+}
 
 impl Switchboard {
     /// Only the incarnation that is attached can say that it no longer is.
@@ -39,8 +45,7 @@ impl Switchboard {
         link: LinkId,
         id: ProgramId,
         epoch: Epoch,
-        app: String,
-        max_delay: Duration,
+        Terms { app, period, resume_ms }: Terms,
         theirs: &Holdings,
     ) {
         let program = self.record(id);
@@ -51,7 +56,8 @@ impl Switchboard {
         self.charge_to_app(id, &app);
         self.set_standing(id, Standing::Attached(link));
         let program = self.record(id);
-        (program.epoch, program.app, program.period) = (epoch, app, period_within(max_delay));
+        (program.epoch, program.app, program.period, program.resume_ms) =
+            (epoch, app, period, resume_ms);
         let (ours, used) = (program.streams.clone(), program.used);
         let held: BTreeMap<_, _> = theirs.streams.iter().map(|s| (s.serial, s.progress)).collect();
         let is_new = |serial| matches!(serial, Serial::Ingress(number) if number > theirs.accepted);
@@ -84,6 +90,7 @@ impl Switchboard {
                     }
                 }
                 Some(&progress) => {
+                    self.streams[slot.0].is_admitted = true;
                     if let Err(violation) = self.streams[slot.0].resume(link, progress) {
                         self.reset_on_violation(link, slot, &violation);
                     }

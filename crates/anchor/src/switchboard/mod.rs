@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 use std::time::Duration;
 
+use attach::Terms;
 use driftwood_protocol::control::UrlId;
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
@@ -33,6 +34,7 @@ pub use stream::{Demand, Output, Stream};
 use turned_away::TurnedAway;
 
 use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
+use crate::rhythm::period_within;
 
 /// The most users, and the most egress streams, that one program may have here.
 const STREAMS_PER_PROGRAM_MAX: usize = 4096;
@@ -139,12 +141,16 @@ impl Switchboard {
     }
 
     pub fn set_phase(&mut self, phase: Phase) {
-        if std::mem::replace(&mut self.phase, phase) == phase || phase != Phase::Closed {
+        if std::mem::replace(&mut self.phase, phase) == phase {
             return;
+        }
+        if phase != Phase::Closed {
+            let is_draining = phase == Phase::Draining;
+            return self.streams.iter_mut().for_each(|(_, it)| it.set_draining(is_draining));
         }
         let slots: Vec<_> = self.streams.iter().map(|(index, _)| Slot(index)).collect();
         for slot in slots {
-            self.give_up_parents_call(slot);
+            self.give_up_stream(slot);
             self.with(slot, |stream| {
                 stream.cut(Failure::AnchorLost);
                 stream.wake();
@@ -153,8 +159,8 @@ impl Switchboard {
     }
 
     /// A child takes a stream that ends for its parent's hang-up. After a reset it waits for the call's
-    /// next attempt, as it does if the anchor dies.
-    fn give_up_parents_call(&mut self, slot: Slot) {
+    /// next attempt, as it does if the anchor dies. So does any program for a user who can resume.
+    fn give_up_stream(&mut self, slot: Slot) {
         let stream = &mut self.streams[slot.0];
         if stream.opening.is_some() && !stream.orphaned {
             stream.orphan();
@@ -220,11 +226,11 @@ impl Switchboard {
             ToAnchor::Frame(id, serial, frame) => {
                 return self.handle_frame(link, id, serial, frame);
             }
-            ToAnchor::Attach { program, epoch, app, max_delay_ms, access, holdings } => {
+            ToAnchor::Attach { program, epoch, app, max_delay_ms, resume_ms, access, holdings } => {
                 self.record(program);
                 self.set_access(program, access);
-                let max_delay = Duration::from_millis(max_delay_ms);
-                self.attach(link, program, epoch, app, max_delay, &holdings);
+                let period = period_within(Duration::from_millis(max_delay_ms));
+                self.attach(link, program, epoch, Terms { app, period, resume_ms }, &holdings);
             }
             ToAnchor::Absent(id, epoch) => self.detach(link, id, epoch, Standing::Absent(link)),
             ToAnchor::Left(id, epoch) => {
@@ -364,8 +370,9 @@ impl Switchboard {
 /// The sockets' side.
 impl Switchboard {
     /// Gives a user a stream, which opens as soon as the program is attached.
-    pub fn admit(&mut self, url: impl Into<UrlId>) -> Result<Slot, Refusal> {
-        let UrlId { program: id, generation } = url.into();
+    /// Only one who can resume needs an `opening`.
+    pub fn admit_as(&mut self, url: UrlId, opening: Option<Opening>) -> Result<Slot, Refusal> {
+        let UrlId { program: id, generation } = url;
         // Only the controller makes a URL, so a newer one works before its order has come.
         self.record(id);
         self.revoke_urls_before(id, generation);
@@ -373,7 +380,7 @@ impl Switchboard {
         if generation < self.programs[&id].url_generation {
             return Err(Refusal::UrlRotated);
         }
-        let slot = self.connect(id, None)?;
+        let slot = self.connect(id, opening)?;
         self.streams[slot.0].came_by_url = true;
         Ok(slot)
     }
@@ -400,7 +407,7 @@ impl Switchboard {
             self.search.hurry(id);
         }
         let slot = self.insert(id, serial);
-        self.streams[slot.0].opening = opening.map(Box::new);
+        self.streams[slot.0].set_opening(opening);
         if let Some(link) = link {
             self.announce(link, slot);
         }
@@ -491,6 +498,9 @@ impl Switchboard {
     /// Opens a user's stream towards a program that has admitted none of it.
     fn announce(&mut self, link: LinkId, slot: Slot) {
         let stream = &mut self.streams[slot.0];
+        if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut() {
+            claim.window_ms = self.programs[&stream.program].resume_ms;
+        }
         match stream.resume(link, Progress::default()) {
             Ok(()) => {
                 let open =
@@ -517,6 +527,9 @@ impl Switchboard {
     /// Must follow every change to a stream. Queues it on its link if it has frames to send, and
     /// frees it once both the program and the socket are done with it.
     fn after_change(&mut self, slot: Slot) {
+        if self.streams[slot.0].is_suspended() {
+            self.give_up_stream(slot);
+        }
         self.count_buffers(slot);
         let stream = &mut self.streams[slot.0];
         if stream.orphaned {

@@ -22,6 +22,7 @@ pub struct Program {
     pub app: String,
     /// How long an answer's events may gather, from the same.
     pub period: Duration,
+    pub resume_ms: u64,
     /// The newest that the controller or an executor has named, or that a user has shown.
     pub url_generation: u32,
     pub access: EncryptedAccess,

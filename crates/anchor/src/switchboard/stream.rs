@@ -34,11 +34,20 @@ pub enum Demand {
     Gone,
 }
 
+/// What becomes of a user's connection when its socket is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Continuity {
+    Ends,
+    Resumable,
+    /// It has been lost, and the program is to wait for the user.
+    Suspended,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub(super) program: ProgramId,
     pub(super) serial: Serial,
-    /// What it is announced as, if it is a parent's call.
+    /// What it is announced as, if it is a parent's call or a user who can resume.
     pub(super) opening: Option<Box<Opening>>,
     /// The link on which it was last announced or resumed.
     pub(super) link: Option<LinkId>,
@@ -67,6 +76,10 @@ pub struct Stream {
     cut: Option<Failure>,
     pub(super) came_by_url: bool,
     is_url_revoked: bool,
+    continuity: Continuity,
+    /// Whether the program is known to have taken it.
+    pub(super) is_admitted: bool,
+    is_draining: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
     /// Whether the peer has acknowledged all the output that there will ever be.
@@ -118,7 +131,16 @@ impl Stream {
     }
 
     pub fn output(&self) -> Output<'_> {
-        match (self.cut, self.output.unread(), self.output.ending()) {
+        self.output_after(0)
+    }
+
+    /// What follows the first `count` bytes, which have been looked at and not consumed.
+    pub fn output_after(&self, count: usize) -> Output<'_> {
+        match (
+            self.cut,
+            self.output.unread().get(count..).unwrap_or_default(),
+            self.output.ending(),
+        ) {
             (Some(failure), ..) => Output::Ended(Ending::Broken(failure)),
             (None, [], Some(ending)) => Output::Ended(ending),
             (None, [], None) if self.orphaned => Output::Ended(Ending::Broken(Failure::Aborted)),
@@ -145,6 +167,37 @@ impl Stream {
         self.cut.get_or_insert(failure);
         self.end(Ending::Broken(failure));
         self.refuse_output();
+    }
+
+    /// The socket is lost. Returns false unless its user may take the connection up through another.
+    pub fn suspend(&mut self) -> bool {
+        if self.continuity == Continuity::Resumable && self.cut.is_none() {
+            self.continuity = Continuity::Suspended;
+            self.cut(Failure::AnchorLost);
+        }
+        self.is_suspended()
+    }
+
+    /// The user will not come back.
+    pub fn handle_goodbye(&mut self) {
+        self.continuity = Continuity::Ends;
+    }
+
+    /// How long the program would wait for a user who can resume, once it has taken the stream.
+    pub fn granted_window_ms(&self) -> Option<u64> {
+        match self.opening.as_deref() {
+            Some(Opening::Resumable { claim, .. }) if self.is_admitted => Some(claim.window_ms),
+            _ => None,
+        }
+    }
+
+    /// How much input the program has acknowledged.
+    pub fn acknowledged_bytes(&self) -> u64 {
+        self.input.acknowledged().0
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
     }
 
     pub fn handle_delivered(&mut self) {
@@ -195,6 +248,9 @@ impl Stream {
             cut: None,
             came_by_url: false,
             is_url_revoked: false,
+            continuity: Continuity::Ends,
+            is_admitted: false,
+            is_draining: false,
             orphaned: false,
             hung_up: false,
             delivered: false,
@@ -202,7 +258,26 @@ impl Stream {
         }
     }
 
+    pub(super) fn set_opening(&mut self, opening: Option<Opening>) {
+        if let Some(Opening::Resumable { .. }) = opening {
+            self.continuity = Continuity::Resumable;
+        }
+        self.opening = opening.map(Box::new);
+    }
+
+    pub(super) fn is_suspended(&self) -> bool {
+        self.continuity == Continuity::Suspended
+    }
+
+    pub(super) fn set_draining(&mut self, is_draining: bool) {
+        if self.continuity == Continuity::Resumable {
+            self.is_draining = is_draining;
+            self.wake();
+        }
+    }
+
     pub(super) fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
+        self.is_admitted |= !matches!(frame, Frame::Reset(_) | Frame::Release);
         match frame {
             Frame::Data { offset, bytes } => {
                 self.output.handle_data(offset, &bytes)?;
@@ -299,6 +374,7 @@ impl Stream {
 
     pub(super) fn hang_up(&mut self) {
         (self.hung_up, self.waker, self.unwritten_bytes) = (true, None, 0);
+        self.suspend();
         self.cut(Failure::PeerLost);
     }
 

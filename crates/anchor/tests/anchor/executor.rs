@@ -101,6 +101,7 @@ impl Executor {
             epoch: self.epoch,
             app: APP.into(),
             max_delay_ms: 15,
+            resume_ms: 0,
             access: Default::default(),
             holdings,
         });

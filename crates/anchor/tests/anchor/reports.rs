@@ -19,6 +19,7 @@ async fn a_new_leader_hears_of_no_sleeper_and_executors_relay_none() {
             epoch,
             app,
             max_delay_ms: 15,
+            resume_ms: 0,
             access: Default::default(),
             holdings,
         };

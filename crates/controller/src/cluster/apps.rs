@@ -83,6 +83,7 @@ impl Apps {
             memory_bytes: manifest.memory_bytes,
             journal: manifest.journal,
             max_delay_ms: manifest.max_delay_ms,
+            resume_ms: manifest.ingress.resume_ms,
             egress: manifest.egress,
         };
         if to_json(&spec).len() > SPEC_BYTES_MAX {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use driftwood_protocol::egress::RequestPattern;
-use driftwood_protocol::{EgressRule, JournalMode, Target};
+use driftwood_protocol::{EgressRule, JournalMode, Spec, Target};
 use serde::{Deserialize, Deserializer, de};
 
 use self::mistakes::{check_as_written, check_names_no_secret};
@@ -20,6 +20,7 @@ const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=4 << 30;
 /// Nobody who reads text notices this.
 const MAX_DELAY_MS_DEFAULT: u64 = 15;
 const MAX_DELAY_MS_MAX: u64 = 1000;
+const RESUME_MS_MAX: u64 = 3_600_000;
 
 /// An app's description.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -49,6 +50,24 @@ pub struct Manifest {
     /// Where it may connect to.
     #[serde(default)]
     pub egress: Vec<EgressRule>,
+    /// How users reach it.
+    #[serde(default)]
+    pub ingress: Ingress,
+}
+
+/// The `[ingress]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Ingress {
+    /// How long the connection of a user who can resume waits for that user.
+    #[serde(rename = "resume", deserialize_with = "resume")]
+    pub resume_ms: u64,
+}
+
+impl Default for Ingress {
+    fn default() -> Self {
+        Self { resume_ms: Spec::default_resume_ms() }
+    }
 }
 
 impl FromStr for Manifest {
@@ -232,10 +251,18 @@ fn default_max_delay() -> u64 {
 }
 
 fn max_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    let delay = humantime::parse_duration(&String::deserialize(deserializer)?).ok();
-    let ms = delay.and_then(|delay| u64::try_from(delay.as_millis()).ok());
-    ms.filter(|ms| *ms <= MAX_DELAY_MS_MAX)
+    millis_up_to(MAX_DELAY_MS_MAX, &String::deserialize(deserializer)?)
         .ok_or_else(|| de::Error::custom("max_delay must be a time from \"0ms\" to \"1s\""))
+}
+
+fn resume<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    millis_up_to(RESUME_MS_MAX, &String::deserialize(deserializer)?)
+        .ok_or_else(|| de::Error::custom("resume must be a time from \"0s\" to \"1h\""))
+}
+
+fn millis_up_to(most: u64, text: &str) -> Option<u64> {
+    let time = humantime::parse_duration(text).ok()?;
+    u64::try_from(time.as_millis()).ok().filter(|ms| *ms <= most)
 }
 
 #[cfg(test)]
@@ -274,6 +301,7 @@ mod tests {
             ("memory = '5GiB'", "to \"4GiB\""),
             ("memory = 'lots'", "lots"),
             ("max_delay = '2s'", "to \"1s\""),
+            ("[ingress]\nresume = '2h'", "to \"1h\""),
             ("max_delay = '15'", "must be a time"),
             ("journal = 'loose'", "`pipelined` or `strict`"),
             ("[env]\n'A=B' = 'c'", "A=B"),

@@ -10,6 +10,7 @@ use driftwood_protocol::{EgressRule, JournalMode, ModuleHash};
 use serde::{Deserialize, Serialize};
 
 use crate::Manifest;
+use crate::manifest::Ingress;
 
 /// What new programs are started from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub struct AppRecord {
     memory_bytes: u64,
     journal: JournalMode,
     max_delay_ms: u64,
+    #[serde(default = "driftwood_protocol::Spec::default_resume_ms")]
+    resume_ms: u64,
     env: BTreeMap<String, String>,
     egress: Vec<EgressRule>,
 }
@@ -46,6 +49,7 @@ impl From<App> for AppRecord {
             max_delay_ms,
             env,
             egress,
+            ingress: Ingress { resume_ms },
         } = manifest;
         Self {
             name,
@@ -58,6 +62,7 @@ impl From<App> for AppRecord {
             max_delay_ms,
             env,
             egress,
+            resume_ms,
         }
     }
 }
@@ -75,6 +80,7 @@ impl From<AppRecord> for App {
             max_delay_ms,
             env,
             egress,
+            resume_ms,
         } = record;
         let manifest = Manifest {
             name,
@@ -86,6 +92,7 @@ impl From<AppRecord> for App {
             max_delay_ms,
             env,
             egress,
+            ingress: Ingress { resume_ms },
         };
         Self { manifest, module }
     }

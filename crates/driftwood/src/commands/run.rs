@@ -109,6 +109,7 @@ impl Args {
                 memory_bytes,
                 journal,
                 max_delay_ms: 0,
+                ingress: Default::default(),
                 env,
                 egress,
             });

@@ -25,6 +25,7 @@ pub struct OwnAnchor {
     boot: Boot,
     program: ProgramId,
     app: String,
+    resume_ms: u64,
     /// Until it has been shown.
     url: Option<String>,
     inbound: Inbound,
@@ -85,6 +86,7 @@ impl OwnAnchor {
             boot,
             program: spec.id,
             app: spec.app.clone(),
+            resume_ms: spec.resume_ms,
             url,
             inbound,
             outbound,
@@ -114,6 +116,7 @@ impl OwnAnchor {
             app: self.app.clone(),
             // With no journal, there is little to gain.
             max_delay_ms: 0,
+            resume_ms: self.resume_ms,
             access: Default::default(),
             holdings: program.attach(self.boot),
         };

@@ -21,6 +21,7 @@ mod partitions;
 mod replacements;
 mod restores;
 mod resumed_answers;
+mod resuming_users;
 mod shared_disk;
 mod sleep;
 mod smoke;

@@ -11,6 +11,7 @@ mod forks;
 mod holds;
 mod outages;
 mod readers;
+mod resuming;
 mod rig;
 mod status;
 mod upgrades;

@@ -45,8 +45,12 @@ pub struct User(pub WebSocket<MaybeTlsStream<TcpStream>>);
 
 impl User {
     pub fn connect(program: &Program, anchor: &str) -> Result<Self> {
-        let mut request = program.urls[anchor].as_str().into_client_request()?;
-        request.headers_mut().insert("Sec-WebSocket-Protocol", "obey".parse()?);
+        Self::connect_to(&program.urls[anchor], "obey")
+    }
+
+    pub fn connect_to(url: &str, subprotocol: &str) -> Result<Self> {
+        let mut request = url.into_client_request()?;
+        request.headers_mut().insert("Sec-WebSocket-Protocol", subprotocol.parse()?);
         let (socket, _) = tungstenite::connect(request)?;
         if let MaybeTlsStream::Plain(stream) = socket.get_ref() {
             stream.set_read_timeout(Some(wait::TIMEOUT))?;

@@ -29,6 +29,8 @@ pub struct Rules {
     pub at_most_once: bool,
     /// Faults are made from outside the lab, so any anchor may die at any time.
     pub anchors_may_die: bool,
+    /// Nothing excuses a lost connection, but effects may have left through any anchor.
+    pub users_resume: bool,
     /// The keys and entropy that any harness has used.
     pub used: Mutex<Uniqueness>,
 }
@@ -234,6 +236,7 @@ impl History {
     pub fn handle_disconnect(&mut self, code: Option<u16>, why: &str, now: Instant) -> Verdict {
         let anchor = &self.anchor;
         require!(code != Some(1000), CleanClose, "{anchor} closed the connection normally");
+        require!(!self.rules.users_resume, Reset, "a resuming user lost its connection: {why}");
         require!(self.may_anchor_be_dead(now), Reset, "lost {anchor}, which lives: {why}");
         self.leave(now);
         Ok(None)
@@ -375,6 +378,11 @@ impl History {
 
     /// Counts the death that the user has yet to notice, too.
     fn anchors_lost(&self, now: Instant) -> u64 {
+        if let Some(turn) = self.turn.as_ref().filter(|_| self.rules.users_resume) {
+            let deaths =
+                self.expected_deaths.iter().filter(|(_, by)| turn.asked <= *by + WIND_DOWN);
+            return deaths.count() as u64 + u64::from(self.rules.anchors_may_die);
+        }
         let noticed = self.turn.as_ref().map_or(0, |turn| turn.anchors_lost);
         noticed + u64::from(self.may_anchor_be_dead(now))
     }

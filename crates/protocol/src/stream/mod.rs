@@ -120,6 +120,31 @@ pub enum Opening {
         /// That of the parent's module, which decides how it is told of a call in doubt.
         interface: FormatLevel,
     },
+    /// A user who can resume has connected, perhaps not for the first time. The bytes to the program are
+    /// those that follow the request's head. The program's begin with the answer's head each time.
+    Resumable {
+        /// Which connection this is, and where it goes on.
+        claim: Claim,
+        /// The request's head.
+        request: Bytes,
+    },
+}
+
+/// A resuming user's claim to a connection. Its offsets leave the two heads out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// A hash of the user's secret.
+    pub name: [u8; 16],
+    /// Only a higher one takes the connection over.
+    pub attempt: u32,
+    /// Whether it may begin a connection.
+    pub is_new: bool,
+    /// The offset of the user's first byte on this stream.
+    pub input_from: u64,
+    /// The offset of the program's.
+    pub output_from: u64,
+    /// How long the connection waits for its user. The anchor takes this from the program's `Attach`.
+    pub window_ms: u64,
 }
 
 /// What an operator is told of a stream. It holds no header, query or body.

@@ -84,6 +84,12 @@ impl Receiver {
         Ok(())
     }
 
+    /// Counts the next bytes as received and consumed, since the reader has had them by another way.
+    pub fn skip(&mut self, bytes: &[u8]) {
+        self.received.offset = self.received.offset.after(bytes.len());
+        self.received.digest = self.received.digest.extended(bytes);
+    }
+
     /// Takes in an `End` frame.
     pub fn handle_end(&mut self, offset: Offset, ending: Ending) -> Result<(), Violation> {
         if self.stopped || self.ending.is_some() {

@@ -59,6 +59,11 @@ impl Sender {
         self.end.get_or_insert((self.written(), ending));
     }
 
+    /// How it has been ended, if it has.
+    pub fn ending(&self) -> Option<Ending> {
+        self.end.map(|(_, ending)| ending)
+    }
+
     /// Whether anything written now would reach the other end.
     pub fn is_open(&self) -> bool {
         self.end.is_none() && !self.stopped

@@ -40,7 +40,7 @@ convert!(struct ModuleHash(String));
 
 convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
-} without { own_env });
+} without { resume_ms, own_env });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
 convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only, resume });
 convert!(struct EgressRule as stored::RuleWithoutResume {
@@ -55,7 +55,7 @@ convert!(struct StreamId as stored::StreamId { anchor, serial });
 convert!(enum Serial as stored::Serial { Ingress(number), Egress(number) });
 convert!(enum Opening as stored::Opening {
     Ingress, Raw(rule), Effect { rule, key, attempt, is_only_attempt, interface, follow_up },
-    FromParent { key, attempt, interface },
+    FromParent { key, attempt, interface }, Resumable { claim, request },
 });
 convert!(enum FollowUp as stored::FollowUp { Resume { id, cursor }, Cancel { id, cursor } });
 convert!(enum Ending as stored::Ending { Clean, Broken(failure) });

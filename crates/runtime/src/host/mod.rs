@@ -98,6 +98,7 @@ impl Host {
             Record::Elapsed { us } => {
                 self.clock.advance(us.saturating_mul(1000));
                 self.net.streams.handle_time(self.clock.now());
+                self.net.streams.expire_resumables(self.clock.now());
             }
             Record::KeyTag(tag) => self.net.set_key_tag(tag),
             Record::Waiting { after_us } => {

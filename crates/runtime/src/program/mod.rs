@@ -204,7 +204,12 @@ impl Program {
         self.recorder.lock().state.host.net.streams.summaries()
     }
 
-    /// Whether all output has been acknowledged.
+    /// Whether a connection waits for a user who may resume it.
+    pub fn has_absent_users(&self) -> bool {
+        self.recorder.lock().state.host.net.streams.has_absent_users()
+    }
+
+    /// Whether all output has been acknowledged, except what waits for absent users.
     pub fn is_drained(&self) -> bool {
         self.recorder.lock().state.host.net.streams.is_drained()
     }

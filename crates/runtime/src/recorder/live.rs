@@ -171,7 +171,8 @@ impl Recorder {
         let host = &self.state.host;
         // The clock catches up in whole microseconds.
         let parked = host.net.streams.parked_deadline(host.clock.now());
-        (host.wait.deadline().into_iter().chain(parked).min())
+        let absent = host.net.streams.absence_deadline(host.clock.now());
+        (host.wait.deadline().into_iter().chain(parked).chain(absent).min())
             .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
     }
 

@@ -40,6 +40,8 @@ pub struct History {
     pub all_have_caches: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
+    /// Whether most users can resume.
+    pub has_resuming_users: bool,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
@@ -58,6 +60,7 @@ impl History {
             has_executor_without_cache: false,
             all_have_caches: false,
             traps_often: false,
+            has_resuming_users: false,
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),

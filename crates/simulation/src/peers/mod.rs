@@ -1,5 +1,6 @@
 //! Users and servers, to whom the promises are made. None of them has any code to resume a stream.
 
+mod bad_network;
 pub mod server;
 mod transcript;
 pub mod user;

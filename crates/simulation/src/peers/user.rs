@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use driftwood_protocol::ProgramId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use driftwood_resuming::{Error, carry};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex};
+use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
+use super::bad_network::BadNetwork;
 use super::transcript::{CloseReason, Transcript};
 use crate::cluster::{Cluster, user_address};
 use crate::guest::Command;
@@ -74,6 +77,21 @@ impl User {
     async fn visit(&self, anchor: Host, faults_over: &CancellationToken) -> Option<CloseReason> {
         let stream = net::connect(&user_address(anchor)).await.ok()?;
         let anchor = stream.peer();
+        let resumes = self.cluster.history().has_resuming_users
+            && !faults_over.is_cancelled()
+            && !chance::one_in(4);
+        let (stream, carrier) = if resumes {
+            let (near, far) = duplex(64 << 10);
+            let secret = format!("{:016x}{:016x}", chance::bits(), chance::bits());
+            let network = BadNetwork::new(self.cluster.all(Host::Anchor));
+            drop(stream);
+            (
+                Either::Right(near),
+                Some(tokio::spawn(async move { carry(far, secret, &network).await })),
+            )
+        } else {
+            (Either::Left(stream), None)
+        };
         let (reader, writer) = tokio::io::split(stream);
         let transcript = Transcript::new(self.program, &self.credential);
         let received = BytesMut::with_capacity(1024);
@@ -86,11 +104,15 @@ impl User {
             transcript,
             received,
             has_closed: false,
+            resumes,
             reading_paused_until: Duration::ZERO,
         };
         let Err(end) = visit.converse(faults_over).await;
         tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
-        visit.judge(&end);
+        match carrier.filter(|_| !matches!(end, End::Vanished)) {
+            Some(carrier) => visit.judge_resuming(&end, carrier.await.expect("it does not panic")),
+            None => visit.judge(&end),
+        }
         visit.transcript.close_reason
     }
 }
@@ -99,11 +121,13 @@ struct Visit<'a> {
     user: &'a User,
     anchor: Pid,
     connected_at: Duration,
-    reader: ReadHalf<Stream>,
-    writer: WriteHalf<Stream>,
+    reader: ReadHalf<Either<Stream, DuplexStream>>,
+    writer: WriteHalf<Either<Stream, DuplexStream>>,
     transcript: Transcript,
     received: BytesMut,
     has_closed: bool,
+    /// If so, `anchor` is only one of those that it may use.
+    resumes: bool,
     /// It reads nothing before this.
     reading_paused_until: Duration,
 }
@@ -139,6 +163,8 @@ impl Visit<'_> {
     fn take_turn(&mut self) {
         let mut history = self.user.cluster.history();
         let may_trap = !history.has_early_corruption;
+        // It would wait for a whole window for any user whose goodbye was lost.
+        let may_exit = !history.has_resuming_users;
         let must_trap = history.traps_often && chance::one_in(20);
         let subject = history.subject(self.user.program);
         if !self.user.may_block && now() < FLOODS_UNTIL && chance::one_in(10) {
@@ -155,7 +181,7 @@ impl Visit<'_> {
             650..750 => self.transcript.send_command(Command::SetTimer),
             750..770 => self.transcript.upload(chance::within(1..100_000)),
             770 => self.flood(),
-            771..774 => {
+            771..774 if may_exit => {
                 subject.may_exit = true;
                 self.transcript.send_command(Command::Exit);
             }
@@ -182,6 +208,9 @@ impl Visit<'_> {
                 _ = self.writer.shutdown().await;
             }
             _ => {
+                // One who can resume says goodbye.
+                self.user.cluster.history().subject(self.user.program).clean_ends +=
+                    u64::from(self.resumes);
                 self.transcript.send_command(Command::AskModel);
                 let moment = sleep(chance::millis(0..500));
                 tokio::pin!(moment);
@@ -204,7 +233,7 @@ impl Visit<'_> {
             self.check_stall(began);
             if !self.transcript.is_upgraded() || self.transcript.is_leaving() || self.has_closed {
                 continue;
-            } else if chance::one_in(2) {
+            } else if !self.resumes && chance::one_in(2) {
                 self.transcript.ping();
             } else {
                 self.transcript.chat();
@@ -269,7 +298,7 @@ impl Visit<'_> {
         let all_waits = anchors.into_iter().flat_map(waits);
         let needed: Vec<_> = match self.transcript.effect_tied_to_an_anchor() {
             // The guest may be blocked in a write to a user at any anchor.
-            _ if self.user.may_block => all_waits.collect(),
+            _ if self.user.may_block || self.resumes => all_waits.collect(),
             Some(effect) => match history.anchor_of(effect) {
                 Some(anchor) => waits(anchor).into(),
                 None => all_waits.filter(|wait| began < wait.start + LINK_MISSED_WITHIN).collect(),
@@ -282,9 +311,26 @@ impl Visit<'_> {
                 begun.map(|(_, wait)| wait).collect()
             }
         };
-        let own = impairments.unreachable_until(self.anchor.host);
+        let own =
+            if self.resumes { self.user.cluster.all(Host::Anchor) } else { vec![self.anchor.host] };
+        let own =
+            own.into_iter().map(|it| impairments.unreachable_until(it)).max().unwrap_or(began);
         let others = needed.into_iter().map(|wait| wait.end);
         others.chain([began, own, impairments.stalls_count_from()]).max().unwrap_or(began)
+    }
+
+    /// No socket's loss and no anchor's is an excuse, once the program has answered.
+    fn judge_resuming(&self, end: &End, carried: Result<(), Error>) {
+        match carried {
+            Ok(()) => self.judge(end),
+            Err(Error::Unreachable { .. }) if !self.transcript.is_upgraded() => {}
+            Err(error) => match self.user.cluster.history().explain_ending(self.user.program) {
+                Some(cause) => cause.tally(),
+                None => {
+                    self.report_violation(&format!("needless reset: a resuming user got: {error}"))
+                }
+            },
+        }
     }
 
     fn judge(&self, end: &End) {

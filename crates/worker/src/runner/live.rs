@@ -161,6 +161,7 @@ impl Live {
             Phase::Resting(Step::Exited(code)) => Activity::Exited {
                 code,
                 is_drained: program.is_drained(),
+                has_absent_users: program.has_absent_users(),
                 is_attached: program.anchors().all(|it| self.attachments.link(it).is_some()),
             },
             Phase::Runnable | Phase::Resting(Step::Yielded) => Activity::Busy,

@@ -16,6 +16,12 @@ const USER: Serial = Serial::Ingress(1);
 const A: LinkId = LinkId(1);
 const B: LinkId = LinkId(2);
 
+impl Switchboard {
+    pub fn admit(&mut self, url: impl Into<UrlId>) -> Result<Slot, Refusal> {
+        self.admit_as(url.into(), None)
+    }
+}
+
 /// Two executors are linked, and the program is attached on neither.
 fn switchboard() -> Switchboard {
     let mut board = Switchboard::default();
@@ -39,6 +45,7 @@ fn attach(board: &mut Switchboard, link: LinkId, epoch: u64, holdings: Holdings)
         epoch: Epoch(epoch),
         app: String::new(),
         max_delay_ms: 15,
+        resume_ms: 0,
         access: Default::default(),
         holdings,
     };
@@ -524,6 +531,7 @@ fn an_app_with_very_many_programs_leaves_descriptors_for_the_others_even_after_a
                 epoch,
                 app,
                 max_delay_ms: 15,
+                resume_ms: 0,
                 access: Default::default(),
                 holdings,
             };

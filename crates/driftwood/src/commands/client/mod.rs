@@ -1,5 +1,6 @@
 //! The commands that call a cluster's API.
 
+mod connect;
 mod deploy;
 mod dev;
 mod events;
@@ -33,6 +34,7 @@ pub enum Command {
     /// Show a program's incarnations, checkpoints, connections and effects
     Inspect(programs::Named),
     Logs(logs::Args),
+    Connect(connect::Args),
     Migrate(programs::Migrate),
     Upgrade(upgrade::Args),
     Fork(programs::Fork),
@@ -88,6 +90,7 @@ impl Command {
             Self::Ps(args) => args.run(client).await,
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
+            Self::Connect(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,
             Self::Upgrade(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,

@@ -99,9 +99,11 @@ impl Incarnation {
             self.usage.answers += 1;
             self.usage.answer_delay += now - asked_at;
         }
-        if let Activity::Exited { code, is_drained, .. } = status.activity {
-            let outcome = live.linger.get_or_insert_with(|| Linger::new(code, now)).outcome();
-            if is_drained {
+        if let Activity::Exited { code, .. } = status.activity {
+            let window = Duration::from_millis(self.spec.resume_ms);
+            let linger = live.linger.get_or_insert_with(|| Linger::new(code, window, now));
+            if linger.is_over(status.activity) {
+                let outcome = linger.outcome();
                 self.end(now, End::Ended(outcome));
             }
         }
@@ -110,10 +112,9 @@ impl Incarnation {
 
     pub(super) fn handle_linger_synced(&mut self, now: Duration) {
         let State::Live(live) = &mut self.state else { return };
-        let is_attached = matches!(live.activity, Activity::Exited { is_attached: true, .. });
-        if let Some(linger) = &mut live.linger
-            && linger.handle_synced(now, is_attached)
-        {
+        let Some(linger) = &mut live.linger else { return };
+        linger.handle_synced(now, live.activity);
+        if linger.is_over(live.activity) {
             let outcome = linger.outcome();
             self.end(now, End::Ended(outcome));
         }
@@ -149,7 +150,7 @@ fn is_granted(spec: &Spec, frame: &Frame) -> bool {
         Opening::Raw(rule) | Opening::Effect { rule, .. } => {
             EgressRule::select(&spec.egress, &rule.to.host, rule.to.port).any(|it| it == *rule)
         }
-        Opening::Ingress | Opening::FromParent { .. } => false,
+        Opening::Ingress | Opening::FromParent { .. } | Opening::Resumable { .. } => false,
     }
 }
 

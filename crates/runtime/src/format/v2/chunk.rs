@@ -101,4 +101,11 @@ pub(crate) enum Record<'a> {
     },
     /// Holds a `Vec<EgressRule>`.
     Rules(#[serde(with = "serde_bytes")] &'a [u8]),
+    Resumable {
+        anchor: u64,
+        serial: u64,
+        claim: super::Claim,
+        #[serde(with = "serde_bytes")]
+        request: &'a [u8],
+    },
 }

@@ -23,7 +23,8 @@ pub(crate) use self::effects::{
 };
 pub(crate) use self::host::Host;
 pub(crate) use self::net::{
-    EndedCalls, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place, Socket, Stream, Streams,
+    Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place,
+    ResumableUser, Resumables, Socket, Stream, Streams,
 };
 pub(crate) use self::spec::{EgressRule, Grants, Resume, Retry, RuleWithoutResume, Spec};
 use super::v1;

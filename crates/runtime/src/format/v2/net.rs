@@ -45,6 +45,7 @@ pub(crate) struct Streams {
     pub refusing: bool,
     pub is_held: bool,
     pub parents_calls: ParentsCalls,
+    pub resumables: Resumables,
 }
 
 impl From<v1::Streams> for Streams {
@@ -58,6 +59,7 @@ impl From<v1::Streams> for Streams {
             refusing: old.refusing,
             is_held: false,
             parents_calls: ParentsCalls::default(),
+            resumables: Resumables::default(),
         }
     }
 }
@@ -104,6 +106,7 @@ pub(crate) enum Place {
     Dead { anchor: u64, failure: Failure },
     Local,
     Parked,
+    Absent,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +126,44 @@ pub(crate) enum Opening {
         attempt: u8,
         interface: u8,
     },
+    Resumable {
+        claim: Claim,
+        request: Bytes,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub name: [u8; 16],
+    pub attempt: u32,
+    pub is_new: bool,
+    pub input_from: u64,
+    pub output_from: u64,
+    pub window_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Resumables {
+    pub open: BTreeMap<u64, ResumableUser>,
+    pub ended: Vec<EndedName>,
+}
+
+/// In an `Inherit` record, it follows its stream.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ResumableUser {
+    pub claim: Claim,
+    pub head: Bytes,
+    pub has_whole_head: bool,
+    pub input_bytes: u64,
+    pub repeated_bytes: u64,
+    pub absent_since: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndedName {
+    pub name: [u8; 16],
+    pub window_ms: u64,
+    pub ended_at: Option<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -156,4 +197,6 @@ pub(crate) struct KeptAnswer {
 pub(crate) struct EndedCalls {
     pub keys: Vec<String>,
     pub forgotten: Option<String>,
+    /// Of resuming users' connections.
+    pub names: Vec<EndedName>,
 }

@@ -11,6 +11,8 @@ use crate::host::Error;
 /// How much unacknowledged output makes a write block.
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait for ever");
+/// The guest never waits for a user who is absent. If it writes more than this, the connection breaks.
+pub(super) const ABSENT_BUFFER_BYTES: usize = 4 << 20;
 /// The host takes an answer to its own call only once that is whole, so all of it must fit.
 const ANSWER_BUFFER_BYTES: usize = STATE_BYTES_MAX + SEND_BUFFER_BYTES;
 
@@ -44,6 +46,8 @@ pub(super) enum Place {
     Local,
     /// A parent's call has lost its anchor, and waits for its next attempt. The guest sees only a pause.
     Parked,
+    /// A user who can resume has lost its socket or its anchor. The guest sees only a pause.
+    Absent,
 }
 
 impl Stream {
@@ -57,9 +61,11 @@ impl Stream {
         match self.place {
             _ if self.receiver.is_stopped() => Some(Ending::Clean),
             Place::Dead { failure, .. } => self.receiver.ending().or(Some(Ending::Broken(failure))),
-            Place::Unrouted { .. } | Place::At(_) | Place::Local | Place::Parked => {
-                self.receiver.ending()
-            }
+            Place::Unrouted { .. }
+            | Place::At(_)
+            | Place::Local
+            | Place::Parked
+            | Place::Absent => self.receiver.ending(),
         }
     }
 
@@ -67,12 +73,17 @@ impl Stream {
     pub fn anchor(&self) -> Option<Boot> {
         match self.place {
             Place::At(StreamId { anchor, .. }) | Place::Dead { anchor, .. } => Some(anchor),
-            Place::Unrouted { .. } | Place::Local | Place::Parked => None,
+            Place::Unrouted { .. } | Place::Local | Place::Parked | Place::Absent => None,
         }
     }
 
     pub fn is_local(&self) -> bool {
         matches!(self.place, Place::Local)
+    }
+
+    /// Whether a user who can resume has neither said goodbye nor been given up.
+    pub fn may_resume(&self) -> bool {
+        !self.sender.is_finished() && self.receiver.ending().is_none()
     }
 
     /// Whether any byte has ever arrived.
@@ -110,6 +121,7 @@ impl Stream {
         match (self.place, buffer_bytes.saturating_sub(self.sender.kept_bytes())) {
             (Place::Dead { failure, .. }, _) => Err(error_of(failure)),
             _ if !self.sender.is_open() => Err(Error::BrokenPipe),
+            (Place::Absent, _) => Ok(SEND_BUFFER_BYTES),
             (_, 0) => Err(Error::WouldBlock),
             (_, room) => Ok(room),
         }
@@ -126,7 +138,7 @@ impl Stream {
     /// Whether the guest may be holding output that there was no room for. A guest writes again only
     /// once its next piece fits, so that can be so before the buffer is full.
     pub fn is_backed_up(&self) -> bool {
-        !self.is_local()
+        !matches!(self.place, Place::Local | Place::Absent)
             && self.sender.is_open()
             && self.sender.kept_bytes() > SEND_BUFFER_BYTES / 2
     }
@@ -135,7 +147,8 @@ impl Stream {
         let (rule, key) = match self.opening.as_deref() {
             Some(Opening::Effect { rule, key, .. }) => (Some(rule), Some(key.clone())),
             Some(Opening::Raw(rule)) => (Some(rule), None),
-            Some(Opening::Ingress | Opening::FromParent { .. }) | None => (None, None),
+            Some(Opening::Ingress | Opening::FromParent { .. } | Opening::Resumable { .. })
+            | None => (None, None),
         };
         // An end takes up one offset.
         let received = self.receiver.progress().offset.0;
@@ -167,5 +180,5 @@ convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
 } without { announced });
 convert!(enum Place as stored::Place {
-    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked,
+    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent,
 });

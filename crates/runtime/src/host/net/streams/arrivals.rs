@@ -30,6 +30,11 @@ impl Streams {
                         {
                             Arrival::FromParent { anchor, serial, key, attempt, interface }
                         }
+                        Opening::Resumable { claim, ref request } => {
+                            let request =
+                                if self.resumables.is_first(claim) { &request[..] } else { &[] };
+                            Arrival::Resumable { anchor, serial, claim, request }
+                        }
                         _ => Arrival::Connection { anchor, serial },
                     })
                 }
@@ -105,8 +110,17 @@ impl Streams {
     ) -> Result<(), InvalidArrival> {
         match arrival {
             Arrival::Data(key, bytes) => {
-                let Stream { receiver, dialogue, .. } =
+                let Stream { receiver, dialogue, place, .. } =
                     self.all.get_mut(&key).ok_or(InvalidArrival)?;
+                let (repeated, bytes) =
+                    bytes.split_at(self.resumables.handle_input(key, bytes.len()));
+                if !repeated.is_empty() {
+                    receiver.skip(repeated);
+                    // The user may need their acknowledgement to send more.
+                    if let Place::At(id) = place {
+                        self.touched.insert(*id);
+                    }
+                }
                 let before = receiver.progress();
                 receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
                 dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
@@ -136,6 +150,10 @@ impl Streams {
             Arrival::FromParent { anchor, serial, key, attempt, interface } => {
                 let id = self.count_connection(anchor, serial);
                 self.admit_from_parent(id, key, attempt, interface);
+            }
+            Arrival::Resumable { anchor, serial, claim, request } => {
+                let id = self.count_connection(anchor, serial);
+                self.admit_resumable(id, claim, request);
             }
             Arrival::ParentsCalls(carried) => self.inherit_parents_calls(carried)?,
             Arrival::Route(route) => {
@@ -179,6 +197,7 @@ impl Streams {
 
     /// Nothing, if it is turned away.
     pub(super) fn admit_connection(&mut self, id: StreamId, dialogue: Dialogue) -> Option<Key> {
+        self.make_way();
         if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
             self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
             return None;
@@ -196,6 +215,8 @@ impl Streams {
         };
         if self.is_to_be_parked(key, failure) {
             self.touch(key).place = Place::Parked;
+        } else if self.is_to_await_user(key, failure) {
+            self.touch(key).place = Place::Absent;
         } else {
             self.note_hang_up(key);
             let stream = self.touch(key);

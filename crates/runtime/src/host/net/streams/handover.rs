@@ -11,6 +11,7 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::stream::{Ending, Opening};
 use serde::{Deserialize, Serialize};
 
+use super::resumables::Resumable;
 use super::{InvalidArrival, Key, Serials, Streams};
 use crate::format::{self, Convert, stored};
 use crate::host::net::dialogue::{Dialogue, final_head};
@@ -105,12 +106,19 @@ impl Streams {
         })
     }
 
-    /// Every stream that an anchor holds, oldest first.
+    /// Every stream that an anchor holds or whose user may come back, oldest first.
     pub fn carry(&self) -> Vec<Carried> {
-        let held = self.all.values().filter(|stream| matches!(stream.place, Place::At(_)));
-        let carry = |stream: &Stream| Carried {
-            resumption: stream.resumption().map(Bytes::copy_from_slice),
-            stream: format::encode::<stored::Stream>(&stream.store()).into(),
+        let held =
+            self.all.iter().filter(|(_, it)| matches!(it.place, Place::At(_) | Place::Absent));
+        let carry = |(key, stream): (&Key, &Stream)| {
+            let mut bytes = format::encode::<stored::Stream>(&stream.store());
+            if let Some(resumable) = self.resumables.open.get(key) {
+                bytes.extend(format::encode::<stored::ResumableUser>(&resumable.store()));
+            }
+            Carried {
+                resumption: stream.resumption().map(Bytes::copy_from_slice),
+                stream: bytes.into(),
+            }
         };
         held.map(carry).collect()
     }
@@ -131,14 +139,20 @@ impl Streams {
         call: Option<Key>,
         carried: &[u8],
     ) -> Result<(), InvalidArrival> {
-        let stream = Stream::load(format::decode_whole::<stored::Stream>(carried)?)?;
+        let (stream, rest) = postcard::take_from_bytes(carried).map_err(|_| InvalidArrival)?;
+        let stream = Stream::load(stream)?;
+        let resumable =
+            (!rest.is_empty()).then(|| format::decode_whole(rest).and_then(Resumable::load));
+        let resumable = resumable.transpose()?;
         let id = match stream.place {
-            Place::At(id) if !self.placed.contains_key(&id) => id,
+            Place::At(id) if !self.placed.contains_key(&id) => Some(id),
+            Place::Absent if resumable.is_some() => None,
             _ => return Err(InvalidArrival),
         };
         let Some(key) = call else {
             let key = self.insert(stream);
-            self.placed.insert(id, key);
+            self.placed.extend(id.zip(Some(key)));
+            self.resumables.open.extend(Some(key).zip(resumable));
             self.close(key);
             return Ok(());
         };
@@ -148,7 +162,8 @@ impl Streams {
         };
         // The user has had an answer to its handshake, so only what follows this one is for it.
         let call = std::mem::replace(call, Stream { closed: false, ..stream });
-        self.placed.insert(id, key);
+        self.placed.extend(id.zip(Some(key)));
+        self.resumables.open.extend(Some(key).zip(resumable));
         self.write(key, &call.sender.kept()[head_bytes..]);
         if call.closed {
             self.close(key);

@@ -10,17 +10,19 @@ mod holding;
 mod output;
 mod parents_calls;
 mod resting;
+mod resumables;
 mod severing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_protocol::link::Serials;
-use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 
 pub(crate) use self::handover::Carried;
 use self::parents_calls::ParentsCalls;
 pub(crate) use self::resting::RestingStreams;
+use self::resumables::Resumables;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
 
@@ -51,7 +53,14 @@ pub(crate) enum Arrival<'a> {
         attempt: u8,
         interface: FormatLevel,
     },
-    /// Those that the old code has had, encoded.
+    /// A user who can resume. The request's head is left out unless the connection is new.
+    Resumable {
+        anchor: Boot,
+        serial: u64,
+        claim: Claim,
+        request: &'a [u8],
+    },
+    /// The parent's calls and the resumable connections that the old code has had, encoded.
     ParentsCalls(&'a [u8]),
     Route(Option<Boot>),
     AnchorLost(Boot),
@@ -88,6 +97,7 @@ pub(crate) struct Streams {
     refusing: bool,
     is_held: bool,
     parents_calls: ParentsCalls,
+    resumables: Resumables,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
     /// The `Release` or `Reset` frames of streams that have been removed. If one is lost, the next
@@ -105,6 +115,7 @@ impl Streams {
 
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
         self.has_spoken_since_answer = true;
+        self.make_way();
         let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
         self.place(key);
         key
@@ -175,6 +186,7 @@ impl Streams {
             self.has_spoken_since_answer = !is_local;
         }
         self.parents_calls.handle_output(key, bytes);
+        self.note_resumable_output(key, bytes);
     }
 
     pub(super) fn close(&mut self, key: Key) {
@@ -189,6 +201,7 @@ impl Streams {
     /// Removes a stream at once, discarding any unacknowledged output, and queues its final frame.
     pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
         self.parents_calls.handle_end(key);
+        self.resumables.handle_end(key);
         if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
             self.placed.remove(&id);
             self.touched.remove(&id);
@@ -256,7 +269,7 @@ impl Streams {
 convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
-    all, last_key, serials, route, backlog, refusing, is_held, parents_calls,
+    all, last_key, serials, route, backlog, refusing, is_held, parents_calls, resumables,
 } without { placed, touched, final_frames, has_spoken_since_answer } then Self::indexed);
 
 /// Loading.
@@ -277,6 +290,7 @@ impl Streams {
                 self.placed.insert(id, *key);
             }
         }
+        self.check_resumables()?;
         self.check_parents_calls().map(|()| self)
     }
 }

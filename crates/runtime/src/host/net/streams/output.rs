@@ -29,7 +29,9 @@ impl Streams {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.all.values().all(|stream| stream.is_local() || !stream.has_unacknowledged_output())
+        let mut held =
+            self.all.values().filter(|it| !matches!(it.place, Place::Local | Place::Absent));
+        held.all(|stream| !stream.has_unacknowledged_output())
     }
 
     pub fn summaries(&self) -> Vec<Summary> {

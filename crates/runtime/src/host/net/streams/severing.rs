@@ -39,7 +39,7 @@ impl Streams {
         }
         self.forget_parents_calls();
         self.discard_output();
-        (self.serials, self.route) = Default::default();
+        (self.serials, self.route, self.resumables) = Default::default();
     }
 
     /// An effect that is broken in this way is not sent again.

@@ -1,0 +1,172 @@
+//! Admits a user who can resume: answers its socket's handshake, and makes the program's request of its `open`.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use driftwood_http::websocket::frame::TEXT;
+use driftwood_http::{Headers, Malformed, Notice, Request};
+use driftwood_protocol::stream::{Claim, Opening};
+use driftwood_resuming::frames::{Decoder, accept_key};
+use driftwood_resuming::message::{self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL};
+use ring::digest::{SHA256, digest};
+use tokio::io::AsyncWriteExt;
+
+use super::forwarded::is_claim;
+use super::route::Route;
+use super::{Admission, explain, open_stream};
+use crate::hub::Hub;
+use crate::outside;
+use crate::session::tunnel::{Tunnel, refusal};
+use crate::session::{POLICY_VIOLATION, Session};
+use crate::switchboard::Refusal;
+use crate::wire::Wire;
+
+/// A page must not be able to forge these, and the rest frame the request.
+const RESERVED: [&str; 11] = [
+    "connection",
+    "content-length",
+    "cookie",
+    "expect",
+    "host",
+    "keep-alive",
+    "origin",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+];
+const RESERVED_PREFIXES: [&str; 3] = ["sec-", "proxy-", "driftwood-"];
+const PROTOCOL_HEADER: &str = "sec-websocket-protocol";
+
+pub fn is_asked_for(route: &Route) -> bool {
+    route.wants_websocket && route.request.headers.lists(PROTOCOL_HEADER, SUBPROTOCOL)
+}
+
+/// If this is cancelled, the user only has to connect again.
+pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<Admission> {
+    let key = route.request.headers.values("sec-websocket-key").next().unwrap_or_default();
+    let answer = format!(
+        "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+         Sec-WebSocket-Accept: {}\r\nSec-WebSocket-Protocol: {SUBPROTOCOL}\r\n\r\n",
+        accept_key(key)
+    );
+    wire.write_all(answer.as_bytes()).await?;
+    wire.flush().await?;
+
+    let refuse =
+        |it: Notice| Ok(Admission::Answered(refusal((POLICY_VIOLATION, it.status, &it.message))));
+    let mut decoder = Decoder::new(MESSAGE_BYTES_MAX);
+    let open = read_open(wire, &mut decoder).await?;
+    let (opening, open) = match open.and_then(|open| Ok((opening(&route, &open)?, open))) {
+        Ok(both) => both,
+        Err(problem) => return refuse(problem.into()),
+    };
+    let port = match open_stream(hub, route.url, Some(opening)).await {
+        Ok(port) => port,
+        // Another anchor may take it.
+        Err(Refusal::Draining | Refusal::TooManyConnections) => {
+            return Ok(Admission::Answered(Vec::new()));
+        }
+        Err(refusal) => return refuse(explain(refusal)),
+    };
+    let mut session = Session::tunnel(Tunnel::new(route.site, decoder, &open));
+    port.with(|stream| session.handle_input(&[], stream));
+    Ok(Admission::Admitted(port, Box::new(session)))
+}
+
+async fn read_open(wire: &mut Wire, decoder: &mut Decoder) -> io::Result<Result<Open, Malformed>> {
+    let invalid = Malformed("the first message must be a valid `open`");
+    loop {
+        match decoder.poll() {
+            Ok(None) => {
+                let mut received = Vec::new();
+                outside::read_more(wire, &mut received).await?;
+                decoder.push(&received);
+            }
+            Ok(Some((TEXT, text))) => match serde_json::from_slice(&text) {
+                Ok(FromClient::Open(open)) => return Ok(Ok(open)),
+                _ => return Ok(Err(invalid)),
+            },
+            Ok(Some(_)) => return Ok(Err(invalid)),
+            Err(problem) => return Ok(Err(problem)),
+        }
+    }
+}
+
+fn opening(route: &Route, open: &Open) -> Result<Opening, Malformed> {
+    let Open { ref secret, attempt, is_new, sent, received, ref request } = *open;
+    if !(32..=128).contains(&secret.len()) {
+        return Err(Malformed("`secret` must have 32 to 128 characters"));
+    }
+    // With the framing in the name, no later socket can get more past its anchor than the first could.
+    let named = format!("{} {} {secret}", request.websocket, request.body_bytes);
+    let name = *digest(&SHA256, named.as_bytes()).as_ref().first_chunk().expect("it is longer");
+    let claim =
+        Claim { name, attempt, is_new, input_from: sent, output_from: received, window_ms: 0 };
+
+    let mut own = own_headers(request)?;
+    route.site.sanitize_request(&mut own);
+    let head = merge(route.request.clone(), request, &own).encode();
+    match Request::parse(&head)? {
+        Some((parsed, length)) if length == head.len() && parsed.method == request.method => {
+            Ok(Opening::Resumable { claim, request: head.into() })
+        }
+        _ => Err(Malformed("`method` is invalid")),
+    }
+}
+
+/// Those of its `open` that a user may set.
+fn own_headers(request: &message::Request) -> Result<Headers, Malformed> {
+    let mut headers = Headers::default();
+    for (name, value) in &request.headers {
+        if name.parse::<http::HeaderName>().is_err()
+            || http::HeaderValue::from_bytes(value.as_bytes()).is_err()
+        {
+            return Err(Malformed("a header's name or value is invalid"));
+        }
+        let plain = name.to_ascii_lowercase().replace('_', "-");
+        let is_reserved = RESERVED.contains(&&*plain)
+            || RESERVED_PREFIXES.iter().any(|prefix| plain.starts_with(prefix))
+            || is_claim(name);
+        if !is_reserved || request.websocket && plain == PROTOCOL_HEADER {
+            headers.add(name, value.as_str());
+        }
+    }
+    Ok(headers)
+}
+
+/// Turns the socket's handshake into the request that the user means.
+fn merge(mut head: Request, request: &message::Request, own: &Headers) -> Request {
+    head.method.clone_from(&request.method);
+    let headers = &mut head.headers;
+    // Offsets are those of the bytes that the user sees, so nothing may be compressed.
+    [PROTOCOL_HEADER, "sec-websocket-extensions", "accept-encoding"]
+        .iter()
+        .for_each(|it| headers.remove(it));
+    if !request.websocket {
+        headers.remove_hop_by_hop();
+        headers.retain(|name, _| !name.to_ascii_lowercase().starts_with("sec-websocket-"));
+        headers.remove("content-length");
+        if request.body_bytes > 0 || !["GET", "HEAD"].contains(&&*request.method) {
+            headers.add("Content-Length", request.body_bytes.to_string());
+        }
+        headers.add("Connection", "close");
+        // A browser checks no CORS header on a WebSocket, so any page could read the answer.
+        if !is_same_origin(headers) {
+            headers.remove("cookie");
+            headers.remove("authorization");
+        }
+    }
+    let taken = BTreeSet::from_iter(headers.iter().map(|(name, _)| name.to_ascii_lowercase()));
+    let free = own.iter().filter(|(name, _)| !taken.contains(&name.to_ascii_lowercase()));
+    free.for_each(|(name, value)| headers.add(name, value));
+    head
+}
+
+fn is_same_origin(headers: &Headers) -> bool {
+    let host = headers.values("host").next().unwrap_or_default();
+    headers
+        .values("origin")
+        .all(|origin| origin.strip_suffix(host).is_some_and(|it| it.ends_with(b"://")))
+}

@@ -1,0 +1,325 @@
+//! One socket of a user who can resume, from its `open` on. `docs/resuming-protocol.md` defines the messages.
+//!
+//! Output is consumed, and so acknowledged to the program, only once the user has confirmed it. The program
+//! repeats the answer's head on each stream, so every anchor checks that, and knows what may follow.
+
+use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
+use driftwood_http::{Malformed, Response, ResponseReader, StatusCode};
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::upgrade::STATE_HEADER;
+use driftwood_resuming::frames::{Decoder, encode, encode_json};
+use driftwood_resuming::message::{FromClient, INPUT_WINDOW_BYTES, Open, ToClient};
+use serde::{Deserialize, Serialize};
+
+use super::{INTERNAL_ERROR, POLICY_VIOLATION, PULL_BYTES, SERVICE_RESTART, explain};
+use crate::site::Site;
+use crate::switchboard::{Output, Stream};
+
+const NORMAL_CLOSURE: u16 = 1000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Input {
+    /// A request's body, of this length.
+    Body(u64),
+    /// A WebSocket's frames, which wait until the program has agreed to one.
+    Early(Vec<u8>),
+    Frames,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    Claiming,
+    Open,
+    /// The user has been sent `end`.
+    Ended,
+    /// The socket's Close is in the outbox.
+    Closed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tunnel {
+    site: Site,
+    decoder: Decoder,
+    phase: Phase,
+    input: Input,
+    /// Offsets of the user's bytes: the first on this socket, the next, and the last that was acknowledged.
+    input_from: u64,
+    sent: u64,
+    acknowledged: u64,
+    /// Until the answer's head is whole.
+    answer: Option<ResponseReader>,
+    /// How much output has been passed on, and not consumed.
+    passed_bytes: usize,
+    /// Offsets of the program's bytes: the next, and the first that the user has not confirmed.
+    received: u64,
+    confirmed: u64,
+    has_said_move: bool,
+}
+
+impl Tunnel {
+    /// `decoder` has what followed `open`.
+    pub fn new(site: Site, decoder: Decoder, open: &Open) -> Self {
+        let Open { sent, received, ref request, .. } = *open;
+        Self {
+            site,
+            decoder,
+            phase: Phase::Claiming,
+            input: if request.websocket {
+                Input::Early(Vec::new())
+            } else {
+                Input::Body(request.body_bytes)
+            },
+            input_from: sent,
+            sent,
+            acknowledged: sent,
+            answer: Some(ResponseReader::default()),
+            passed_bytes: 0,
+            received,
+            confirmed: received,
+            has_said_move: false,
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        if let Input::Early(frames) = &self.input { frames.len() } else { 0 }
+    }
+
+    pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream, outbox: &mut Vec<u8>) {
+        if !self.is_closed() {
+            self.decoder.push(bytes);
+        }
+        // A user's mistake loses nothing: the connection can still be taken up.
+        if let Err(Malformed(problem)) = self.read_messages(stream, outbox) {
+            stream.suspend();
+            self.fail((POLICY_VIOLATION, StatusCode::BAD_REQUEST, problem), outbox);
+        }
+    }
+
+    /// Takes one slice of output at most. Returns whether there is more.
+    pub fn pull(&mut self, stream: &mut Stream, outbox: &mut Vec<u8>) -> bool {
+        if !outbox.is_empty() || self.is_closed() {
+            return !self.is_closed();
+        }
+        self.report_progress(stream, outbox);
+        if let Output::Bytes(bytes) = stream.output_after(self.passed_bytes) {
+            let bytes = &bytes[..bytes.len().min(PULL_BYTES)];
+            self.passed_bytes += bytes.len();
+            match self.handle_output(bytes, outbox) {
+                Ok(early_frames) if early_frames.is_empty() => {}
+                Ok(early_frames) => stream.write(&early_frames),
+                Err(problem) => {
+                    stream.cut(Failure::PeerLost);
+                    let message = format!("the program's answer cannot be passed on: {problem}");
+                    self.fail((INTERNAL_ERROR, StatusCode::BAD_GATEWAY, &message), outbox);
+                    return false;
+                }
+            }
+        }
+        if Safeguard::Confirmation.is_disabled() && !stream.is_cut() {
+            self.confirm(self.received, stream);
+        }
+        match stream.output_after(self.passed_bytes) {
+            Output::Bytes(_) => return true,
+            Output::Pending => {}
+            Output::Ended(ending) => self.finish(ending, stream, outbox),
+        }
+        false
+    }
+
+    fn read_messages(
+        &mut self,
+        stream: &mut Stream,
+        outbox: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        while !self.is_closed()
+            && let Some((opcode, payload)) = self.decoder.poll()?
+        {
+            match opcode {
+                // Its buffers have been dropped, and the user is about to hear why.
+                _ if stream.is_cut() => {}
+                BINARY => self.handle_bytes(&payload, stream)?,
+                TEXT => {
+                    let message = serde_json::from_slice(&payload);
+                    let message = message.map_err(|_| Malformed("a text message is invalid"))?;
+                    self.handle_message(&message, stream, outbox)?;
+                }
+                PING => encode(PONG, &payload, None, outbox),
+                CLOSE => {
+                    stream.suspend();
+                    self.close(NORMAL_CLOSURE, outbox);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A server that still reads HTTP must get nothing that it could take for another request.
+    fn handle_bytes(&mut self, bytes: &[u8], stream: &mut Stream) -> Result<(), Malformed> {
+        let begins_frame = |first: &u8| [TEXT, BINARY, CLOSE, PING, PONG].contains(&(first ^ 0x80));
+        let may_be_frames = self.sent > 0 || bytes.first().is_none_or(begins_frame);
+        self.sent = self.sent.saturating_add(bytes.len() as u64);
+        match &mut self.input {
+            _ if self.sent - self.acknowledged > INPUT_WINDOW_BYTES as u64
+                || self.sent == u64::MAX =>
+            {
+                return Err(Malformed("more than 256 KiB were sent beyond the last `ack`"));
+            }
+            Input::Body(length) if self.sent > *length => {
+                return Err(Malformed("the body is longer than `body_bytes`"));
+            }
+            Input::Early(_) | Input::Frames if !may_be_frames => {
+                return Err(Malformed(
+                    "a WebSocket's bytes must begin with a frame that has FIN set",
+                ));
+            }
+            Input::Early(frames) => frames.extend_from_slice(bytes),
+            Input::Body(_) | Input::Frames => stream.write(bytes),
+        }
+        Ok(())
+    }
+
+    fn handle_message(
+        &mut self,
+        message: &FromClient,
+        stream: &mut Stream,
+        outbox: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        match *message {
+            FromClient::Confirm { received } if received > self.received => {
+                return Err(Malformed("`confirm` names bytes that were never sent"));
+            }
+            FromClient::Confirm { received } => self.confirm(received, stream),
+            FromClient::Ping => encode_json(&ToClient::Pong, None, outbox),
+            FromClient::Bye => {
+                stream.handle_goodbye();
+                stream.consume(std::mem::take(&mut self.passed_bytes));
+                stream.end(Ending::Clean);
+                stream.refuse_output();
+                self.close(NORMAL_CLOSURE, outbox);
+            }
+            FromClient::Open(_) => return Err(Malformed("a socket takes only one `open`")),
+            FromClient::Unknown => {}
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, received: u64, stream: &mut Stream) {
+        self.confirmed = self.confirmed.max(received);
+        // Consuming the last byte would acknowledge an end that follows, which only `bye` confirms.
+        let kept = usize::try_from(self.received - self.confirmed).unwrap_or(usize::MAX).max(1);
+        let count = self.passed_bytes.saturating_sub(kept);
+        self.passed_bytes -= count;
+        if count > 0 {
+            stream.consume(count);
+        }
+    }
+
+    fn report_progress(&mut self, stream: &Stream, outbox: &mut Vec<u8>) {
+        if let (Phase::Claiming, Some(window_ms)) = (self.phase, stream.granted_window_ms()) {
+            self.phase = Phase::Open;
+            encode_json(&ToClient::Accepted { window_ms }, None, outbox);
+        }
+        let sent = self.input_from.saturating_add(stream.acknowledged_bytes()).min(self.sent);
+        if std::mem::replace(&mut self.acknowledged, sent) < sent {
+            encode_json(&ToClient::Ack { sent }, None, outbox);
+        }
+        if !std::mem::replace(&mut self.has_said_move, stream.is_draining()) && stream.is_draining()
+        {
+            encode_json(&ToClient::Move, None, outbox);
+        }
+    }
+
+    /// Returns the frames that the user sent early, once this output has accepted its WebSocket.
+    fn handle_output(&mut self, bytes: &[u8], outbox: &mut Vec<u8>) -> Result<Vec<u8>, Malformed> {
+        let Some(answer) = &mut self.answer else {
+            self.received = self.received.saturating_add(bytes.len() as u64);
+            if !bytes.is_empty() {
+                encode(BINARY, bytes, None, outbox);
+            }
+            return Ok(Vec::new());
+        };
+        answer.push(bytes);
+        while let Some(head) = answer.poll_head()? {
+            if head.status == 101 || !head.is_interim() {
+                let (rest, early_frames) = (answer.rest().to_vec(), self.pass_head(head, outbox)?);
+                self.answer = None;
+                return self.handle_output(&rest, outbox).map(|_| early_frames);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn pass_head(
+        &mut self,
+        mut head: Response,
+        outbox: &mut Vec<u8>,
+    ) -> Result<Vec<u8>, Malformed> {
+        let mut early_frames = Vec::new();
+        match (head.status, &mut self.input) {
+            (101, Input::Early(frames)) => {
+                (early_frames, self.input) = (std::mem::take(frames), Input::Frames);
+                self.site.sanitize_upgrade(&mut head.headers);
+            }
+            (..200, _) => return Err(Malformed("its status does not fit the request")),
+            _ if head.headers.contains(STATE_HEADER) => {
+                return Err(Malformed("it has `Driftwood-State`, which is not for users"));
+            }
+            _ => self.site.sanitize_answer(&mut head),
+        }
+        // No browser would store it, and a script could read it.
+        head.headers.remove("set-cookie");
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let headers = head.headers.iter().map(|(name, value)| (name.into(), text(value))).collect();
+        let reason = text(head.reason.as_ref());
+        encode_json(&ToClient::Head { status: head.status, reason, headers }, None, outbox);
+        Ok(early_frames)
+    }
+
+    fn finish(&mut self, ending: Ending, stream: &mut Stream, outbox: &mut Vec<u8>) {
+        match ending {
+            Ending::Broken(Failure::AnchorLost) => self.close(SERVICE_RESTART, outbox),
+            Ending::Broken(Failure::Aborted)
+                if self.phase == Phase::Claiming && stream.is_cut() =>
+            {
+                let reason =
+                    "this connection is over, has a later socket, or cannot go on from there";
+                self.fail((POLICY_VIOLATION, StatusCode::CONFLICT, reason), outbox);
+            }
+            Ending::Broken(failure) => self.fail(explain(failure, stream), outbox),
+            Ending::Clean if self.answer.is_some() => {
+                stream.cut(Failure::PeerLost);
+                self.fail(explain(Failure::Aborted, stream), outbox);
+            }
+            Ending::Clean => {
+                if std::mem::replace(&mut self.phase, Phase::Ended) != Phase::Ended {
+                    encode_json(&ToClient::End, None, outbox);
+                }
+            }
+        }
+    }
+
+    fn fail(&mut self, error: (u16, StatusCode, &str), outbox: &mut Vec<u8>) {
+        self.phase = Phase::Closed;
+        outbox.extend(refusal(error));
+    }
+
+    fn close(&mut self, code: u16, outbox: &mut Vec<u8>) {
+        self.phase = Phase::Closed;
+        encode(CLOSE, &code.to_be_bytes(), None, outbox);
+    }
+}
+
+/// An `error`, and the socket's Close.
+pub fn refusal((code, status, message): (u16, StatusCode, &str)) -> Vec<u8> {
+    let (error, mut bytes) =
+        (ToClient::Error { status: status.as_u16(), code, message: message.into() }, Vec::new());
+    encode_json(&error, None, &mut bytes);
+    encode(CLOSE, &code.to_be_bytes(), None, &mut bytes);
+    bytes
+}

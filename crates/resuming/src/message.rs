@@ -1,0 +1,91 @@
+//! The text messages on a socket.
+
+use serde::{Deserialize, Serialize};
+
+/// The WebSocket subprotocol that marks a socket.
+pub const SUBPROTOCOL: &str = "driftwood.resume.1";
+/// The longest message that a client may send.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// How far a client may run ahead of the last `Ack`. So an anchor can always read on to the next `Confirm`.
+pub const INPUT_WINDOW_BYTES: usize = 256 << 10;
+/// A client confirms at least this often.
+pub const CONFIRM_BYTES: u64 = 32 << 10;
+
+/// From a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum FromClient {
+    /// The first message on each socket.
+    Open(Open),
+    /// It will never ask for the program's bytes before this offset again.
+    Confirm {
+        /// The offset.
+        received: u64,
+    },
+    /// Answered by `Pong`.
+    Ping,
+    /// It will not come back.
+    Bye,
+    /// From a later version.
+    #[serde(other)]
+    Unknown,
+}
+
+/// Begins a connection, or takes it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// Names the connection, and is its only credential beside the URL.
+    pub secret: String,
+    /// Higher each time.
+    pub attempt: u32,
+    /// Whether the client has never been accepted.
+    pub is_new: bool,
+    /// The offset of the client's first byte on this socket.
+    pub sent: u64,
+    /// The offset of the program's.
+    pub received: u64,
+    /// The same each time.
+    #[serde(flatten)]
+    pub request: Request,
+}
+
+/// What a client asks of the program. The path is that of the socket's URL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[allow(missing_docs, reason = "they are an HTTP request's")]
+pub struct Request {
+    pub method: String,
+    pub headers: Vec<(String, String)>,
+    pub body_bytes: u64,
+    pub websocket: bool,
+}
+
+impl Default for Request {
+    fn default() -> Self {
+        Self { method: "GET".into(), headers: Vec::new(), body_bytes: 0, websocket: false }
+    }
+}
+
+/// To a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum ToClient {
+    /// The connection is on this socket now, and will wait so long for the next.
+    Accepted { window_ms: u64 },
+    /// The answer's head, on every socket.
+    Head { status: u16, reason: String, headers: Vec<(String, String)> },
+    /// The client's bytes before this offset are in the journal.
+    Ack { sent: u64 },
+    /// The program has closed the connection, and all its bytes have been sent.
+    End,
+    /// The connection is over, with this HTTP status or WebSocket close code.
+    Error { status: u16, code: u16, message: String },
+    /// The anchor is draining.
+    Move,
+    /// The answer to `Ping`.
+    Pong,
+    /// From a later version.
+    #[serde(other)]
+    Unknown,
+}

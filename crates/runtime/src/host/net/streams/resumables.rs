@@ -1,0 +1,251 @@
+//! Connections of users who can resume. The guest sees one, however many streams carry it in turn.
+//!
+//! An anchor acknowledges such a stream's output only once the user has confirmed it, so the stream's sender
+//! holds all that the user may lack. When the stream is lost, the connection is [absent](Place::Absent)
+//! until a higher [`Claim`] to its name comes from any anchor, or its window has passed.
+//!
+//! Every stream counts from zero, and a claim says where it lies in the connection:
+//!
+//! ```text
+//!   input    │ the user's bytes from `input_from`, of which the first may be repeats
+//!   output   │ the answer's head │ the program's bytes from `output_from`
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::stream::{Claim, Failure, Receiver, ReceiverState, Sender};
+use driftwood_protocol::{Boot, Frame, Offset, StreamId};
+
+use super::{Key, MAX_STREAMS, Streams};
+use crate::format::{Malformed, convert, require, stored};
+use crate::host::Instant;
+use crate::host::net::dialogue::{Dialogue, final_head};
+use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place};
+
+type Name = [u8; 16];
+
+/// So many names are kept even after their window, for a claim that a paused anchor delivers late.
+const ENDED_MIN: usize = 256;
+const ENDED_MAX: usize = 16_384;
+/// Absent users make way while there is less room than this for other streams.
+const SPARE_STREAMS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Resumables {
+    pub open: BTreeMap<Key, Resumable>,
+    /// Oldest first.
+    pub ended: VecDeque<EndedName>,
+}
+
+pub(super) struct Resumable {
+    /// The latest that was granted.
+    claim: Claim,
+    /// The answer's head, which each anchor must check.
+    head: Vec<u8>,
+    has_whole_head: bool,
+    /// How many of the user's bytes have arrived, and how many of those will do so again.
+    input_bytes: u64,
+    repeated_bytes: u64,
+    /// Set when the guest's clock next moves, since it lags while the guest is blocked.
+    absent_since: Option<Instant>,
+}
+
+pub(super) struct EndedName {
+    name: Name,
+    window_ms: u64,
+    /// Set as `absent_since` is.
+    ended_at: Option<Instant>,
+}
+
+fn after(since: Instant, window_ms: u64) -> Instant {
+    since.saturating_add(window_ms.saturating_mul(1_000_000))
+}
+
+impl Resumables {
+    fn find(&self, name: Name) -> Option<Key> {
+        self.open.iter().find(|(_, it)| it.claim.name == name).map(|(key, _)| *key)
+    }
+
+    /// Whether `claim` is for a connection that the guest cannot have had.
+    pub fn is_first(&self, claim: Claim) -> bool {
+        let may_be_forgotten = claim.attempt > 1 && self.ended.len() >= ENDED_MAX;
+        (claim.is_new, claim.input_from, claim.output_from) == (true, 0, 0)
+            && !may_be_forgotten
+            && self.find(claim.name).is_none()
+            && self.ended.iter().all(|it| it.name != claim.name)
+    }
+
+    /// Returns how many of these next bytes the guest has been given before.
+    pub fn handle_input(&mut self, key: Key, count: usize) -> usize {
+        let Some(it) = self.open.get_mut(&key) else { return 0 };
+        let repeated = count.min(usize::try_from(it.repeated_bytes).unwrap_or(usize::MAX));
+        it.repeated_bytes -= repeated as u64;
+        it.input_bytes += (count - repeated) as u64;
+        repeated
+    }
+
+    /// The stream is being removed.
+    pub fn handle_end(&mut self, key: Key) {
+        if let Some(Resumable { claim: Claim { name, window_ms, .. }, .. }) = self.open.remove(&key)
+        {
+            self.ended.push_back(EndedName { name, window_ms, ended_at: None });
+            self.ended.drain(..self.ended.len().saturating_sub(ENDED_MAX));
+        }
+    }
+}
+
+impl Streams {
+    pub(super) fn admit_resumable(&mut self, id: StreamId, claim: Claim, request: &[u8]) {
+        if self.resumables.is_first(claim) {
+            let mut dialogue = Dialogue::new();
+            dialogue.handle_input(request);
+            let Some(key) = self.admit_connection(id, dialogue) else { return };
+            self.touch(key).receiver = restarted(request, false);
+            let (head, has_whole_head, input_bytes, repeated_bytes, absent_since) =
+                Default::default();
+            let new = Resumable {
+                claim,
+                head,
+                has_whole_head,
+                input_bytes,
+                repeated_bytes,
+                absent_since,
+            };
+            self.resumables.open.insert(key, new);
+        } else if self.resume(id, claim).is_none() {
+            return self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
+        }
+        // Any frame but a reset shows the anchor that the claim was granted, and the guest may say nothing.
+        self.final_frames.push_back((id, Frame::Ack(Offset(0))));
+    }
+
+    /// Moves a connection to the stream `id`, or else changes nothing.
+    fn resume(&mut self, id: StreamId, claim: Claim) -> Option<()> {
+        let key = self.resumables.find(claim.name)?;
+        let (stream, it) = (self.all.get_mut(&key)?, self.resumables.open.get_mut(&key)?);
+        let consumed = it.input_bytes.saturating_sub(stream.receiver.unread().len() as u64);
+        let is_stale = claim.attempt <= it.claim.attempt && !Safeguard::ClaimOrder.is_disabled();
+        if is_stale || !stream.may_resume() || claim.input_from > consumed {
+            return None;
+        }
+        let offset = claim.output_from.checked_sub(it.claim.output_from)?;
+        let offset = offset.checked_add(it.head.len() as u64)?;
+        let start = usize::try_from(offset.checked_sub(stream.sender.acknowledged().0)?).ok()?;
+        let mut sender = Sender::default();
+        sender.write(&it.head);
+        sender.write(stream.sender.kept().get(start..)?);
+        stream.sender.ending().into_iter().for_each(|ending| sender.end(ending));
+
+        stream.sender = sender;
+        stream.receiver = restarted(stream.receiver.unread(), stream.receiver.is_stopped());
+        (it.claim, it.absent_since) = (claim, None);
+        if !Safeguard::ResumedInput.is_disabled() {
+            it.repeated_bytes = it.input_bytes - claim.input_from;
+        }
+        if let Place::At(old) = std::mem::replace(&mut stream.place, Place::At(id)) {
+            self.placed.remove(&old);
+            self.touched.remove(&old);
+            self.final_frames.push_back((old, Frame::Reset(Failure::Aborted)));
+        }
+        self.placed.insert(id, key);
+        self.touched.insert(id);
+        Some(())
+    }
+
+    /// Whether the connection is to wait for its user, now that its stream has broken with `failure`.
+    pub(super) fn is_to_await_user(&self, key: Key, failure: Failure) -> bool {
+        matches!(failure, Failure::AnchorLost | Failure::Unknown)
+            && self.resumables.open.contains_key(&key)
+            && self.get(key).may_resume()
+    }
+
+    /// The guest has just written `bytes`.
+    pub(super) fn note_resumable_output(&mut self, key: Key, bytes: &[u8]) {
+        let Some(it) = self.resumables.open.get_mut(&key) else { return };
+        if !it.has_whole_head {
+            it.head.extend_from_slice(bytes);
+            let head = final_head(&it.head);
+            // The anchor refuses one that is malformed.
+            it.has_whole_head = head != Ok(None);
+            if let Ok(Some((_, length))) = head {
+                it.head = it.head[..length].to_vec();
+            }
+        }
+        let stream = self.get(key);
+        if matches!(stream.place, Place::Absent) && stream.sender.kept_bytes() > ABSENT_BUFFER_BYTES
+        {
+            self.give_up_on_user(key);
+        }
+    }
+
+    /// Called before a stream is added.
+    pub(super) fn make_way(&mut self) {
+        if self.all.len() + SPARE_STREAMS >= MAX_STREAMS {
+            let oldest = self.absent().map(|(key, _)| key).next();
+            oldest.into_iter().for_each(|key| self.give_up_on_user(key));
+        }
+    }
+
+    /// The guest's clock has moved.
+    pub fn expire_resumables(&mut self, now: Instant) {
+        let Resumables { open, ended } = &mut self.resumables;
+        let undated = ended.iter_mut().rev().take_while(|it| it.ended_at.is_none());
+        undated.for_each(|it| it.ended_at = Some(now));
+        let is_old =
+            |it: &mut EndedName| it.ended_at.is_some_and(|at| after(at, it.window_ms) <= now);
+        while ended.len() > ENDED_MIN && ended.pop_front_if(is_old).is_some() {}
+
+        let mut expired = Vec::new();
+        for (key, it) in
+            open.iter_mut().filter(|(key, _)| matches!(self.all[key].place, Place::Absent))
+        {
+            if after(*it.absent_since.get_or_insert(now), it.claim.window_ms) <= now {
+                expired.push(*key);
+            }
+        }
+        expired.into_iter().for_each(|key| self.give_up_on_user(key));
+    }
+
+    /// When the guest's clock must move next, for the sake of an absent user.
+    pub fn absence_deadline(&self, now: Instant) -> Option<Instant> {
+        let deadline =
+            |it: &Resumable| it.absent_since.map_or(now, |at| after(at, it.claim.window_ms));
+        self.absent().map(|(_, it)| deadline(it)).min()
+    }
+
+    pub fn has_absent_users(&self) -> bool {
+        self.absent().next().is_some()
+    }
+
+    fn absent(&self) -> impl Iterator<Item = (Key, &Resumable)> {
+        let open = self.resumables.open.iter().map(|(key, it)| (*key, it));
+        open.filter(|(key, _)| matches!(self.get(*key).place, Place::Absent))
+    }
+
+    fn give_up_on_user(&mut self, key: Key) {
+        let stream = self.touch(key);
+        stream.place = Place::Dead { anchor: Boot::default(), failure: Failure::PeerLost };
+        stream.sender.handle_stop();
+        self.collect(key);
+    }
+
+    pub(super) fn check_resumables(&self) -> Result<(), Malformed> {
+        let have_streams = self.resumables.open.keys().all(|key| self.all.contains_key(key));
+        require(have_streams, "a resuming user has no stream")
+    }
+}
+
+/// The receiver of a new stream, which begins with what the guest has yet to read.
+fn restarted(unread: &[u8], stopped: bool) -> Receiver {
+    let (received, unread) = (Default::default(), Bytes::copy_from_slice(unread));
+    Receiver::restore(ReceiverState { received, unread, ending: None, stopped })
+}
+
+convert!(struct Claim as stored::Claim { name, attempt, is_new, input_from, output_from, window_ms });
+convert!(struct Resumables as stored::Resumables { open, ended });
+convert!(struct Resumable as stored::ResumableUser {
+    claim, head, has_whole_head, input_bytes, repeated_bytes, absent_since,
+});
+convert!(struct EndedName as stored::EndedName { name, window_ms, ended_at });
