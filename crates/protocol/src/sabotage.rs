@@ -27,6 +27,8 @@ pub enum Safeguard {
     RetirementRelay,
     /// A new link carries nothing of a program's until the executor's log has taken another entry.
     LinkGate,
+    /// An `Attach` tells the anchor which URLs have been revoked.
+    AccessInAttach,
     /// An anchor forgets a program only once every link has echoed a later round.
     ForgettingBarrier,
     /// An anchor numbers a program's users above all that it has forgotten.

@@ -538,6 +538,9 @@ async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
     if let Some(key) = records.chain(cluster.objects.keys("programs")).next() {
         return Err(format!("`{key}` outlives its program"));
     }
+    if cluster.anchors_records() > 0 {
+        return Err("an anchor's record outlives its program".into());
+    }
     let nodes = operator.retry("list nodes", async |leader| leader.nodes().await).await;
     let living =
         nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);

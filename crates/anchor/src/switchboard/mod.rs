@@ -21,6 +21,7 @@ use std::time::Duration;
 use attach::Terms;
 use driftwood_protocol::control::UrlId;
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Frame, ProgramId, Serial};
 pub use handover::SavedSwitchboard;
@@ -228,7 +229,9 @@ impl Switchboard {
             }
             ToAnchor::Attach { program, epoch, app, max_delay_ms, resume_ms, access, holdings } => {
                 self.record(program);
-                self.set_access(program, access);
+                if !Safeguard::AccessInAttach.is_disabled() {
+                    self.set_access(program, access);
+                }
                 let period = period_within(Duration::from_millis(max_delay_ms));
                 self.attach(link, program, epoch, Terms { app, period, resume_ms }, &holdings);
             }

@@ -23,6 +23,12 @@ impl Cluster {
         self.on(host, |computer| computer.replace.notify_waiters());
     }
 
+    /// How many records of programs all anchors have between them.
+    pub fn anchors_records(&self) -> usize {
+        let machines = self.machines.lock();
+        machines.values().filter_map(|it| Some(it.anchor.as_ref()?.read().known_programs)).sum()
+    }
+
     pub(super) async fn run_anchor(&self, host: Host, terminate: CancellationToken) {
         let boot = Boot(chance::bits());
         self.history().handle_anchor_started(world::current(), boot);
@@ -47,6 +53,7 @@ impl Cluster {
             Membership { cluster: Default::default(), name, rack: rack(host), controllers };
         let mut anchor = make(Anchor::on);
         loop {
+            self.on(host, |computer| computer.anchor = Some(anchor.monitor()));
             let old = anchor.handover();
             let served = anchor.serve(membership.clone(), terminate.cancelled());
             anchor = tokio::select! {

@@ -66,6 +66,7 @@ struct Computer {
     cache: Option<Cache>,
     controller: Option<Handle>,
     executor: Option<Monitor>,
+    anchor: Option<driftwood_anchor::Monitor>,
     workers: Workers,
 }
 
@@ -207,7 +208,7 @@ impl Cluster {
         self.catalog.handle_death(bookie_address(host));
         self.on(host, |computer| {
             computer.down_until = computer.down_until.max(until);
-            (computer.controller, computer.executor) = (None, None);
+            (computer.controller, computer.executor, computer.anchor) = (None, None, None);
             computer.process.take()
         })
     }

@@ -1,4 +1,5 @@
 mod finding;
+mod model;
 
 use bytes::Bytes;
 use driftwood_protocol::inquiry::Fate;
