@@ -249,3 +249,60 @@ convert!(struct Resumable as stored::ResumableUser {
     claim, head, has_whole_head, input_bytes, repeated_bytes, absent_since,
 });
 convert!(struct EndedName as stored::EndedName { name, window_ms, ended_at });
+
+#[cfg(test)]
+mod tests {
+    use super::super::Arrival;
+    use super::*;
+
+    /// A user connects, and is accepted if there is room.
+    fn connect(streams: &mut Streams, serial: u64, name: u64) -> Option<Key> {
+        let name = u128::from(name).to_le_bytes();
+        let claim = Claim { name, attempt: 2, is_new: true, window_ms: 1_000, ..Claim::default() };
+        streams
+            .apply(Arrival::Resumable { anchor: Boot(1), serial, claim, request: b"GET" })
+            .unwrap();
+        streams.accept()
+    }
+
+    fn lose_socket(streams: &mut Streams, key: Key) {
+        streams.apply(Arrival::Reset(key, Failure::AnchorLost)).unwrap();
+    }
+
+    #[test]
+    fn a_guest_never_waits_for_an_absent_user_and_gets_an_error_once_too_much_is_kept() {
+        let mut streams = Streams::default();
+        let (key, mut written) = (connect(&mut streams, 1, 1).unwrap(), 0);
+        lose_socket(&mut streams, key);
+        while let Ok(room) = streams.get(key).room() {
+            streams.write(key, &vec![0; room]);
+            written += room;
+        }
+        assert!((ABSENT_BUFFER_BYTES..ABSENT_BUFFER_BYTES * 9 / 8).contains(&written));
+        assert!(streams.get(key).ending().is_some() && streams.get(key).sender.kept_bytes() == 0);
+    }
+
+    #[test]
+    fn answers_that_wait_for_absent_users_keep_nobody_out() {
+        let mut streams = Streams::default();
+        for user in 1..4 * MAX_STREAMS as u64 {
+            let key = connect(&mut streams, user, user).unwrap();
+            lose_socket(&mut streams, key);
+            streams.close(key);
+        }
+        assert!(streams.absent().count() > MAX_STREAMS / 2);
+    }
+
+    #[test]
+    fn no_request_is_delivered_twice_in_its_window_however_many_follow_and_names_then_go() {
+        let (mut streams, many) = (Streams::default(), ENDED_MAX as u64 + 10);
+        for user in 1..many {
+            let key = connect(&mut streams, 2 * user, user);
+            key.into_iter().for_each(|key| streams.forget(key, Frame::Release));
+            assert_eq!(connect(&mut streams, 2 * user + 1, 1), None);
+        }
+        [0, 1_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
+        assert_eq!(streams.resumables.ended.len(), ENDED_MIN);
+        assert!(connect(&mut streams, 2 * many, many).is_some());
+    }
+}
