@@ -198,20 +198,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let has_lost_disk = match scenario {
         Scenario::Resuming => unreachable!("another has been drawn in its place"),
         Scenario::Random => random_faults(&operator, None).await,
-        Scenario::Replacements => {
-            let (cluster, faults) = (&operator.cluster, random_faults(&operator, None));
-            let replacements = async {
-                loop {
-                    sleep(chance::millis(0..400)).await;
-                    cluster.replace_anchor(chance::pick(&cluster.all(Host::Anchor)));
-                }
-            };
-            tokio::select! {
-                biased;
-                has_lost_disk = faults => has_lost_disk,
-                never = replacements => never,
-            }
-        }
+        Scenario::Replacements => replace_amid_faults(&operator).await,
         Scenario::RandomOf(fault) => random_faults(&operator, Some(fault)).await,
         Scenario::Sustained(fault) => {
             sustained_fault(&operator, fault).await;
@@ -279,6 +266,21 @@ pub async fn play(scenario: Option<Scenario>) {
         }
     };
     recover(&operator, has_lost_disk).await;
+}
+
+async fn replace_amid_faults(operator: &Operator) -> bool {
+    let (cluster, faults) = (&operator.cluster, random_faults(operator, None));
+    let replacements = async {
+        loop {
+            sleep(chance::millis(0..400)).await;
+            cluster.replace_anchor(chance::pick(&cluster.all(Host::Anchor)));
+        }
+    };
+    tokio::select! {
+        biased;
+        has_lost_disk = faults => has_lost_disk,
+        never = replacements => never,
+    }
 }
 
 /// Returns whether a disk was lost.
