@@ -75,15 +75,17 @@ impl Outgoing {
             _ => return Err(Malformed("the request is incomplete").into()),
         };
         let in_isolation = self.scan.needs_isolation(&head.method, &bytes);
+        let dialect = self.resume.filter(|it| resuming::asks_for_resumable(*it, &head, &bytes));
         let info = RequestInfo {
             for_head: self.asks_for_head,
             with_body: !bytes.is_empty(),
             in_http_1_0: self.in_http_1_0,
             in_isolation,
-            is_resumable: self
-                .resume
-                .is_some_and(|it| resuming::asks_for_resumable(it, &head, &bytes)),
+            is_resumable: dialect.is_some(),
         };
+        if let Some(dialect) = dialect {
+            resuming::decline_compression(dialect, &mut head);
+        }
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
         if headers.contains("content-length") || headers.contains("transfer-encoding") {

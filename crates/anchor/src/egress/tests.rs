@@ -4,7 +4,7 @@ use driftwood_http::{
     HEAD_BYTES_MAX, Malformed, Notice, Outcome, REQUEST_BYTES_MAX, Request, Response,
 };
 use driftwood_protocol::control::{Binding, BoundSecret, Secret};
-use driftwood_protocol::{EgressRule, Retry};
+use driftwood_protocol::{EgressRule, Resume, Retry};
 use proptest::prelude::*;
 
 use driftwood_http::ResponseReader;
@@ -20,6 +20,7 @@ fn prepare<'a>(
     let headers = BTreeMap::from([(header.0.into(), header.1.into())]);
     let rule = EgressRule {
         retry: Retry::Never,
+        resume: Some(Resume::OpenaiResponses),
         headers,
         ..EgressRule::new("https://api.test".parse().unwrap())
     };
@@ -53,6 +54,18 @@ fn the_rule_decides_the_host_and_the_credentials_whatever_the_guest_wrote() {
 fn a_guest_keeps_its_own_idempotency_key() {
     let sent = prepare(BEARER, [&b"GET / HTTP/1.1\r\nidempotency-key: mine\r\n\r\n"[..]]).unwrap();
     assert!(sent.contains("mine") && !sent.contains("key-1"), "{sent}");
+}
+
+#[test]
+fn only_an_answer_that_could_be_taken_up_again_is_asked_for_uncompressed() {
+    for (body, coding) in [(r#"{"background": true}"#, "identity"), ("{}", "gzip")] {
+        let bytes = body.len();
+        let written = format!(
+            "POST /responses HTTP/1.1\r\nAccept-Encoding: gzip\r\nContent-Length: {bytes}\r\n\r\n{body}"
+        );
+        let sent = prepare(BEARER, [written.as_bytes()]).unwrap();
+        assert!(sent.contains(&format!("Accept-Encoding: {coding}\r\n")), "{sent}");
+    }
 }
 
 #[test]

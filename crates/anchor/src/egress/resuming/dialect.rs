@@ -27,17 +27,26 @@ const NOT_REPEATED: [&str; 7] = [
 pub enum Meaning {
     /// It is no part of the answer, so it may be lost or come twice.
     SignOfLife,
-    /// The provider can go on after it.
-    Named { event: String, answer: Option<String>, is_last: bool },
-    /// It is part of the answer, and has no name to go on from.
-    Unnamed,
+    Part(Part),
     /// `[DONE]`.
     Done,
 }
 
-/// How the first event of a new stream relates to the last of the one before.
+/// As much as an event of the answer says of itself.
+#[derive(Default, PartialEq, Eq)]
+pub struct Part {
+    /// The name by which the provider can go on after it.
+    pub name: Option<String>,
+    pub answer: Option<String>,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+/// How an event at the start of a new stream relates to the last of the one before.
 pub enum Succession {
     Follows,
+    /// Only a later event can tell.
+    Unknown,
     Repeats,
     Strays,
 }
@@ -73,6 +82,15 @@ pub fn asks_for_resumable(dialect: Resume, request: &Request, body: &[u8]) -> bo
     let is_in_background =
         || serde_json::from_slice(body).is_ok_and(|it: Options| it.background == Some(true));
     is_call(dialect, request) && (dialect == Resume::LastEventId || is_in_background())
+}
+
+/// Every SDK accepts compression unasked, and a compressed answer cannot be cut into events.
+pub fn decline_compression(dialect: Resume, Request { headers, .. }: &mut Request) {
+    let is_for_events =
+        dialect != Resume::LastEventId || headers.lists("accept", "text/event-stream");
+    if is_for_events && headers.contains("accept-encoding") {
+        headers.set("Accept-Encoding", "identity");
+    }
 }
 
 fn is_call(dialect: Resume, request: &Request) -> bool {
@@ -133,10 +151,6 @@ pub fn marks_its_end(dialect: Resume) -> bool {
     dialect != Resume::LastEventId
 }
 
-pub fn names_every_event(dialect: Resume) -> bool {
-    dialect == Resume::OpenaiResponses
-}
-
 pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
     let meaning = match (dialect, sse::data(event)) {
         (Resume::LastEventId, data) => match sse::values(event, "id").last() {
@@ -148,14 +162,14 @@ pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
         (Resume::OpenaiResponses, Some(data)) => of_openai(&data),
         (Resume::GeminiInteractions, Some(data)) => of_gemini(&data),
     };
-    meaning.unwrap_or(Meaning::Unnamed)
+    meaning.unwrap_or(Meaning::Part(Part::default()))
 }
 
 /// Such an answer has no id of its own, and is known by that of its first event.
 fn of_id(id: &[u8]) -> Option<Meaning> {
     let id =
         str::from_utf8(id).ok().filter(|id| !id.is_empty() && !id.contains(char::is_control))?;
-    Some(Meaning::Named { event: id.into(), answer: Some(id.into()), is_last: false })
+    Some(Meaning::Part(Part { name: Some(id.into()), answer: Some(id.into()), ..Part::default() }))
 }
 
 fn of_openai(data: &[u8]) -> Option<Meaning> {
@@ -166,35 +180,36 @@ fn of_openai(data: &[u8]) -> Option<Meaning> {
     }
     let kind = kind.strip_prefix("response.").unwrap_or(&kind);
     let is_last = matches!(kind, "completed" | "failed" | "incomplete" | "cancelled" | "error");
-    let answer = response.and_then(|it| it.id);
-    Some(Meaning::Named { event: sequence_number?.to_string(), answer, is_last })
+    let (name, answer) = (Some(sequence_number?.to_string()), response.and_then(|it| it.id));
+    Some(Meaning::Part(Part { name, answer, is_first: kind == "created", is_last }))
 }
 
 fn of_gemini(data: &[u8]) -> Option<Meaning> {
     let GeminiEvent { event_type, event_id, interaction } = serde_json::from_slice(data).ok()?;
     let is_last = event_type.starts_with("interaction.complete") || event_type == "error";
-    let event = event_id.filter(|id| !id.is_empty())?;
-    Some(Meaning::Named { event, answer: interaction.and_then(|it| it.id), is_last })
+    let is_first = matches!(&*event_type, "interaction.created" | "interaction.start");
+    let (name, answer) = (event_id.filter(|id| !id.is_empty()), interaction.and_then(|it| it.id));
+    Some(Meaning::Part(Part { name, answer, is_first, is_last }))
 }
 
-pub fn succession(
-    dialect: Resume,
-    (id, cursor): (&str, &str),
-    (answer, event): (&Option<String>, &str),
-) -> Succession {
-    match dialect {
-        Resume::OpenaiResponses => match (cursor.parse::<u64>(), event.parse::<u64>()) {
-            _ if answer.as_ref().is_some_and(|answer| answer != id) => Succession::Strays,
-            (Ok(cursor), Ok(event)) if event <= cursor => Succession::Repeats,
-            (Ok(cursor), Ok(event)) if event - 1 == cursor => Succession::Follows,
-            _ => Succession::Strays,
-        },
-        Resume::GeminiInteractions if answer.as_ref().is_some_and(|answer| answer != id) => {
+pub fn succession(dialect: Resume, id: &str, cursor: &str, part: &Part) -> Succession {
+    let is_of_another = part.answer.as_ref().is_some_and(|answer| answer != id);
+    match (dialect, part.name.as_deref()) {
+        (Resume::OpenaiResponses | Resume::GeminiInteractions, _) if is_of_another => {
             Succession::Strays
         }
+        (Resume::OpenaiResponses, name) => {
+            match (cursor.parse::<u64>(), name.unwrap_or_default().parse::<u64>()) {
+                (Ok(cursor), Ok(number)) if number <= cursor => Succession::Repeats,
+                (Ok(cursor), Ok(number)) if number - 1 == cursor => Succession::Follows,
+                _ => Succession::Strays,
+            }
+        }
         // The server has ignored the header, and begun again. That may be another answer.
-        Resume::LastEventId if event == id => Succession::Strays,
-        _ if event == cursor => Succession::Repeats,
-        _ => Succession::Follows,
+        (Resume::LastEventId, Some(name)) if name == id => Succession::Strays,
+        (_, Some(name)) if name == cursor => Succession::Repeats,
+        _ if part.is_first => Succession::Strays,
+        (_, Some(_)) => Succession::Follows,
+        (_, None) => Succession::Unknown,
     }
 }

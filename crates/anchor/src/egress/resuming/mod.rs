@@ -13,8 +13,8 @@ use driftwood_protocol::Resume;
 use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
 use serde::{Deserialize, Serialize};
 
-use self::dialect::{Meaning, Succession};
-pub use self::dialect::{asks_for_resumable, redirect};
+use self::dialect::{Meaning, Part, Succession};
+pub use self::dialect::{asks_for_resumable, decline_compression, redirect};
 use self::sse::Splitter;
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
@@ -38,6 +38,8 @@ pub struct Events {
     is_past_cursor: bool,
     /// Whether this stream has brought an event of the answer, and not only signs of life.
     has_advanced: bool,
+    /// No event has shown yet that this stream goes on where the last one stopped.
+    is_at_seam: bool,
 }
 
 /// The provider's name for an event, and how far the answer has come with it.
@@ -113,13 +115,21 @@ impl Events {
             cursor: None,
             is_past_cursor: false,
             has_advanced: false,
+            is_at_seam: false,
         }
     }
 
     /// For the rest of one.
     pub fn resume(dialect: Resume, id: String, cursor: Cursor) -> Self {
         let (id, cursor) = (Some(id), Some(cursor));
-        Self { head: None, id, is_id_told: true, cursor, ..Self::begin(dialect, Vec::new()) }
+        Self {
+            head: None,
+            id,
+            is_id_told: true,
+            cursor,
+            is_at_seam: true,
+            ..Self::begin(dialect, Vec::new())
+        }
     }
 
     pub fn has_advanced(&self) -> bool {
@@ -147,14 +157,14 @@ impl Events {
         while let Some(event) = splitter.poll_event() {
             let meaning = match event.is_whole {
                 true => dialect::meaning(self.dialect, event.bytes),
-                false => Meaning::Unnamed,
+                false => Meaning::Part(Part::default()),
             };
             self.handle_event(meaning, event.bytes)?;
         }
         let is_last = has_ended && !self.expects_more();
         let is_too_long = !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX;
         if is_too_long || is_last && splitter.held_bytes() > 0 {
-            self.handle_event(Meaning::Unnamed, splitter.take_unfinished())?;
+            self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
         }
         self.splitter = splitter;
         if is_last || self.head.is_none() || self.has_advanced {
@@ -172,38 +182,46 @@ impl Events {
     }
 
     fn handle_event(&mut self, meaning: Meaning, bytes: &[u8]) -> Result<(), Break> {
-        let seam = self.cursor.as_ref().filter(|_| !self.has_advanced);
-        match (seam, &meaning) {
-            (None, _) | (_, Meaning::SignOfLife) => {}
-            (Some(cursor), Meaning::Done) if cursor.stage == Stage::Finished => {}
-            (Some(cursor), Meaning::Named { event, answer, .. }) => {
-                let id = self.id.as_deref().unwrap_or_default();
-                match dialect::succession(self.dialect, (id, &cursor.event), (answer, event)) {
-                    Succession::Follows => {}
-                    Succession::Repeats => return Ok(()),
-                    Succession::Strays => return Err(Break::Splice),
-                }
-            }
-            (Some(_), Meaning::Unnamed) if !dialect::names_every_event(self.dialect) => {}
-            (Some(_), Meaning::Done | Meaning::Unnamed) => return Err(Break::Splice),
+        match self.succession(&meaning) {
+            Succession::Follows => self.is_at_seam = false,
+            Succession::Unknown => {}
+            Succession::Repeats if !self.is_past_cursor => return Ok(()),
+            // If this is a repeat, so was the event without a name that came before it.
+            Succession::Repeats | Succession::Strays => return Err(Break::Splice),
         }
         self.ready.extend_from_slice(bytes);
         self.has_advanced |= meaning != Meaning::SignOfLife;
         match meaning {
             Meaning::SignOfLife => {}
-            Meaning::Unnamed => self.is_past_cursor = true,
             Meaning::Done => self.cursor.iter_mut().for_each(|it| it.stage = Stage::Done),
-            Meaning::Named { event, answer, is_last } => {
+            Meaning::Part(Part { name, answer, is_last, .. }) => {
                 if self.id.is_none() {
                     self.id = answer.filter(|id| id.len() <= LABEL_BYTES_MAX);
                 }
-                let is_ambiguous = self.cursor.as_ref().is_some_and(|it| it.event == event);
-                self.is_past_cursor = is_ambiguous || event.len() >= LABEL_BYTES_MAX;
-                let stage = if is_last { Stage::Finished } else { Stage::Running };
-                self.cursor = Some(Cursor { stage, event });
+                self.is_past_cursor = name.as_ref().is_none_or(|name| {
+                    let is_ambiguous = self.cursor.as_ref().is_some_and(|it| it.event == *name);
+                    is_ambiguous || name.len() >= LABEL_BYTES_MAX
+                });
+                if let Some(event) = name {
+                    let stage = if is_last { Stage::Finished } else { Stage::Running };
+                    self.cursor = Some(Cursor { stage, event });
+                }
             }
         }
         Ok(())
+    }
+
+    fn succession(&self, meaning: &Meaning) -> Succession {
+        let seam = self.id.as_ref().zip(self.cursor.as_ref()).filter(|_| self.is_at_seam);
+        let Some((id, cursor)) = seam else { return Succession::Follows };
+        match meaning {
+            Meaning::Part(part) => dialect::succession(self.dialect, id, &cursor.event, part),
+            Meaning::Done if cursor.stage == Stage::Running && !self.is_past_cursor => {
+                Succession::Strays
+            }
+            Meaning::Done => Succession::Follows,
+            Meaning::SignOfLife => Succession::Unknown,
+        }
     }
 
     fn write_piece(&mut self, is_last: bool, out: &mut Vec<u8>) {

@@ -4,6 +4,9 @@ use proptest::prelude::*;
 
 use super::*;
 
+const GEMINI_START: &str =
+    "data: {\"event_type\":\"interaction.created\",\"interaction\":{\"id\":\"r1\"}}\n\n";
+
 /// What a program's host makes of the pieces.
 #[derive(Debug, Default)]
 struct Seen {
@@ -65,7 +68,13 @@ fn openai(kind: &str, number: usize) -> String {
 }
 
 fn event(dialect: Resume, number: usize, is_last: bool) -> String {
-    let kind = if is_last { "completed" } else { "created" };
+    let kind = if is_last {
+        "completed"
+    } else if number == 0 {
+        "created"
+    } else {
+        "in_progress"
+    };
     match dialect {
         OpenaiResponses => openai(kind, number),
         GeminiInteractions => format!(
@@ -115,19 +124,33 @@ fn a_provider_that_goes_on_elsewhere_is_not_passed_on() {
     let start = openai("created", 0) + &openai("delta", 1);
     let ids = "id: 0\ndata: a\n\nid: 1\ndata: b\n\n";
     let first = event(GeminiInteractions, 0, false);
+    let both = first.clone() + &event(GeminiInteractions, 1, false);
     for (dialect, start, stray) in [
         (OpenaiResponses, &*start, openai("delta", 3)),
         (OpenaiResponses, &start, openai("created", 0).replace("r1", "r2")),
         (OpenaiResponses, &start, "data: [DONE]\n\n".into()),
         (OpenaiResponses, &start, "data: what\n\n".into()),
         (GeminiInteractions, &first, event(GeminiInteractions, 1, true).replace("r1", "r2")),
+        (GeminiInteractions, &both, both.clone()),
+        (GeminiInteractions, &both, GEMINI_START.into()),
         (LastEventId, ids, ids.into()),
+        (LastEventId, ids, format!("data: hello\n\n{ids}")),
+        (LastEventId, ids, "data: again\n\nid: 1\ndata: b\n\n".into()),
     ] {
         let mut seen = Seen::after(dialect, start);
         let mut events = seen.resume(dialect).unwrap();
         assert_eq!(seen.feed(&mut events, stray.as_bytes(), true), Err(Break::Splice), "{stray}");
         assert_eq!((&*seen.text(), seen.is_whole), (start, false));
     }
+}
+
+#[test]
+fn an_interaction_goes_on_though_its_first_and_last_events_have_no_names() {
+    let start = GEMINI_START.to_owned() + "data: {\"event_type\":\"delta\",\"event_id\":\"1\"}\n\n";
+    let rest = GEMINI_START.replace("created", "completed") + "data: [DONE]\n\n";
+    let mut seen = Seen::after(GeminiInteractions, &start);
+    seen.feed(&mut seen.resume(GeminiInteractions).unwrap(), rest.as_bytes(), true).unwrap();
+    assert_eq!((seen.text(), seen.is_whole), (start + &rest, true));
 }
 
 #[test]
