@@ -10,9 +10,9 @@ use super::world::*;
 use crate::cluster::{Command, DisconnectReason, TICK};
 use crate::view::{Drain, ProgramState, Retry};
 
-const NODES: [&str; 7] = ["e0", "e1", "e2", "e3", "e4", "a0", "a1"];
+pub const NODES: [&str; 7] = ["e0", "e1", "e2", "e3", "e4", "a0", "a1"];
 
-fn disturb_node(world: &mut World, name: &str, rng: &mut StdRng) {
+pub fn disturb_node(world: &mut World, name: &str, rng: &mut StdRng) {
     let Some(node) = world.nodes.get_mut(name).filter(|node| !node.is_evicted) else {
         return world.boot(name, &format!("r{}", rng.random_range(0..3)));
     };
@@ -35,7 +35,7 @@ fn disturb_node(world: &mut World, name: &str, rng: &mut StdRng) {
     }
 }
 
-fn disturb_program(world: &mut World, name: String, rng: &mut StdRng) {
+pub fn disturb_program(world: &mut World, name: String, rng: &mut StdRng) {
     let owner = world.cluster.inspect(&name).ok().and_then(|it| it.program.executor);
     let can_report =
         owner.and_then(|it| world.nodes.get(&it)).is_some_and(|it| it.session.is_some());
@@ -51,7 +51,7 @@ fn disturb_program(world: &mut World, name: String, rng: &mut StdRng) {
     world.ask(command);
 }
 
-fn calm(world: &mut World) {
+pub fn calm(world: &mut World) {
     (world.is_metadata_down, world.is_journal_down) = (false, false);
     for _ in 0..3 {
         world.pass(secs(3));

@@ -70,6 +70,8 @@ pub fn derived(cluster: &mut Cluster) -> Vec<String> {
     let rest = (
         fleet.names(),
         fleet.next_id(),
+        Vec::from_iter(fleet.timers()),
+        fleet.unassigned(),
         apps.modules(),
         apps.deployed(),
         accesses.wanted(),

@@ -17,6 +17,7 @@ mod holds;
 mod housekeeping;
 mod hung_disks;
 mod keys;
+mod laggards;
 mod leadership;
 mod long_sleep;
 mod memory;
