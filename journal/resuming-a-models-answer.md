@@ -60,7 +60,7 @@ went from 2 s to 1.5 s.
 
 - None of this has met a real provider. The formats are from the SDKs (openai 3.80, google-genai 3.12) and the providers' documents, and the fake model follows the same.
   If OpenAI's numbers have gaps of their own, a break at one ends the answer with an error.
-- A compressed answer is passed on as it is, and cannot be taken up. Inflating it needs a decoder whose state an anchor can hand to its successor.
+- An answer that is compressed [though the anchor declined that](review-of-sleepers-followers-and-answers.md) is passed on as it is, and cannot be taken up. Inflating it needs a decoder whose state an anchor can hand to its successor.
 - A move from a slow or draining anchor can meet a provider that refuses to go on, and so break an answer that would have finished. Keeping the old stream until
   the new one has answered would close that, at the price of two streams for one answer.
 - The cancellation is sent once. One that is lost costs tokens, and no right answer.
