@@ -140,7 +140,10 @@ impl Cluster {
         self.outputs.push_back(Output::Seal(boot));
         let event =
             self.events.handle_eviction(executor, cause, self.detector.heard_at(boot), self.now);
-        self.fleet.each(executor.owned()).for_each(|it| self.policies.victims.handle_eviction(it));
+        for program in self.fleet.each(executor.owned()) {
+            let was_asked_for = self.policies.wakes.was_asked_for(program.id());
+            self.policies.victims.handle_eviction(program, was_asked_for);
+        }
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);
         self.fleet.handle_eviction(boot, cause, event);

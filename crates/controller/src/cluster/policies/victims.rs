@@ -30,10 +30,10 @@ pub struct Victims {
 impl Victims {
     /// Its owner is being evicted. A new leader does not know which programs are awake, and goes by the
     /// anchors, which ask at once for each that has a connection.
-    pub fn handle_eviction(&mut self, program: &Program) {
-        self.awaited.extend(
-            matches!(program.activity, Activity::Running | Activity::NotLive).then(|| program.id()),
-        );
+    pub fn handle_eviction(&mut self, program: &Program, was_just_asked_for: bool) {
+        if was_just_asked_for || matches!(program.activity, Activity::Running | Activity::NotLive) {
+            self.awaited.insert(program.id());
+        }
     }
 
     /// Peers wait for this program of an evicted executor.

@@ -49,10 +49,11 @@ fn when_a_rack_is_lost_with_the_leader_awaited_programs_go_first_and_restating_c
     world.nodes.values_mut().for_each(|it| it.received.clear());
     world.is_journal_down = true;
     world.elect();
+    let victims = world.cluster.fleet.duties(world.nodes["e4"].hello.boot, Executor::owned);
+    world.cluster.handle_demand(&victims[997..998]);
     world.pass(3 * TICK);
 
     assert_eq!(world.evictions().len(), 2);
-    let victims = world.cluster.fleet.duties(world.nodes["e4"].hello.boot, Executor::owned);
     let assigned = |world: &World| -> Vec<ProgramId> {
         orders(world)
             .filter_map(|it| if let Order::Assign(it) = it { Some(it.spec.id) } else { None })
@@ -62,6 +63,7 @@ fn when_a_rack_is_lost_with_the_leader_awaited_programs_go_first_and_restating_c
     world.is_journal_down = false;
     world.run_until_idle();
     assert!(assigned(&world).contains(&victims[999]) && !assigned(&world).contains(&victims[998]));
+    assert!(assigned(&world).contains(&victims[997]), "it was asked for before the verdict");
     world.cluster.handle_demand(&victims[998..]);
     world.run_until_idle();
     assert!(assigned(&world).contains(&victims[998]) && assigned(&world).len() < 300);
