@@ -60,11 +60,7 @@ async def talk(socket):
     sockets.add(socket)
     try:
         async for message in socket:
-            event = json.loads(message)
-            if event.get("kind") == "ping":
-                await socket.send(json.dumps({"kind": "pong"}))
-            else:
-                await questions.put(event["text"])
+            await questions.put(json.loads(message)["text"])
     finally:
         sockets.remove(socket)
 

@@ -54,8 +54,7 @@ serve({
     sockets.add(socket);
     socket.onclose = () => sockets.delete(socket);
     socket.onmessage = ({ data }) => {
-      const { kind, text } = JSON.parse(data);
-      if (kind === "ping") return socket.send(JSON.stringify({ kind: "pong" }));
+      const { text } = JSON.parse(data);
       openTurns++;
       lastTurn = lastTurn
         .then(() => answer(text))

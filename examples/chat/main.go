@@ -43,10 +43,6 @@ func main() {
 				log.Print("a user left: ", err)
 				return
 			}
-			if question.Kind == "ping" {
-				send(socket, event{Kind: "pong"})
-				continue
-			}
 			questions <- question.Text
 		}
 	})

@@ -10,7 +10,7 @@ import (
 
 // An event is one message on the WebSocket.
 type event struct {
-	Kind string `json:"kind"` // "user", "text", "tool", "error" or "done"; and for the page's heartbeat, "ping" or "pong"
+	Kind string `json:"kind"` // "user", "text", "tool", "error" or "done"
 	Text string `json:"text"`
 }
 

@@ -1,24 +1,27 @@
-//! `make demo`: the chat example loses its executor mid-sentence, and finishes the sentence.
+//! `make demo`: the chat example loses its executor and then its anchor mid-sentence, and finishes the story.
 
 use std::io::{IsTerminal, Write, stdin, stdout};
-use std::net::TcpStream;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio_tungstenite::tungstenite::stream::MaybeTlsStream;
-use tokio_tungstenite::tungstenite::{self, Message, WebSocket};
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+use tokio_tungstenite::client_async;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::check::STALL_LIMIT;
 use crate::cluster::Cluster;
 use crate::server::storyteller::Storyteller;
-use crate::{guest, wait};
+use crate::workload::Range;
+use crate::{guest, resuming, wait};
 
 const PROGRAM: &str = "demo";
 const QUESTION: &str = "Roll a die and tell me a story.";
-const WORDS_BEFORE_THE_KILL: usize = 44;
+const WORDS_BEFORE_EACH_KILL: usize = 40;
 const LINE_WIDTH: usize = 88;
 
 const BOLD: u8 = 1;
@@ -37,25 +40,22 @@ struct Event {
 pub fn demo(binary: &Path, linger: bool) -> Result<()> {
     say(FAINT, "Building examples/chat for Wasm, and starting a cluster with three executors...");
     let module = guest::build_wasm("examples/chat")?;
-    let cluster = Cluster::builder(binary).as_shipped().executors(3).anchors(1).up()?;
+    let cluster = Cluster::builder(binary).as_shipped().executors(3).anchors(2).up()?;
     let model = Storyteller::start()?;
     let model_url = model.url();
 
     say(FAINT, "Deploying it. The whole OpenAI SDK has to be compiled, which takes a while...");
     cluster.deploy(&format!(
-        "name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{model_url}'\n\
+        "name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{model_url}'\nresume = 'last-event-id'\n\
          [env]\nOPENAI_BASE_URL = '{model_url}/v1'"
     ))?;
     let program = cluster.start("chat", PROGRAM, &[])?;
-    let url = program.urls.values().next().context("the program has no URL")?;
-    let (mut socket, _) = tungstenite::connect(url)?;
-    if let MaybeTlsStream::Plain(stream) = socket.get_ref() {
-        stream.set_read_timeout(Some(STALL_LIMIT))?;
-    }
+    let anchor = program.urls.keys().next().context("the program has no URL")?;
+    let urls = Vec::from_iter(program.urls.values().map(String::as_str));
 
     let victim = cluster.executor_of(PROGRAM)?;
-    say(FAINT, &format!("The agent is running on {victim}."));
-    let pause = converse(&mut socket, &cluster, &victim)?;
+    say(FAINT, &format!("The agent is running on {victim}. Its connections go through {anchor}."));
+    let pause = Runtime::new()?.block_on(converse(&urls, &cluster, [&victim, anchor]))?;
     let requests = model.requests();
     ensure!(requests == 2, "the model got {requests} requests, for one tool call and one story");
     let new_owner = cluster.executor_of(PROGRAM)?;
@@ -64,28 +64,33 @@ pub fn demo(binary: &Path, linger: bool) -> Result<()> {
         GREEN,
         &format!("The agent carried on, on {new_owner}. The longest pause was {pause:.0?}."),
     );
-    say(GREEN, "The socket stayed open, no word was lost or repeated, and the model told it once.");
-    drop(socket);
+    say(
+        GREEN,
+        "The connection stayed open, no word was lost or repeated, and the model told it once.",
+    );
 
     if linger {
         cluster.restart(&victim)?;
-        play(&cluster, &url.replacen("ws", "http", 1))?;
+        cluster.restart(anchor)?;
+        play(&cluster, &urls.join("#").replacen("ws", "http", 1))?;
     }
     cluster.down();
     Ok(())
 }
 
-/// Asks, prints the answer and kills `victim` part of the way in. Returns the longest pause.
-fn converse(
-    socket: &mut WebSocket<MaybeTlsStream<TcpStream>>,
-    cluster: &Cluster,
-    victim: &str,
-) -> Result<Duration> {
+/// Asks, prints the answer and kills the `victims` along the way. Returns the longest pause.
+async fn converse(urls: &[&str], cluster: &Cluster, victims: [&str; 2]) -> Result<Duration> {
+    let parsed = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
+    let (connection, _) = resuming::open(parsed, Range(u32::MAX, u32::MAX));
+    let ((mut socket, _), mut victims) =
+        (client_async(urls[0], connection).await?, victims.into_iter());
     let question = Event { kind: "user".into(), text: QUESTION.into() };
-    socket.send(Message::text(serde_json::to_string(&question)?))?;
+    socket.send(Message::text(serde_json::to_string(&question)?)).await?;
     let (mut roll, mut words, mut arrivals, mut column) = (String::new(), vec![], vec![], 0);
     loop {
-        let Message::Text(message) = socket.read()? else { continue };
+        let message =
+            timeout(STALL_LIMIT, socket.next()).await?.context("the connection closed")?;
+        let Message::Text(message) = message? else { continue };
         let Event { kind, text } = serde_json::from_str(&message)?;
         match kind.as_str() {
             "user" => say(BOLD, &format!("\n> {text}")),
@@ -97,7 +102,9 @@ fn converse(
                 arrivals.push(Instant::now());
                 print_wrapped(&text, &text, &mut column)?;
                 words.push(text);
-                if words.len() == WORDS_BEFORE_THE_KILL {
+                if words.len() % WORDS_BEFORE_EACH_KILL == 0
+                    && let Some(victim) = victims.next()
+                {
                     let notice = format!("[kill -9 {victim}] ");
                     print_wrapped(&notice, &paint(RED, &notice), &mut column)?;
                     cluster.kill(victim)?;
@@ -107,6 +114,7 @@ fn converse(
             _ => bail!("the agent says: {text}"),
         }
     }
+    socket.close(None).await?;
     println!("\n");
     ensure!(words.concat() == Storyteller::story(1, &roll), "that is not what the model said");
     Ok(arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default())

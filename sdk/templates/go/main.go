@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,16 +23,41 @@ import (
 	"github.com/openai/openai-go/v3"
 )
 
+//go:embed index.html
+var page []byte
+
 var (
 	model = cmp.Or(os.Getenv("MODEL"), "gpt-4o-mini")
 	// The key is added outside the program: see driftwood.toml.
-	completions  = openai.NewChatCompletionService(openai.DefaultClientOptions()...)
+	completions = openai.NewChatCompletionService(openai.DefaultClientOptions()...)
+	oneAtATime  sync.Mutex
+
+	// Guards the next two, so that a newcomer gets each word once: in the history, or after it.
+	mu           sync.Mutex
 	conversation []openai.ChatCompletionMessageParamUnion
-	oneAtATime   sync.Mutex
+	sockets      = map[*websocket.Conn]bool{}
 )
 
-func answer(question string, say func(kind, text string)) error {
-	conversation = append(conversation, openai.UserMessage(question))
+// The caller holds mu.
+func say(kind, text string, except *websocket.Conn) {
+	for socket := range sockets {
+		if socket != except {
+			wsjson.Write(context.Background(), socket, map[string]string{"kind": kind, "text": text})
+		}
+	}
+}
+
+func locked(change func()) {
+	mu.Lock()
+	defer mu.Unlock()
+	change()
+}
+
+func answer(question string, asker *websocket.Conn) error {
+	locked(func() {
+		conversation = append(conversation, openai.UserMessage(question))
+		say("user", question, asker)
+	})
 	request := openai.ChatCompletionNewParams{Model: model, Messages: conversation}
 	stream := completions.NewStreaming(context.Background(), request)
 	defer stream.Close()
@@ -39,10 +65,12 @@ func answer(question string, say func(kind, text string)) error {
 	for stream.Next() {
 		if choices := stream.Current().Choices; len(choices) > 0 && choices[0].Delta.Content != "" {
 			content.WriteString(choices[0].Delta.Content)
-			say("text", choices[0].Delta.Content)
+			locked(func() {
+				conversation = append(conversation[:len(request.Messages)], openai.AssistantMessage(content.String()))
+				say("text", choices[0].Delta.Content, nil)
+			})
 		}
 	}
-	conversation = append(conversation, openai.AssistantMessage(content.String()))
 	// The SDK's message has only the status. The reason, the anchor's included, is in the body.
 	if refusal, ok := errors.AsType[*openai.Error](stream.Err()); ok {
 		reason, _ := io.ReadAll(refusal.Response.Body)
@@ -52,25 +80,34 @@ func answer(question string, say func(kind, text string)) error {
 }
 
 func talk(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Upgrade") == "" {
+		w.Write(page)
+		return
+	}
 	// The URL is the credential, so a page on any origin that has it may connect.
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err != nil {
 		return
 	}
 	defer socket.CloseNow()
-	say := func(kind, text string) {
-		wsjson.Write(r.Context(), socket, map[string]string{"kind": kind, "text": text})
-	}
+	locked(func() {
+		// A user who was connected before an upgrade has seen it all.
+		if len(conversation) > 0 && r.Header.Get("Driftwood-Resumed") == "" {
+			wsjson.Write(r.Context(), socket, map[string]any{"kind": "history", "text": "", "messages": conversation})
+		}
+		sockets[socket] = true
+	})
+	defer locked(func() { delete(sockets, socket) })
 	for {
 		_, question, err := socket.Read(r.Context())
 		if err != nil {
 			return
 		}
 		oneAtATime.Lock()
-		if err := answer(string(question), say); err != nil {
-			say("error", err.Error())
+		if err := answer(string(question), socket); err != nil {
+			locked(func() { say("error", err.Error(), nil) })
 		}
-		say("done", "")
+		locked(func() { say("done", "", nil) })
 		oneAtATime.Unlock()
 	}
 }

@@ -1,5 +1,6 @@
 //! Accepts users' connections and routes each to its program.
 
+mod client_files;
 mod forwarded;
 mod host_paths;
 mod idle;
@@ -142,6 +143,9 @@ async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Reception>
     };
     if request.target == "/healthz" {
         return Ok(answer(health(hub).to_user_with(request.method != "HEAD")));
+    }
+    if let Some(file) = client_files::answer(&request) {
+        return Ok(answer(file));
     }
     let recipient = Recipient::of(&request);
     let refuse = |notice| answer(recipient.refuse(&notice));

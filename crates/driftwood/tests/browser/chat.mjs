@@ -1,43 +1,43 @@
-// Asks a question, kills the agent's executor in mid-answer, and prints what the page then shows.
-// Then has the page find out by itself that its anchor is gone.
+// Asks a question, and in mid-answer kills the agent's executor and anchor, takes the network away and
+// reloads a second tab. Prints what the page then shows.
 
 import assert from "node:assert/strict";
-import { ask, kill, screenshot, signal, urlOf, withPage } from "./rig.mjs";
+import { setTimeout } from "node:timers/promises";
+import { Network } from "./network.mjs";
+import { ask, kill, screenshot, urlsOf, withPage } from "./rig.mjs";
 
 await withPage({ width: 760, height: 520 }, async (page) => {
   const { executor } = ask("inspect", "agent");
-  const sockets = [];
-  await page.clock.install();
-  page.on("websocket", (socket) => sockets.push(socket));
-  await page.goto(urlOf("agent"));
+  const network = await Network.to(urlsOf("agent"));
+  const tab = await page.context().browser().newPage();
+  await tab.goto(urlsOf("agent")[1]);
+  await tab.getByText("connected since").waitFor();
+  await page.goto(`${network.urls[0]}#${network.urls[1]}`);
   await page.getByLabel("Your message").fill("Roll a die and tell me a story.");
   await page.getByRole("button", { name: "Send" }).click();
 
   const answer = page.locator("p.text");
   const ending = /and the number \d+\.$/;
-  await answer.getByText("the die came up").waitFor();
+  await answer.getByText("This is question").waitFor();
+  // A new connection would begin the page again, without this very element.
+  const bubble = await answer.elementHandle();
   kill(executor);
-  assert.doesNotMatch(await answer.textContent(), ending, "the kill came too late to prove anything");
+  kill("anchor-0");
+  await answer.getByText("the die came up").waitFor();
+  network.goOffline();
+  const tenSeconds = setTimeout(10_000);
+  assert.doesNotMatch(await answer.textContent(), ending, "the faults came too late to prove anything");
+  await tab.reload();
+  await page.getByText("waiting for the network").waitFor();
+  await tenSeconds;
+  network.goOnline();
+
   await answer.getByText(ending).waitFor();
-  await screenshot(page, "chat");
-
-  assert.notEqual(ask("inspect", "agent").executor, executor);
-  assert.deepEqual(sockets.map((socket) => socket.isClosed()), [false]);
-  console.log(`${await page.locator("p.tool").textContent()}\n${await answer.textContent()}`);
-
-  // A quiet program answers the heartbeat, and the socket stays.
-  const story = await answer.textContent();
-  const pong = sockets[0].waitForEvent("framereceived", ({ payload }) => payload.includes("pong"));
-  await page.clock.fastForward(26_000);
-  await pong;
-  assert.equal(sockets.length, 1);
-
-  // An anchor that stands still sends no close, just like one whose machine has vanished.
-  signal("anchor-0", "SIGSTOP");
-  while (!(await page.getByText("reconnecting").isVisible())) await page.clock.fastForward(10_000);
-  signal("anchor-0", "SIGCONT");
   await page.getByText("connected since").waitFor();
-  await answer.getByText(ending).waitFor();
-  assert.equal(await answer.textContent(), story);
-  assert.equal(sockets.length, 2);
+  await screenshot(page, "chat");
+  assert.ok(await bubble.evaluate((it) => it.isConnected));
+  assert.notEqual(ask("inspect", "agent").executor, executor);
+  await tab.getByText(ending).waitFor();
+  assert.equal(await tab.locator("main").textContent(), await page.locator("main").textContent());
+  console.log(`${await page.locator("p.tool").textContent()}\n${await answer.textContent()}`);
 });

@@ -5,18 +5,23 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use driftwood_lab::{Cluster, ClusterBuilder, Load, Storyteller, Workload, guest};
+use driftwood_lab::{BackgroundModel, Cluster, ClusterBuilder, Load, Storyteller, Workload, guest};
 
 const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 
 /// Runs one of the scripts beside this file, and returns what it prints.
 fn browse(script: &str, cluster: &Cluster) -> Result<String> {
+    browse_with(script, cluster, "")
+}
+
+fn browse_with(script: &str, cluster: &Cluster, argument: &str) -> Result<String> {
     let deps = guest::repository().join(".deps/browser");
     ensure!(deps.join(".complete").exists(), "the browser is not installed: run `make browser`");
     let output = Command::new("node")
         .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/browser").join(script))
         .args([DRIFTWOOD.as_ref(), cluster.dir(), &deps])
         .arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("screenshots"))
+        .arg(argument)
         .output()
         .context("cannot run `node`")?;
     ensure!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -33,13 +38,14 @@ fn the_dashboard_shows_a_failover_and_moves_and_drains_without_a_user_noticing()
 }
 
 #[test]
-fn the_chat_page_finishes_an_answer_on_one_socket_though_its_executor_is_killed() -> Result<()> {
+fn the_chat_page_finishes_an_answer_although_its_executor_its_anchor_and_its_network_are_lost()
+-> Result<()> {
     let module = guest::build_wasm("examples/chat")?;
-    let cluster = Cluster::builder(DRIFTWOOD).anchors(1).up()?;
+    let cluster = Cluster::builder(DRIFTWOOD).up()?;
     let model = Storyteller::start()?;
     let url = model.url();
     cluster.deploy(&format!(
-        "name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{url}'\n\
+        "name = 'chat'\nmodule = {module:?}\n[[egress]]\nto = '{url}'\nresume = 'last-event-id'\n\
          [env]\nOPENAI_BASE_URL = '{url}/v1'"
     ))?;
     cluster.start("chat", "agent", &[])?;
@@ -49,6 +55,33 @@ fn the_chat_page_finishes_an_answer_on_one_socket_though_its_executor_is_killed(
     assert_eq!(answer, Storyteller::story(1, tool.rsplit(' ').next().unwrap_or_default()));
     assert_eq!(model.requests(), 2, "one request ends in the tool call, and one tells the story");
     Ok(())
+}
+
+#[test]
+fn use_chat_gets_every_word_once_through_an_anchors_death_and_ten_seconds_offline() -> Result<()> {
+    let module = guest::build_wasm("crates/runtime/tests/guests/relay")?;
+    let (cluster, model) = (Cluster::builder(DRIFTWOOD).up()?, BackgroundModel::start()?);
+    let (url, key) = (model.url(), BackgroundModel::KEY);
+    cluster.deploy(&format!(
+        "name = 'relay'\nmodule = {module:?}\nenv = {{ MODEL_URL = '{url}' }}\n[[egress]]\nto = '{url}'\n\
+         resume = 'openai-responses'\nheaders = {{ Authorization = 'Bearer {key}' }}"
+    ))?;
+    cluster.start("relay", "agent", &[])?;
+
+    let shown = browse_with("use_chat.mjs", &cluster, url)?;
+    let [said] = &model.answers()[..] else { panic!("the model was not asked once") };
+    assert!(said.contains(&format!(r#""text":"{} ""#, shown.trim_end())), "{shown}");
+    assert!(model.resumptions() > 0);
+    Ok(())
+}
+
+#[test]
+fn in_node_the_client_behaves_as_the_standard_ones_and_outlives_its_sockets() -> Result<()> {
+    let (module, cluster) =
+        (guest::build_wasm("crates/lab/probe")?, Cluster::builder(DRIFTWOOD).up()?);
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\n[ingress]\nresume = '10s'"))?;
+    cluster.start("probe", "probe", &[])?;
+    browse("client.mjs", &cluster).map(drop)
 }
 
 fn browse_two_programs(script: &str, builder: ClusterBuilder) -> Result<()> {

@@ -5,18 +5,29 @@ import { execFileSync } from "node:child_process";
 import { existsSync, readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { delimiter, join } from "node:path";
+import { fileURLToPath } from "node:url";
 
 const TIMEOUT_MS = 60_000;
 const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
 
 const [binary, dir, deps, screenshots] = process.argv.slice(2);
+export const argument = process.argv[6];
 const require = createRequire(join(deps, "package.json"));
 
 export const cli = (...args) => execFileSync(binary, ["--dir", dir, ...args], { encoding: "utf8" }).trim();
 export const ask = (...args) => JSON.parse(cli(...args, "--json"));
 export const screenshot = (page, name) => page.screenshot({ path: join(screenshots, `${name}.png`), fullPage: true });
 
-export const urlOf = (name) => Object.values(ask("inspect", name).urls)[0].replace(/^ws/, "http");
+export const CLIENT = fileURLToPath(new URL("../../../../sdk/client", import.meta.url));
+
+export function bundle(contents) {
+  const stdin = { contents, loader: "jsx", resolveDir: deps };
+  const options = { stdin, bundle: true, write: false, jsx: "automatic", alias: { "driftwood-client": CLIENT } };
+  return require("esbuild").buildSync(options).outputFiles[0].text;
+}
+
+export const urlsOf = (name) => Object.values(ask("inspect", name).urls).map((url) => url.replace(/^ws/, "http"));
+export const urlOf = (name) => urlsOf(name)[0];
 // Where the probe at `url` answers with exactly these bytes.
 export const answering = (url, raw) => `${url}say?${new URLSearchParams({ raw })}`;
 export const answer = (type, body, ...headers) =>

@@ -82,17 +82,20 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
 
 #[test]
 fn a_go_agent_does_not_grow_with_age() -> Result<()> {
-    let last_step = "append(conversation, openai.AssistantMessage(content.String()))";
-    age_template("go", "main.go", last_step, "nil")
+    age_template("go", "main.go", r#"say("done""#, r#"conversation = nil; say("done""#)
 }
 
 #[test]
 fn a_python_agent_does_not_grow_with_age() -> Result<()> {
-    let last_step = r#"append({"role": "assistant", "content": "".join(pieces)})"#;
-    age_template("python", "main.py", last_step, "clear()")
+    age_template("python", "main.py", r#"say("done")"#, r#"say("done"); conversation.clear()"#)
 }
 
 #[test]
 fn a_typescript_agent_does_not_grow_with_age() -> Result<()> {
-    age_template("typescript", "main.ts", r#"push({ role: "assistant", content })"#, "splice(0)")
+    age_template(
+        "typescript",
+        "main.ts",
+        r#"say("done")"#,
+        r#"say((conversation.splice(0), "done"))"#,
+    )
 }

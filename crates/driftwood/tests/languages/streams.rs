@@ -23,6 +23,8 @@ pub struct Event {
     pub kind: String,
     #[serde(default)]
     pub text: String,
+    #[serde(default)]
+    pub messages: Vec<serde_json::Value>,
 }
 
 impl User {
@@ -107,22 +109,33 @@ fn stream_through_faults(project: &Project, provider: &Provider) -> Result<(Clus
     Ok((cluster, reader.user))
 }
 
-fn reload_during_an_answer(cluster: &Cluster, provider: &Provider) -> Result<()> {
-    let program = cluster.program(PROGRAM)?;
+fn reload_during_an_answer(
+    cluster: &Cluster,
+    provider: &Provider,
+    other_tab: &mut User,
+) -> Result<()> {
+    let (program, first_word) = (cluster.program(PROGRAM)?, provider.words());
     provider.begin_again();
     let mut leaving = User::connect(&program)?;
     leaving.0.send("Count on.".into())?;
-    leaving.receive()?;
+    assert_eq!([leaving.receive()?.kind, leaving.receive()?.kind], ["history", "text"]);
     drop(leaving);
     let later = provider.words() + 50;
     wait::until("the answer goes on without its user", || Ok(provider.words() > later))?;
-    provider.finish();
 
     let mut back = User::connect(&program)?;
-    back.0.send("Where were we?".into())?;
-    assert_eq!(back.receive()?.kind, "done");
-    let prompt = provider.last_prompt();
-    ensure!(prompt.contains(&format!("{} ", provider.words() - 1)), "it has forgotten: {prompt}");
+    let history = back.receive()?.messages;
+    assert_eq!([&history[0]["content"], &history[2]["content"]], ["Count for me.", "Count on."]);
+    assert_eq!(other_tab.receive()?.text, "Count on.");
+    let start =
+        history[3]["content"].as_str().context("no answer")?.to_owned() + &back.receive()?.text;
+    provider.finish();
+    for (tab, mut text) in [(&mut back, start), (other_tab, String::new())] {
+        while let Some(event) = Some(tab.receive()?).filter(|it| it.kind != "done") {
+            text += &event.text;
+        }
+        assert_eq!(text, String::from_iter((first_word..provider.words()).map(Provider::word)));
+    }
     Ok(())
 }
 
@@ -131,10 +144,8 @@ fn stream_from_openai(language: &str) -> Result<()> {
     let (project, provider) = (Project::new(language)?, Provider::start()?);
     let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
     project.write("driftwood.toml", &manifest.replace("https://api.openai.com", provider.url()))?;
-    let (cluster, user) = stream_through_faults(&project, &provider)?;
-    if language == "python" {
-        reload_during_an_answer(&cluster, &provider)?;
-    }
+    let (cluster, mut user) = stream_through_faults(&project, &provider)?;
+    reload_during_an_answer(&cluster, &provider, &mut user)?;
     upgrade_and_fork(language, &project, &provider, &cluster, user)
 }
 

@@ -17,7 +17,7 @@ fn edit(language: &str, project: &Project) -> Result<()> {
         "go" => (
             "main.go",
             &[
-                (r#"say("done", "")"#, r#"say("done", fmt.Sprint(rand.Int()))"#),
+                (r#"say("done", """#, r#"say("done", fmt.Sprint(rand.Int())"#),
                 ("\"log\"", "\"log\"\n\"math/rand/v2\""),
             ],
         ),
@@ -72,7 +72,9 @@ pub fn upgrade_and_fork(
             "--release",
             "--json",
         ])?)?;
-        users.push(User::connect(&fork)?);
+        let mut user = User::connect(&fork)?;
+        ensure!(user.receive()?.kind == "history");
+        users.push(user);
     }
     users.iter_mut().try_for_each(take_turn)
 }

@@ -103,7 +103,7 @@ impl BackgroundModel {
         self.state.lock().answers.iter_mut().for_each(|answer| answer.is_kept = false);
     }
 
-    /// Brings them to a proper end.
+    /// Brings them to a proper end, as a request for `/finish` does.
     pub fn finish(&self) {
         self.state.lock().running().for_each(Answer::finish);
     }
@@ -150,6 +150,10 @@ impl Answer {
 }
 
 fn handle(request: &Request, shared: &Arc<Mutex<State>>) -> Result<Response> {
+    if request.uri() == "/finish" {
+        shared.lock().running().for_each(Answer::finish);
+        return empty(StatusCode::OK);
+    }
     let header = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
     let key = header("authorization").and_then(|it| it.strip_prefix("Bearer "));
     ensure!(key == Some(BackgroundModel::KEY), "that is not the key");

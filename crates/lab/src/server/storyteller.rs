@@ -1,18 +1,22 @@
 //! A model for people to read. It has the agent roll a die, and then tells a story about the roll.
+//! It goes on with an answer after `Last-Event-ID`.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::runtime::Runtime;
 
 use super::{Request, Response, event_stream, listen, openai, serve};
 
 const WORD_EVERY: Duration = Duration::from_millis(55);
+
+/// The events of each.
+type Answers = Mutex<Vec<Vec<String>>>;
 
 #[derive(Deserialize)]
 struct Conversation {
@@ -28,7 +32,7 @@ struct Message {
 /// The server, which runs until it is dropped.
 pub struct Storyteller {
     url: String,
-    requests: Arc<AtomicUsize>,
+    answers: Arc<Answers>,
     _runtime: Runtime,
 }
 
@@ -38,13 +42,10 @@ impl Storyteller {
         let runtime = Runtime::new()?;
         let listener = runtime.block_on(async { listen((Ipv4Addr::LOCALHOST, 0).into()) })?;
         let url = format!("http://{}", listener.local_addr()?);
-        let requests = Arc::new(AtomicUsize::new(0));
-        let counter = requests.clone();
-        runtime.spawn(serve(listener, move |request| {
-            counter.fetch_add(1, Ordering::Relaxed);
-            handle(&request)
-        }));
-        Ok(Self { url, requests, _runtime: runtime })
+        let answers = Arc::<Answers>::default();
+        let shared = answers.clone();
+        runtime.spawn(serve(listener, move |request| handle(&request, &shared)));
+        Ok(Self { url, answers, _runtime: runtime })
     }
 
     /// Its scheme, host and port.
@@ -52,9 +53,9 @@ impl Storyteller {
         &self.url
     }
 
-    /// How many requests it has had.
+    /// How many answers it has been asked for.
     pub fn requests(&self) -> usize {
-        self.requests.load(Ordering::Relaxed)
+        self.answers.lock().len()
     }
 
     /// The answer to the `question`-th question of a conversation, once the die has shown `roll`.
@@ -71,28 +72,38 @@ impl Storyteller {
     }
 }
 
-fn handle(request: &Request) -> Result<Response> {
+fn handle(request: &Request, answers: &Answers) -> Result<Response> {
+    let mut answers = answers.lock();
+    let (index, next) = match request.headers().get("last-event-id") {
+        Some(id) => {
+            let (index, last) = id.to_str()?.split_once('.').context("that is no id of ours")?;
+            (index.parse()?, last.parse::<usize>()? + 1)
+        }
+        None => {
+            answers.push(compose(request)?.split_inclusive("\n\n").map(String::from).collect());
+            (answers.len() - 1, 0)
+        }
+    };
+    let events = answers.get(index).context("there is no such answer")?.clone().into_iter();
+    event_stream(stream::iter(events.enumerate().skip(next)).then(
+        move |(number, event)| async move {
+            tokio::time::sleep(WORD_EVERY).await;
+            format!("id: {index}.{number}\n{event}")
+        },
+    ))
+}
+
+fn compose(request: &Request) -> Result<String> {
     let Conversation { messages } = serde_json::from_slice(request.body())?;
-    let id = format!("chatcmpl-{:016x}", rand::random::<u64>());
-    let (mut start, mut end) = (String::new(), String::new());
-    openai::write_start(&mut start, &id);
+    let (id, mut events) = (format!("chatcmpl-{:016x}", rand::random::<u64>()), String::new());
+    openai::write_start(&mut events, &id);
     let Some(roll) = messages.last().filter(|message| message.role == "tool") else {
-        openai::write_end(&mut end, &id, Some(("roll_die", r#"{"sides":1000}"#)));
-        return event_stream(stream::iter([start, end]));
+        openai::write_end(&mut events, &id, Some(("roll_die", r#"{"sides":1000}"#)));
+        return Ok(events);
     };
     let questions = messages.iter().filter(|message| message.role == "user").count();
     let story = Storyteller::story(questions, roll.content.as_deref().unwrap_or_default());
-    let word_event = |word| {
-        let mut event = String::new();
-        openai::write_text(&mut event, &id, word);
-        event
-    };
-    let mut events = vec![start];
-    events.extend(story.split_inclusive(' ').map(word_event));
-    openai::write_end(&mut end, &id, None);
-    events.push(end);
-    event_stream(stream::iter(events).then(|event| async {
-        tokio::time::sleep(WORD_EVERY).await;
-        event
-    }))
+    story.split_inclusive(' ').for_each(|word| openai::write_text(&mut events, &id, word));
+    openai::write_end(&mut events, &id, None);
+    Ok(events)
 }

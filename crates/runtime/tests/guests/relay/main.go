@@ -76,7 +76,31 @@ func watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// chat answers Vercel's useChat from OpenAI's Responses API.
+func chat(w http.ResponseWriter, r *http.Request) {
+	answer, err := http.Post(model+"/v1/responses", "application/json", strings.NewReader(`{"stream": true, "background": true}`))
+	if err != nil {
+		panic(err)
+	}
+	defer answer.Body.Close()
+	w.Header().Set("Content-Type", "text/event-stream")
+	fmt.Fprint(w, `data: {"type": "text-start", "id": "0"}`, "\n\n")
+	lines := bufio.NewScanner(answer.Body)
+	lines.Buffer(nil, 1<<20)
+	for lines.Scan() {
+		var event struct{ Delta string }
+		if json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), []byte("data: ")), &event) == nil && event.Delta != "" {
+			fmt.Fprintf(w, `data: {"type": "text-delta", "id": "0", "delta": %q}`+"\n\n", event.Delta)
+			w.(http.Flusher).Flush()
+		}
+	}
+	if lines.Err() != nil {
+		panic(lines.Err())
+	}
+}
+
 func main() {
+	http.HandleFunc("/api/chat", chat)
 	http.HandleFunc("/ask/{path...}", ask)
 	http.HandleFunc("/watch", watch)
 	http.HandleFunc("/ping", func(http.ResponseWriter, *http.Request) {})
