@@ -39,9 +39,10 @@ class ResumingWebSocket extends EventTarget {
       throw new DOMException("a subprotocol is repeated or is not a token", "SyntaxError");
     }
     [this.url] = resolve(urls, "ws");
+    const handlers = /** @type {Record<string, EventListener | null>} */ (/** @type {unknown} */ (this));
     for (const type of ["open", "message", "error", "close", "pause", "resume"]) {
-      Reflect.set(this, "on" + type, null);
-      this.addEventListener(type, (event) => Reflect.get(this, "on" + type)?.call(this, event));
+      handlers[`on${type}`] = null;
+      this.addEventListener(type, (event) => handlers[`on${type}`]?.call(this, event));
     }
     const headers = protocols.length > 0 ? [["sec-websocket-protocol", protocols.join(", ")]] : [];
     this.#connection = new Connection(dial, urls, { websocket: true, headers }, {
