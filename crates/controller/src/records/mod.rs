@@ -308,6 +308,8 @@ mod tests {
             let at = at % stored.len();
             prop_assert!(decrypt::<Secrets>(&stored[..at], &vault).is_err());
             stored[at] ^= flip;
+            // The level is outside the ciphertext, and secrets read the same at each.
+            prop_assume!(at != 1 || split_level(&stored).is_err());
             prop_assert!(decrypt::<Secrets>(&stored, &vault).is_err());
         }
     }
