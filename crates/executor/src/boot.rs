@@ -199,6 +199,7 @@ impl Node {
                 commit_us: meters.commit_us.get(),
                 journal_bytes: meters.journal_bytes.get(),
                 checkpoint_bytes: meters.checkpoint_bytes.get(),
+                store_requests: meters.store_requests.get(),
                 fed_bytes: meters.fed_bytes.get(),
                 held_bytes: meters.held_bytes.get(),
                 ..slow_figures

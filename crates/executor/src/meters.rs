@@ -23,6 +23,7 @@ pub struct Meters {
     pub commit_us: Meter,
     pub journal_bytes: Meter,
     pub checkpoint_bytes: Meter,
+    pub store_requests: Meter,
     pub fed_bytes: Meter,
     pub held_bytes: Meter,
     /// Shared with every call that waits for the store. A flag would outlast one that is cancelled.

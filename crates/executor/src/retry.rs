@@ -17,6 +17,7 @@ where
 {
     let (mut pause, mut waiting) = (PAUSE_MIN, None);
     loop {
+        meters.store_requests.add(1);
         match call().await {
             Err(Error::Unavailable(error)) if !meters.is_store_down() => {
                 tracing::warn!(error, "the checkpoint store is down; programs run on the journal");

@@ -461,6 +461,8 @@ pub struct Vitals {
     pub journal_bytes: u64,
     /// Bytes written to the checkpoint store since it booted.
     pub checkpoint_bytes: u64,
+    /// Calls to that store since then, to save or restore programs. The scrub's are not counted.
+    pub store_requests: u64,
     /// Bytes of chains sent to standbys since then.
     pub fed_bytes: u64,
     /// Bytes of chains written to its own disk since then.

@@ -30,6 +30,7 @@ impl Monitored for driftwood_executor::Monitor {
         page.counter("executor_journal_bytes", "Bytes appended to the log.", it.journal_bytes);
         page.counter("executor_commit_seconds", "Time that entries took to be durable.", commit);
         page.counter("executor_checkpoint_bytes", "Bytes of layers stored.", it.checkpoint_bytes);
+        page.counter("executor_store_requests", "Calls to save or restore.", it.store_requests);
         page.counter("executor_fed_bytes", "Bytes of chains sent to standbys.", it.fed_bytes);
         page.counter("executor_held_bytes", "Bytes of chains put on its disk.", it.held_bytes);
 

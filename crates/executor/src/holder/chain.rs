@@ -23,7 +23,7 @@ use super::part::{Part, Place, Point, total_bytes};
 
 /// Drafts go to disk, as one, once they are this heavy or this old. Less of either would write the pages
 /// that always change more often. More would take memory on every holder.
-pub const SETTLE_BYTES: u64 = 4 << 20;
+pub const SETTLE_BYTES: u64 = 8 << 20;
 pub const SETTLE_AFTER: Duration = Duration::from_secs(30);
 /// Parts are gathered into one only up to this size, unless that frees much.
 pub const RUN_BYTES_MAX: u64 = 64 << 20;
