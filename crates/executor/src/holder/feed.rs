@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::chain::SETTLE_BYTES;
 use super::part::{Part, merged_label, total_bytes};
 use super::peer::{Answer, Peer};
 use super::{Backlog, HUSH, Holders};
 use crate::layers::LayerError;
-use crate::scheduler::{LARGE_BYTES, Ticket, Work};
+use crate::scheduler::{Ticket, Work};
 
 /// All of an executor's seeding has this much on its way. More would overflow the queue of a slow link,
 /// and users' packets would be lost with it.
@@ -121,10 +122,12 @@ impl Feed {
         outline: Outline,
         run: Vec<Part>,
     ) -> Option<(Answer, Outline)> {
-        if run[0].label.after.is_some() && total_bytes(&run) <= LARGE_BYTES {
+        if run[0].label.after.is_some() && total_bytes(&run) <= 2 * SETTLE_BYTES {
             return Some((self.send(answer, &outline, &run, None).await?, outline));
         }
         drop(run);
+        // Otherwise the standby would take itself for current for as long as we wait.
+        answer = self.offer(&outline, None).await?;
         let asked_at = Instant::now();
         self.holders.until_unhushed().await;
         let (_turn, seat) = self.take_seat().await;

@@ -117,7 +117,8 @@ impl Held {
             Duty::Owner(it) if it.is_restored && has_tip => Supply::Current(it.epoch),
             Duty::Owner(it) => Supply::Seeding(it.epoch),
             Duty::Standby(Standby { epoch, source: Supplier::Owner(_, pace), .. }) => {
-                *pace = pace.next(now, has_tip, has_all);
+                let lacks_base = !has_tip && chain.parts().is_empty();
+                *pace = if lacks_base { Pace::Seeding } else { pace.next(now, has_tip, has_all) };
                 if *pace == Pace::Seeding {
                     Supply::Seeding(*epoch)
                 } else {

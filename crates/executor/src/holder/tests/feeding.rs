@@ -234,3 +234,21 @@ async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() 
         assert_eq!(has.moments.contains(&top), is_taken, "{label:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_does_not_call_itself_current_while_a_heap_waits_for_its_turn() {
+    for has_small_base in [false, true] {
+        let [a, b] = Cluster::new().nodes().await;
+        let mut owner = Owner::new(&a, PROGRAM);
+        owner.feed(&a, &[&b]);
+        if has_small_base {
+            owner.capture(KIB);
+        }
+        sleep(MINUTE).await;
+        assert_eq!(b.supply(), Some(Supply::Current(Epoch(1))));
+        let peer = a.peers.get(&b.address);
+        let _turns = (peer.seeding[0].lock().await, peer.seeding[1].lock().await);
+        owner.capture(20 * MIB);
+        until(|| b.supply() == Some(Supply::Seeding(Epoch(1)))).await;
+    }
+}
