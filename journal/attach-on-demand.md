@@ -72,6 +72,10 @@ The leader's list of recent endings and its repeats for 40 s, the anchors' lists
 Executors now say in each ping whether they have a leader, which ends [a known stall](bug-program-moves-to-an-executor-unknown-to-its-anchor.md). A ping no longer searches all links, and the leader's tick
 looks only at anchors that somebody complains of. The executor's flapping, the lifeline and the moves of stranded programs stay: they answer other questions.
 
+## Measured
+
+`benchmarks/stall.py`, with a release build on a quiet machine, one run each: the worst stall was 0.64 s for a rack, and 0.57 s for a rack with an idle anchor. The rate of questions above is arithmetic.
+
 ## What it costs
 
 - A first connection to a program at an anchor takes two more round trips. So does a first effect at an anchor where it has no user, by one.

@@ -41,8 +41,25 @@ Users lose sockets after 0.3 to 30 s, and one socket in eight goes silent and co
 - **A failure looked like a clean end.** A program that exits with an error ends its streams as broken. Taking a connection up made a new sender, and ended that cleanly.
 - **A failure was hidden for two minutes.** A program that had exited waited for its absent users, whatever its code, and meanwhile refused users and upgrades while it showed as running. Only code 0 waits now.
 
+## Measured
+
+All with a debug build (opt-level 1), embedded stores and loopback, on a busy machine.
+
+| | Runs |
+|---|---|
+| The pause of `driftwood connect` when its anchor is killed | 14, 2 and 7 ms |
+| The same when it is frozen: 2 s until a ping, and 3 s for its answer | 5.00, 5.01 and 5.00 s |
+| CPU for an event over all nodes, with 32 harnesses and stock users | 287, 343 and 337 µs, of which anchors 33, 44 and 48 |
+| The same with resuming users, in turn with those | 311, 326 and 322 µs, of which anchors 40, 45 and 48 |
+
+The means are 322 and 320 µs. The runs differ by more than 5%, so they show no cost but cannot prove that it is below that. The anchors' part rose by 3 µs, which is 1% of the whole.
+
+In three minutes with 48 harnesses, whose sockets broke after 0.1 to 8 s, while an anchor was killed every 14 s and an executor every 7, the lab checked 69,686 turns. No connection was lost, and the worst stall was 2.4 s.
+37 turns failed around anchors' deaths, as the harness's model cannot resume.
+
 ## What is left
 
 - A goodbye is not confirmed. If it is lost with its socket, the program waits for the window, and may miss the input just before it.
 - That a request is delivered once rests on the host remembering names: for the window, the last 256 for good, and 16,384 at most. A challenge before each request would need no memory, and cost each a commit and a round trip.
 - An absent user answers no pings. The host could, but would have to insert bytes in a stream whose offsets the client owns.
+- An anchor does not ping resuming users. One whose network is silent is a slow reader until it resumes or TCP gives up, and only then absent.

@@ -8,7 +8,8 @@ use driftwood::cluster_file::ClusterFile;
 use driftwood_controller::view::Inspection;
 use driftwood_lab::wait;
 
-use crate::rig::{User, cluster_on};
+use crate::egress::{answer, request, server};
+use crate::rig::{User, cluster, cluster_on, deploy};
 
 #[test]
 fn a_standby_that_lacks_the_newest_checkpoint_does_not_wait_for_a_dead_store() -> Result<()> {
@@ -63,4 +64,34 @@ fn the_api_in_cluster_json_answers_every_call_while_either_controller_is_dead_or
         cluster.restart(controller)?;
     }
     Ok(())
+}
+
+#[test]
+fn with_no_controller_an_anchor_finds_a_program_that_it_has_never_met_and_learns_its_access()
+-> Result<()> {
+    let ((listener, address), cluster) = (server()?, cluster("")?);
+    cluster.cli(&["secret", "set", "KEY", "shared"])?;
+    deploy(
+        &cluster,
+        &format!("[[egress]]\nto = 'http://{address}'\nheaders.Key = '${{secret.KEY}}'"),
+    )?;
+    let old = cluster.start("probe", "a", &[])?;
+    cluster.cli(&["secret", "set", "KEY", "its-own", "--program", "a"])?;
+    cluster.cli(&["rotate-url", "a"])?;
+    let (new, neighbour) = (cluster.program("a")?, cluster.start("probe", "b", &[])?);
+    // Both anchors have their settings.
+    for anchor in ["anchor-0", "anchor-1"] {
+        User::connect(&neighbour, anchor)?;
+    }
+    cluster.kill("controller-0")?;
+
+    let refusal = User::connect(&old, "anchor-0").err().context("the old URL works")?;
+    assert!(refusal.to_string().contains("404"), "{refusal}");
+    let mut user = User::connect(&new, "anchor-1")?;
+    user.send(&format!("post http://{address}/"))?;
+    let (socket, sent) = request(&listener)?;
+    assert!(sent.contains("its-own"), "{sent}");
+    answer(socket)?;
+    assert_eq!(user.receive()?, "200 ok");
+    cluster.restart("controller-0")
 }
