@@ -12,6 +12,10 @@ use driftwood_runtime::{Engine, Files, module_hash, prepare};
 
 /// How long [`Command::SetTimer`] waits.
 pub const TIMER: Duration = Duration::from_millis(700);
+/// How long [`Command::Nap`] does.
+pub const NAP: Duration = Duration::from_secs(3);
+/// Processes' clocks count whole milliseconds, each from its own start.
+pub const CLOCK_GRAIN: Duration = Duration::from_millis(5);
 pub const EXIT_CODE: i32 = 7;
 pub const RECORD_BYTES: usize = 72;
 /// What the guest's hash multiplies by.
@@ -31,6 +35,8 @@ pub enum Command {
     Leave,
     Exit,
     Trap,
+    /// Leave, and ask the model later with no user there, unless such an alarm is set already.
+    Nap,
 }
 
 /// Why the guest wrote a record.
@@ -38,7 +44,7 @@ pub enum Command {
 pub enum Kind {
     /// The payload is what it read from the user, and the detail is its version.
     Echo,
-    /// The body of a request.
+    /// The body of a request. The detail is the deadline of the alarm that caused it, if one did.
     Request,
     /// The detail is the serial of the request that it has sent.
     Asked,
@@ -47,6 +53,7 @@ pub enum Kind {
     /// The detail is the errno with which the answer ended.
     Answered,
     TimerFired,
+    /// The detail is the deadline of the alarm that it has set, if it has.
     Closing,
 }
 

@@ -24,7 +24,7 @@
 
   ;;     0  an iovec          1024  16 slots: user fd, upstream fd, deadline
   ;;     8  a call's result   2048  subscriptions       8188  a frame header, a record, its payload
-  ;;    16  how many arguments
+  ;;    16  how many arguments     1284  the alarm's upstream fd
   ;;    64  text              4608  events             65536  16 backlogs of 20 KiB: length, bytes
   ;;                                                  393216  cells, one every 2 KiB
   (memory (export "memory") 7 9)
@@ -44,6 +44,7 @@
   (global $cells_sum (mut i64) (i64.const 0))
   (global $rounds (mut i64) (i64.const 0))
   (global $subscribed (mut i32) (i32.const 0))
+  (global $alarm (mut i64) (i64.const 0))
 
   (func $mix (param $value i64)
     (global.set $hash (i64.rotl
@@ -163,8 +164,8 @@
     (call $send (local.get $slot) (i32.const 8188) (i32.add (local.get $length) (i32.const 4))))
 
   ;; This may block. But users leave only once they have read all, so there is room.
-  (func $send_closing (param $slot i32)
-    (call $tell (local.get $slot) (i32.const 6) (i64.const 0) (i32.const 0))
+  (func $send_closing (param $slot i32) (param $deadline i64)
+    (call $tell (local.get $slot) (i32.const 6) (local.get $deadline) (i32.const 0))
     (drop (call $set_flags (i32.load (local.get $slot)) (i32.const 0)))
     (call $flush (local.get $slot)))
 
@@ -187,16 +188,34 @@
     (call $write_all (i32.load offset=4 (local.get $slot)) (i32.const 8192) (i32.const 72))
     (call $tell (local.get $slot) (i32.const 2) (i64.load (i32.const 8216)) (i32.const 0)))
 
+  (func $nap (param $slot i32) (local $deadline i64)
+    (if (i64.eqz (global.get $alarm)) (then (global.set $alarm
+      (local.tee $deadline (i64.add (call $time (i32.const 1)) (i64.const 3_000_000_000))))))
+    (call $send_closing (local.get $slot) (local.get $deadline))
+    (call $hang_up (local.get $slot)))
+
+  ;; Asks the model when the alarm is due, and then reads its answer to the end.
+  (func $alarm
+    (if (i32.load (i32.const 1284)) (then
+      (if (i32.le_s (call $read (i32.load (i32.const 1284))) (i32.const 0))
+        (then (call $close (i32.const 1284)) (global.set $alarm (i64.const 0))))
+      (return)))
+    (if (call $connect (i32.const 256) (i32.const 10) (i32.const 1284)) (then unreachable))
+    (call $stamp (i32.const 1) (global.get $alarm))
+    (call $write_all (i32.load (i32.const 1284)) (i32.const 128) (i32.const 58))
+    (call $write_all (i32.load (i32.const 1284)) (i32.const 8192) (i32.const 72)))
+
   (func $obey (param $slot i32) (param $command i32)
+    (if (i32.eq (local.get $command) (i32.const 7)) (then (return (call $nap (local.get $slot)))))
     (block $other (block $trap (block $exit (block $leave (block $timer (block $ask
       (br_table $ask $ask $ask $timer $leave $exit $trap $other (local.get $command)))
       (return (call $ask (local.get $slot) (local.get $command))))
       (i64.store offset=8 (local.get $slot)
         (i64.add (call $time (i32.const 1)) (i64.const 700_000_000)))
       (return))
-      (call $send_closing (local.get $slot))
+      (call $send_closing (local.get $slot) (i64.const 0))
       (return (call $hang_up (local.get $slot))))
-      (call $send_closing (local.get $slot))
+      (call $send_closing (local.get $slot) (i64.const 0))
       (call $exit (i32.const 0)))
       ;; There are two ways to fail, and peers must not be able to take either for a clean end.
       (if (i64.eqz (i64.and (global.get $clean_ends) (i64.const 1)))
@@ -246,7 +265,7 @@
         (i32.or (i32.load offset=4 (local.get $slot)) (i32.load (call $backlog (local.get $slot))))))))
       (local.set $slot (i32.add (local.get $slot) (i32.const 16)))
       (br_if $next (i32.lt_u (local.get $slot) (i32.const 1280))))
-    (local.get $is_busy))
+    (i32.or (local.get $is_busy) (i64.ne (global.get $alarm) (i64.const 0))))
 
   (func $save (param $fd i32)
     (if (call $is_busy) (then (return (call $write_all (local.get $fd) (i32.const 384) (i32.const 39)))))
@@ -313,7 +332,8 @@
       (then (call $subscribe (i32.add (local.get $slot) (i32.const 2))
         (i32.const 0) (i32.const 1) (i64.load offset=8 (local.get $slot))))))
 
-  ;; Returns one of the things that are ready: a slot's address, plus 0 to 4 for what is due there.
+  ;; Returns one of the things that are ready: a slot's address, plus 0 to 4 for what is due there, or
+  ;; 5 for the alarm.
   (func $wait (param $listener i32) (result i32) (local $slot i32) (local $free i32)
     (global.set $subscribed (i32.const 0))
     (local.set $slot (i32.const 1024))
@@ -326,6 +346,10 @@
     (if (local.get $free)
       (then (call $subscribe (i32.add (local.get $free) (i32.const 3))
         (i32.const 1) (local.get $listener) (i64.const 0))))
+    (if (i32.load (i32.const 1284))
+      (then (call $subscribe (i32.const 5) (i32.const 1) (i32.load (i32.const 1284)) (i64.const 0)))
+      (else (if (i64.ne (global.get $alarm) (i64.const 0))
+        (then (call $subscribe (i32.const 5) (i32.const 0) (i32.const 1) (global.get $alarm))))))
     (if (call $poll (i32.const 2048) (i32.const 4608) (global.get $subscribed) (i32.const 8))
       (then unreachable))
     (call $mix_small (i32.load (i32.const 8)))
@@ -344,11 +368,12 @@
       (call $audit (local.get $rounds))
       (local.set $rounds (i64.add (local.get $rounds) (i64.const 1)))
       (global.set $rounds (local.get $rounds))
-      (block $flush (block $welcome (block $ring (block $server (block $user
-        (br_table $user $server $ring $welcome $flush (i32.and (local.get $due) (i32.const 7))))
+      (block $alarm (block $flush (block $welcome (block $ring (block $server (block $user
+        (br_table $user $server $ring $welcome $flush $alarm (i32.and (local.get $due) (i32.const 7))))
         (call $read_user (local.get $slot)) (br $round))
         (call $read_server (local.get $slot)) (br $round))
         (call $ring (local.get $slot)) (br $round))
         (call $welcome (local.get $slot) (local.get $listener)) (br $round))
-      (call $flush (local.get $slot))
+        (call $flush (local.get $slot)) (br $round))
+      (call $alarm)
       (br $round))))

@@ -19,6 +19,7 @@ mod cluster;
 mod faults;
 mod guest;
 mod history;
+mod long_sleeps;
 mod lost_holders;
 mod nemesis;
 mod operator;

@@ -8,7 +8,7 @@ use driftwood_controller::{Command, Handle};
 use driftwood_protocol::timeouts::{EVICT_IN_DOUBT_AFTER, KEEPALIVE, LAG_MAX, LINK_SILENCE_MAX};
 use futures::future::{join, join_all};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lulls};
 use crate::faults::{self, Fault};
 use crate::guest::BUILD;
 use crate::history::{Impairment, STALL_MAX};
@@ -17,7 +17,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, short_links};
+use crate::{changes, long_sleeps, short_links};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -76,6 +76,8 @@ pub enum Scenario {
     /// Users who can resume lose their sockets again and again, amid random faults, or anchors' deaths,
     /// drains or replacements, or upgrades and forks.
     Resuming,
+    /// Any of the usual faults, or upgrades and forks, among programs that are put away again and again.
+    LongSleeps,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -171,6 +173,7 @@ impl FromStr for Scenario {
             Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
             Self::TrapsAmidCorruption,
+            Self::LongSleeps,
         ];
         let mut all = of_faults.chain(plain);
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -178,38 +181,53 @@ impl FromStr for Scenario {
 }
 
 pub async fn play(scenario: Option<Scenario>) {
-    let scenario = scenario.unwrap_or_else(Scenario::draw);
+    let (scenario, lulls) = match scenario {
+        // A fork's alarm could not be told from its parent's.
+        Some(Scenario::LongSleeps) if chance::one_in(5) => (Scenario::Changes, Lulls::Plain),
+        Some(Scenario::LongSleeps) => (Scenario::draw(), Lulls::WithAlarms),
+        _ => (scenario.unwrap_or_else(Scenario::draw), Lulls::None),
+    };
     let has_resuming_users = scenario == Scenario::Resuming;
     let scenario = if has_resuming_users { chance::pick(&WHILE_RESUMING) } else { scenario };
-    let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
     let tempo_ms = scenario.tempo_ms();
     let may_block =
         !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
     let executors = scenario.executors();
-    let cluster = Cluster::start(tempo_ms, scenario == Scenario::Random, executors);
+    let cluster = Cluster::start(tempo_ms, lulls, scenario == Scenario::Random, executors);
     cluster.history().all_have_caches = scenario == Scenario::LostHolders;
     cluster.history().has_resuming_users = has_resuming_users;
     let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
+    if lulls != Lulls::None {
+        operator.tasks.spawn(long_sleeps::watch(operator.clone()));
+    }
     let opening = operator.tasks.spawn(open(operator.clone()));
     if scenario.awaits_programs() || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
-    let has_lost_disk = match scenario {
-        Scenario::Resuming => unreachable!("another has been drawn in its place"),
-        Scenario::Random => random_faults(&operator, None).await,
-        Scenario::Replacements => replace_amid_faults(&operator).await,
-        Scenario::RandomOf(fault) => random_faults(&operator, Some(fault)).await,
+    let has_lost_disk = inject(&operator, scenario).await;
+    recover(&operator, has_lost_disk).await;
+}
+
+/// Returns whether a disk was lost.
+async fn inject(operator: &Operator, scenario: Scenario) -> bool {
+    match scenario {
+        Scenario::Resuming | Scenario::LongSleeps => {
+            unreachable!("another has been drawn in its place")
+        }
+        Scenario::Random => random_faults(operator, None).await,
+        Scenario::Replacements => replace_amid_faults(operator).await,
+        Scenario::RandomOf(fault) => random_faults(operator, Some(fault)).await,
         Scenario::Sustained(fault) => {
-            sustained_fault(&operator, fault).await;
+            sustained_fault(operator, fault).await;
             false
         }
         Scenario::Changes | Scenario::ChangesAmidDamage => {
-            changes::play(&operator, is_amid_damage).await;
+            changes::play(operator, scenario == Scenario::ChangesAmidDamage).await;
             false
         }
         Scenario::RestartAtRackLoss => {
-            await_health(&operator).await;
+            await_health(operator).await;
             operator.cluster.history().impairments.counts_restarted_bookies = true;
             let mut nemesis = Nemesis::new(operator.cluster.clone());
             nemesis.inject(Fault::Kill, Host::Bookie(2), Duration::from_millis(100));
@@ -218,28 +236,27 @@ pub async fn play(scenario: Option<Scenario>) {
             false
         }
         Scenario::MovesOutOfReach => {
-            move_out_of_reach(&operator).await;
+            move_out_of_reach(operator).await;
             false
         }
         Scenario::UnheardWithBadLinks => {
-            go_unheard_with_bad_links(&operator).await;
+            go_unheard_with_bad_links(operator).await;
             false
         }
         Scenario::MovesToUnknownExecutor => {
-            move_to_unknown_executor(&operator).await;
+            move_to_unknown_executor(operator).await;
             false
         }
         Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner => {
-            leave_one_good_relay(&operator, scenario == Scenario::OneGoodRelayAndASilentOwner)
-                .await;
+            leave_one_good_relay(operator, scenario == Scenario::OneGoodRelayAndASilentOwner).await;
             false
         }
         Scenario::LostHolders => {
-            crate::lost_holders::play(&operator).await;
+            crate::lost_holders::play(operator).await;
             false
         }
         Scenario::TwoShortLinks => {
-            short_links::play(&operator).await;
+            short_links::play(operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
@@ -247,12 +264,12 @@ pub async fn play(scenario: Option<Scenario>) {
                 sleep(SUSTAINED_LASTS / 2).await;
                 operator.cluster.history().traps_often = true;
             };
-            join(sustained_fault(&operator, Fault::EarlyCorruption), begin_traps).await;
+            join(sustained_fault(operator, Fault::EarlyCorruption), begin_traps).await;
             false
         }
         Scenario::Trial(trial) => {
-            await_health(&operator).await;
-            trial.run(&operator).await;
+            await_health(operator).await;
+            trial.run(operator).await;
             false
         }
         Scenario::RandomDuringSustained(fault) => {
@@ -262,10 +279,9 @@ pub async fn play(scenario: Option<Scenario>) {
                     .sustained_fault(fault, SUSTAINED_WITH_RANDOM_LASTS)
                     .await;
             };
-            join(random_faults(&operator, None), sustained_fault).await.0
+            join(random_faults(operator, None), sustained_fault).await.0
         }
-    };
-    recover(&operator, has_lost_disk).await;
+    }
 }
 
 async fn replace_amid_faults(operator: &Operator) -> bool {
@@ -430,6 +446,7 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     operator.faults_over.cancel();
     operator.tasks.close();
     operator.tasks.wait().await;
+    long_sleeps::await_alarms(operator).await;
     visit_all(operator).await;
     await_health(operator).await;
     if chance::one_in(if has_lost_disk { 2 } else { 20 }) {

@@ -67,6 +67,19 @@ fn no_seed_breaks_a_promise() {
 }
 
 #[test]
+fn programs_are_put_away_and_woken_among_any_faults_and_their_timers_ring_once() {
+    let play_one = |seed| simulate_scenario(Scenario::LongSleeps, seed);
+    let reports = play(0..100, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
+        assert_eq!(report.violation, None, "in seed {seed}");
+    }
+    for what in ["long sleeps", "alarms"] {
+        let seeds = reports.values().filter(|report| report.tally.contains_key(what)).count();
+        assert!(seeds >= 30, "only {seeds} seeds had {what}");
+    }
+}
+
+#[test]
 fn anchors_are_replaced_in_place_among_other_faults_and_nobody_notices() {
     let play_one = |seed| simulate_scenario(Scenario::Replacements, seed);
     let reports = play(0..40, play_one, |report| report.violation.is_some());

@@ -125,3 +125,19 @@ fn a_sleeper_is_woken_to_learn_that_its_anchor_has_died() -> Result<()> {
     })?;
     load.finish().map(drop)
 }
+
+#[test]
+fn a_long_sleepers_timer_fires_once_and_not_early_though_its_leader_dies() -> Result<()> {
+    let cluster = crate::cluster().set("DRIFTWOOD_SLEEP_AFTER_MS", "400");
+    let cluster = cluster.set("DRIFTWOOD_STORE_ONLY_AFTER_MS", "400").up()?;
+    let wasm = wat::parse_str(ALARM_CLOCK.replace("10_000_000_000", "30_000_000_000"))?;
+    crate::deploy_wasm(&cluster, "alarm", &wasm, "")?;
+    let started = Instant::now();
+    cluster.start("alarm", "clock", &[])?;
+    wait::until("it to be put away", || Ok(cluster.program("clock")?.executor.is_none()))?;
+    cluster.kill("controller-0")?;
+    cluster.restart("controller-0")?;
+    assert_eq!(cluster.cli(&["logs", "--follow", "clock"])?, "tick\ntock\n");
+    assert!(started.elapsed() >= Duration::from_secs(30));
+    Ok(())
+}

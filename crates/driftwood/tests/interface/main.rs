@@ -9,6 +9,7 @@ mod egress;
 mod endings;
 mod forks;
 mod holds;
+mod long_sleep;
 mod outages;
 mod readers;
 mod resuming;

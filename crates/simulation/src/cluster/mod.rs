@@ -33,6 +33,15 @@ const TERMINATE_WITHIN: Duration = Duration::from_secs(50);
 const TRACK_EVERY: Duration = Duration::from_millis(100);
 const FLAWED_ARTIFACT_KEY: &str = "flawed";
 
+/// Whether users take one turn at a time, and stay away for so long that programs are left to the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lulls {
+    None,
+    Plain,
+    /// Some have the program set an alarm as they leave.
+    WithAlarms,
+}
+
 pub struct Cluster {
     pub hosts: Vec<Host>,
     pub metadata_service: Service,
@@ -43,6 +52,7 @@ pub struct Cluster {
     pub limits: CheckpointLimits,
     /// The scale of users' and servers' pauses.
     pub tempo_ms: u64,
+    pub lulls: Lulls,
     /// An executor that computes wrongly.
     flawed: Option<Host>,
     /// Racks are dealt over so many.
@@ -73,7 +83,12 @@ struct Computer {
 impl Cluster {
     /// Draws a cluster's size and settings, and starts it. Every period is far shorter than in
     /// production, so that a few seconds hold many checkpoints, sleeps and ledgers.
-    pub fn start(tempo_ms: u64, may_be_flawed: bool, executors: Option<u8>) -> Arc<Self> {
+    pub fn start(
+        tempo_ms: u64,
+        lulls: Lulls,
+        may_be_flawed: bool,
+        executors: Option<u8>,
+    ) -> Arc<Self> {
         let hosts = (0..chance::pick(&[3, 3, 4])).map(Host::Bookie);
         let hosts = hosts.chain((0..chance::pick(&[2, 2, 3])).map(Host::Controller));
         let executors = executors.unwrap_or_else(|| chance::pick(&[2, 3, 3, 4, 4, 5]));
@@ -89,7 +104,15 @@ impl Cluster {
             objects: Objects::new(store_service.clone()),
             metadata_service,
             store_service,
-            limits: limits(),
+            limits: match lulls {
+                Lulls::None => limits(),
+                _ => CheckpointLimits {
+                    sleep_after: chance::millis(50..300),
+                    store_only_after: chance::millis(0..300),
+                    ..limits()
+                },
+            },
+            lulls,
             tempo_ms,
             flawed,
             zones: chance::pick(&[1, 2, RACKS]),

@@ -88,6 +88,9 @@ impl History {
                 violate(format!("changed effect: the key {key:?} was used for two requests"));
             }
             tally("effects");
+            if record.detail != 0 {
+                self.handle_alarm_rung(record);
+            }
             let effect = Effect { request: request.to_vec(), attempts: vec![attempt] };
             self.effects.arrived.insert(id, effect);
             return self.add(record);

@@ -3,6 +3,7 @@
 //! Whatever such a run could not explain needs a [`Cause`]: something that was done to that very
 //! program, or to the anchor's process that carried that very stream, while the stream was open.
 
+mod alarms;
 mod anchors;
 mod cause;
 mod changes;
@@ -48,6 +49,7 @@ pub struct History {
     records: BTreeMap<(u64, u64), Record>,
     entropy: BTreeSet<u64>,
     effects: Effects,
+    alarms: alarms::Alarms,
     anchors: Anchors,
 }
 
@@ -66,6 +68,7 @@ impl History {
             records: BTreeMap::new(),
             entropy: BTreeSet::new(),
             effects: Effects::default(),
+            alarms: BTreeMap::new(),
             anchors: Anchors::default(),
         }
     }

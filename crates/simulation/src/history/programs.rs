@@ -34,6 +34,10 @@ pub struct ProgramHistory {
 }
 
 impl ProgramHistory {
+    pub(super) fn may_have_ended(&self) -> bool {
+        self.may_stop || self.may_exit || self.may_trap || !self.revoked_at.is_empty()
+    }
+
     /// Whether it may have ended as `diverged`, and then been brought back.
     fn was_retried_after_divergence(&self) -> bool {
         self.was_retried && !self.revoked_at.is_empty()

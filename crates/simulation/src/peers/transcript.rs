@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use driftwood_protocol::ProgramId;
 
-use crate::guest::{Command, Kind, Record, TIMER};
+use crate::guest::{CLOCK_GRAIN, Command, Kind, Record, TIMER};
 use crate::history::{EffectId, History, Outcome, head_length};
 use crate::world::{chance, now, tally};
 
@@ -17,8 +17,6 @@ const PONG: u8 = 0x8a;
 /// Frames of these sizes have no byte in their header that the guest would take for a command.
 const SHORT_BYTES_MAX: usize = 100;
 const LONG_BYTES: usize = 0x4000;
-/// Processes' clocks count whole milliseconds, each from its own start.
-const CLOCK_GRAIN: Duration = Duration::from_millis(5);
 
 /// How the other side announced the end of the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,7 +107,10 @@ impl Transcript {
 
     /// Whether the program has been told something after which it reads no more.
     pub fn is_leaving(&self) -> bool {
-        matches!(self.command, Some((Command::Leave | Command::Exit | Command::Trap, _)))
+        matches!(
+            self.command,
+            Some((Command::Leave | Command::Nap | Command::Exit | Command::Trap, _))
+        )
     }
 
     pub fn chat(&mut self) {
@@ -177,7 +178,7 @@ impl Transcript {
         payload: &[u8],
         history: &mut History,
     ) -> Result<(), String> {
-        use Command::{AskModel, CallTool, DialRaw, Exit, Leave, SetTimer};
+        use Command::{AskModel, CallTool, DialRaw, Exit, Leave, Nap, SetTimer};
         if self.last_serial.replace(record.serial) >= Some(record.serial) {
             return Err(format!("{record:?} is out of order"));
         }
@@ -201,7 +202,10 @@ impl Transcript {
                 tally("timers");
                 self.command = None;
             }
-            (Kind::Closing, Some((Leave | Exit, _)), _) => {
+            (Kind::Closing, Some((Leave | Nap | Exit, asked_at)), _) => {
+                if record.detail != 0 {
+                    history.handle_alarm_set(self.program, record, asked_at);
+                }
                 self.close_reason = Some(CloseReason::Closing)
             }
             _ => return Err(format!("{record:?} was not asked for")),

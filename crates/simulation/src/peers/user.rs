@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::bad_network::BadNetwork;
 use super::transcript::{CloseReason, Transcript};
-use crate::cluster::{Cluster, user_address};
+use crate::cluster::{Cluster, Lulls, user_address};
 use crate::guest::Command;
 use crate::history::{Cause, History, STALL_MAX};
 use crate::world::net::{self, Stream};
@@ -54,7 +54,8 @@ impl User {
             if self.visit(anchor, &faults_over).await == Some(CloseReason::Refused(410)) {
                 return;
             }
-            sleep(chance::millis(20..500)).await;
+            sleep(chance::millis(20..if self.cluster.lulls == Lulls::None { 500 } else { 4_000 }))
+                .await;
         }
     }
 
@@ -145,7 +146,7 @@ impl Visit<'_> {
             self.take_turn();
             self.await_replies().await?;
             tally("turns");
-            if chance::one_in(turns_mean) {
+            if chance::one_in(if self.user.cluster.lulls == Lulls::None { turns_mean } else { 1 }) {
                 self.leave_early().await?;
             }
             let thought = sleep(chance::millis(0..thought_ms));
@@ -201,6 +202,9 @@ impl Visit<'_> {
 
     async fn leave_early(&mut self) -> Result<(), End> {
         match chance::within(0..3) {
+            0 if self.user.cluster.lulls == Lulls::WithAlarms => {
+                self.transcript.send_command(Command::Nap)
+            }
             0 => self.transcript.send_command(Command::Leave),
             1 => {
                 self.user.cluster.history().subject(self.user.program).clean_ends += 1;

@@ -1,0 +1,221 @@
+//! Programs that no executor has: what wakes them, what commands do to them, and what may die meanwhile.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use driftwood_controller::view::{Inspection, KeyState, KeysView, StatusView};
+use driftwood_lab::{Cluster, Objects, Program, Role, guest, tree, wait};
+use driftwood_protocol::stop_point::StopPoint;
+use serde::de::DeserializeOwned;
+
+use crate::rig::{User, deploy};
+
+const CONTROLLER: &str = "controller-0";
+
+fn cluster(manifest: &str) -> Result<Cluster> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(2);
+    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "300");
+    let cluster = cluster.set("DRIFTWOOD_STORE_ONLY_AFTER_MS", "300").up()?;
+    deploy(&cluster, manifest)?;
+    Ok(cluster)
+}
+
+fn json<T: DeserializeOwned>(cluster: &Cluster, command: &[&str]) -> Result<T> {
+    Ok(serde_json::from_str(&cluster.cli(&[command, &["--json"]].concat())?)?)
+}
+
+fn await_long_sleep(cluster: &Cluster, name: &str) -> Result<Program> {
+    wait::for_value(&format!("{name} to be put away"), wait::TIMEOUT, || {
+        let program = cluster.program(name)?;
+        Ok((program.state == "sleeping" && program.executor.is_none()).then_some(program))
+    })
+}
+
+fn await_empty_disks(cluster: &Cluster) -> Result<()> {
+    let executors = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor);
+    let folders = Vec::from_iter(executors.map(|node| node.dir.join("cache/programs")));
+    wait::until("executors to drop their files", || {
+        Ok(folders.iter().all(|folder| tree::files(folder).is_empty()))
+    })
+}
+
+fn visit(program: &Program, command: &str) -> Result<String> {
+    User::connect(program, "anchor-0")?.ask(command)
+}
+
+#[test]
+fn a_long_sleeper_is_on_no_executor_and_goes_on_after_every_node_has_been_replaced() -> Result<()> {
+    let cluster = cluster("")?;
+    assert_eq!(visit(&cluster.start("probe", "a", &[])?, "count")?, "1");
+    let asleep = await_long_sleep(&cluster, "a")?;
+    await_empty_disks(&cluster)?;
+    assert_eq!(json::<StatusView>(&cluster, &["status"])?.problems, [""; 0]);
+
+    for node in cluster.nodes()? {
+        cluster.kill(&node.name)?;
+        cluster.restart(&node.name)?;
+    }
+    assert_eq!(await_long_sleep(&cluster, "a")?.epoch, asleep.epoch);
+    assert_eq!(visit(&asleep, "count")?, "2");
+    Ok(())
+}
+
+#[test]
+fn commands_work_on_a_long_sleeper_and_most_leave_it_asleep() -> Result<()> {
+    let cluster = cluster("env.VERSION = '1'")?;
+    let program = cluster.start("probe", "a", &[])?;
+    assert_eq!([visit(&program, "count")?, visit(&program, "print good night")?], ["1", ""]);
+    let epoch = await_long_sleep(&cluster, "a")?.epoch;
+    await_empty_disks(&cluster)?;
+
+    assert_eq!(cluster.cli(&["logs", "a"])?, "good night\n");
+    assert!(cluster.cli(&["inspect", "a"])?.contains("sleeping"));
+    cluster.cli(&["replay", "a"])?;
+    cluster.cli(&["fork", "a", "--name", "b"])?;
+    await_long_sleep(&cluster, "b")?;
+    cluster.cli(&["release", "b"])?;
+    assert_eq!(visit(&cluster.program("b")?, "count")?, "2");
+    deploy(&cluster, "env.VERSION = '1'\nmemory = '900MiB'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    cluster.cli(&["rotate-url", "a"])?;
+    assert!(visit(&program, "count").is_err());
+    let program = cluster.program("a")?;
+    assert_eq!(program.epoch, epoch);
+
+    deploy(&cluster, "env.VERSION = '2'")?;
+    cluster.cli(&["upgrade", "--app", "probe"])?;
+    assert_eq!([visit(&program, "env VERSION")?, visit(&program, "count")?], ["2", "2"]);
+    await_long_sleep(&cluster, "a")?;
+    cluster.migrate("a", Some("executor-1"))?;
+
+    await_long_sleep(&cluster, "a")?;
+    cluster.cli(&["stop", "a"])?;
+    assert_eq!(cluster.cli(&["logs", "a"])?, "good night\n");
+    cluster.cli(&["rm", "a"])?;
+    let objects = cluster.dir().join("embedded/store/programs/1");
+    wait::until("its objects to be deleted", || Ok(tree::files(&objects).is_empty()))
+}
+
+#[test]
+fn a_parents_call_wakes_its_child() -> Result<()> {
+    const KID: &str = "http://helper.app.driftwood/kid";
+    let cluster = cluster("[[egress]]\nto = 'http://helper.app.driftwood'")?;
+    let module = guest::build_wasm("crates/lab/probe")?;
+    cluster.deploy(&format!("name = 'helper'\nmodule = {module:?}"))?;
+    let parent = cluster.start("probe", "a", &[])?;
+    assert_eq!(visit(&parent, &format!("send PUT {KID} {{}}"))?, "204 ");
+    for (command, status) in
+        [(format!("post {KID}/show"), "200"), (format!("send DELETE {KID}"), "204")]
+    {
+        await_long_sleep(&cluster, "a")?;
+        await_long_sleep(&cluster, "a.kid")?;
+        assert!(visit(&parent, &command)?.starts_with(status));
+    }
+    assert_eq!(cluster.ps()?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn nothing_is_put_away_without_a_controller() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let user = User::connect(&program, "anchor-0")?;
+    let owner = cluster.executor_of("a")?;
+    cluster.kill(CONTROLLER)?;
+    drop(user);
+    // The offer comes again only if the first has been left unanswered.
+    for _ in 0..2 {
+        cluster.stop_at(&owner, StopPoint::Storable)?.wait()?;
+        cluster.resume(&owner)?;
+    }
+    assert_eq!(visit(&program, "count")?, "1");
+    cluster.restart(CONTROLLER)
+}
+
+/// A user comes while the node is stopped at the point, and it is then killed.
+fn kill_at(points: &[StopPoint], victim: impl Fn(&Cluster) -> Result<String>) -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    for (count, &point) in (1..).zip(points) {
+        assert_eq!(user.ask("count")?, count.to_string());
+        let victim = victim(&cluster)?;
+        let stop = cluster.stop_at(&victim, point)?;
+        drop(user);
+        let is_of_wake =
+            matches!(point, StopPoint::Waking | StopPoint::Assigned | StopPoint::Replayed);
+        let stop = if is_of_wake { Some(stop) } else { stop.wait().map(|_| None)? };
+        if is_of_wake {
+            await_long_sleep(&cluster, "a")?;
+        }
+        user = thread::scope(|scope| {
+            let user = scope.spawn(|| User::connect(&program, "anchor-1"));
+            stop.map(|stop| stop.wait()).transpose()?;
+            cluster.kill(&victim)?;
+            cluster.restart(&victim)?;
+            user.join().expect("it does not panic")
+        })?;
+    }
+    assert_eq!(user.ask("count")?, (points.len() + 1).to_string());
+    Ok(())
+}
+
+#[test]
+fn a_user_loses_nothing_if_the_leader_dies_at_any_step() -> Result<()> {
+    let points = [StopPoint::Storable, StopPoint::PutAway, StopPoint::Waking];
+    kill_at(&points, |_| Ok(CONTROLLER.into()))
+}
+
+#[test]
+fn a_user_loses_nothing_if_the_executor_dies_at_any_step() -> Result<()> {
+    let points =
+        [StopPoint::Storable, StopPoint::PutAway, StopPoint::Assigned, StopPoint::Replayed];
+    kill_at(&points, |cluster| cluster.drain("executor-1").map(|()| "executor-0".into()))
+}
+
+#[test]
+fn users_who_come_at_any_moment_of_the_putting_away_are_each_served_once() -> Result<()> {
+    let cluster = cluster("")?;
+    wait::for_all(&[0, 1, 2, 3], 4, |index| {
+        let name = format!("p{index}");
+        let program = cluster.start("probe", &name, &[])?;
+        visit(&program, "count")?;
+        let left_at = Instant::now();
+        await_long_sleep(&cluster, &name)?;
+        let took = left_at.elapsed().min(Duration::from_secs(3));
+        for count in 2..12 {
+            thread::sleep(took * (4 * count + index) / 40);
+            assert_eq!(visit(&program, "count")?, count.to_string());
+        }
+        Ok(())
+    })
+    .map(drop)
+}
+
+#[test]
+fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() -> Result<()> {
+    let cluster = cluster("")?;
+    assert_eq!(visit(&cluster.start("probe", "dormouse", &[])?, "count")?, "1");
+    let program = await_long_sleep(&cluster, "dormouse")?;
+    await_empty_disks(&cluster)?;
+    cluster.cli(&["key", "rotate"])?;
+    wait::for_value("the first key to be unneeded", 3 * wait::TIMEOUT, || {
+        let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
+        Ok((keys[0].state == KeyState::Unneeded).then_some(()))
+    })?;
+    cluster.cli(&["key", "retire"])?;
+
+    let Inspection { history, program: view, .. } = json(&cluster, &["inspect", "dormouse"])?;
+    assert_eq!(view.epoch.0, program.epoch);
+    let (objects, key) = (Objects::of(&cluster)?, history.latest.checkpoint.layers[0].key(view.id));
+    let backup = objects.read(&key).context("the checkpoint is not in the store")?;
+    objects.delete(&key)?;
+    wait::for_value("`status` to name it", 3 * wait::TIMEOUT, || {
+        let problems = json::<StatusView>(&cluster, &["status"])?.problems;
+        Ok(problems.into_iter().find(|problem| problem.contains("dormouse")))
+    })?;
+    objects.write(&key, &backup)?;
+    assert_eq!(visit(&program, "count")?, "2");
+    Ok(())
+}
