@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Memory};
+use driftwood_protocol::long_sleep::STEP_HOLDS_FOR;
 
 /// Each is a victim if the executor dies.
 const SLEEPERS_MAX: usize = 10_000;
@@ -16,7 +17,6 @@ const SLEEPER_BYTES: u64 = 32 << 10;
 /// An absence shorter than this is not worth its commits and its download.
 const SHORT_SLEEP: Duration = Duration::from_secs(30);
 const OFFERS_MAX: usize = 256;
-const OFFER_LASTS: Duration = Duration::from_secs(5);
 
 /// How full the executor is.
 #[derive(Clone, Copy, Default)]
@@ -75,7 +75,7 @@ impl Idlers {
             self.queue.pop_first();
             let soon = now + self.store_only_after.min(SHORT_SLEEP);
             if self.all[&id].timer.is_none_or(|timer| timer >= soon) {
-                self.offers.insert(id, now + OFFER_LASTS);
+                self.offers.insert(id, now + STEP_HOLDS_FOR);
                 offered.push(id);
             }
         }
@@ -143,7 +143,7 @@ mod tests {
         let (mut idlers, calm) = (idlers(OFFERS_MAX + 1), Pressure::default());
         assert_eq!(idlers.poll_offers(HOUR * 2, calm).len(), OFFERS_MAX);
         assert_eq!(idlers.poll_offers(HOUR * 2, calm), []);
-        let again = idlers.poll_offers(HOUR * 2 + OFFER_LASTS, calm);
+        let again = idlers.poll_offers(HOUR * 2 + STEP_HOLDS_FOR, calm);
         assert_eq!(again[..2], [id(OFFERS_MAX as u64), id(0)]);
     }
 }

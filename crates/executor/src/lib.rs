@@ -43,9 +43,9 @@ mod modules;
 
 mod holder;
 
+mod long_sleep;
 mod repair;
 mod restore;
-mod stored_console;
 
 mod incarnation;
 

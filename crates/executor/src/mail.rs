@@ -61,8 +61,8 @@ pub enum Mail {
     Release,
     /// Get ready to be a long sleeper, and say when that is so.
     Offer,
-    /// Become one, if it still has so many chunks.
-    PutAway(u64),
+    /// Become one, if it still sleeps on this checkpoint.
+    PutAway(Checkpoint),
     Stop,
 }
 

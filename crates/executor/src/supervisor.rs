@@ -28,7 +28,7 @@ use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
-use crate::{Executor, stored_console};
+use crate::{Executor, long_sleep};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
@@ -125,13 +125,13 @@ impl Supervisor {
             Order::Saved(id, history) => self.handle_saved(id, history),
             Order::Permit(id, permit) => self.post_to(id, Mail::Permit(permit)),
             Order::Release(id) => self.post_to(id, Mail::Release),
-            Order::PutAway(id, chunks) => self.post_to(id, Mail::PutAway(chunks)),
+            Order::PutAway(id, checkpoint) => self.post_to(id, Mail::PutAway(checkpoint)),
             Order::ReadStoredConsole(request, past, from) => {
                 let layers = self.ports.restorer.layers.clone();
-                self.run_errand(stored_console::read(layers, request, past, from));
+                self.run_errand(long_sleep::read(layers, request, past, from));
             }
             Order::SaveConsole(past) => {
-                self.run_errand(stored_console::save(self.ports.restorer.layers.clone(), past));
+                self.run_errand(long_sleep::save(self.ports.restorer.layers.clone(), past));
             }
             Order::Upgrade { incarnation, spec, wait_ms } => {
                 self.upgrade(incarnation, spec, Duration::from_millis(wait_ms));

@@ -183,8 +183,8 @@ pub enum Order {
     Permit(Incarnation, Permit),
     /// Stop at a record boundary and report `Released`.
     Release(Incarnation),
-    /// After `Storable`: report `PutAway`, if it is still asleep with so many chunks.
-    PutAway(Incarnation, u64),
+    /// After `Storable`: report `PutAway`, if it sleeps on this checkpoint and has just read that back.
+    PutAway(Incarnation, Checkpoint),
     /// Like `ReadConsole`, from a long sleeper's checkpoint.
     ReadStoredConsole(u64, Assignment, Offset),
     /// Copy a long sleeper's stdout and stderr out of its checkpoint, and report `ConsoleSaved`.

@@ -1,15 +1,21 @@
 //! How a sleeper becomes a *long sleeper*, which is only a record and a checkpoint in the store.
 //!
 //! ```text
-//!   owner:   Storable ─┐                                ┌─▶ still asleep? ─▶ Status::PutAway ─┐
-//!   leader:            └─▶ the store's copy is read ─▶ PutAway                                └─▶ commit
+//!   owner:   Storable ─┐  ┌─▶ reads the checkpoint back ─▶ Storable ─┐  ┌─▶ Status::PutAway ─┐
+//!   leader:           PutAway                                       PutAway               commit
 //! ```
 //!
-//! The owner waits for the leader's word, since it could not take the program back by itself.
+//! The owner waits for the leader's word, since it could not take the program back by itself. It asks
+//! again after the reading, which may have taken long. A peer or a timer calls the whole thing off.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Offset;
+
+/// How long after one step the next may rely on it.
+pub const STEP_HOLDS_FOR: Duration = Duration::from_secs(5);
 
 /// What the leader must know of a program that is put away. It is part of a stored format.
 ///

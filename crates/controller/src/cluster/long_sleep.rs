@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::long_sleep::Resting;
+use driftwood_protocol::long_sleep::{Resting, STEP_HOLDS_FOR};
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::timeouts::STALLED_AFTER;
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
@@ -25,27 +26,25 @@ const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 impl Cluster {
     pub(super) fn handle_storable(&mut self, owner: Boot, incarnation: Incarnation) {
         StopPoint::Storable.reach("");
-        let program = self.fleet.program(incarnation.program);
-        let Some(program) = program.filter(|_| self.fleet.is_current(owner, incarnation)) else {
-            return;
-        };
-        match program.record.history.fallback {
-            Some(_) => self.handle_drop_fallback(incarnation.program),
-            None => self.order_put_away(incarnation.program),
+        let id = incarnation.program;
+        let is_ready = |it: &&Program| it.activity == Activity::Sleeping && it.is_left_alone();
+        let Some(program) = self.fleet.program(id).filter(is_ready) else { return };
+        let checkpoint = program.record.history.latest.checkpoint.clone();
+        let could_be_woken = !self.unsaved.is_stuck(self.now)
+            && !self.audit.is_damaged(id, &checkpoint)
+            && !self.audit.lacks_module(&program.spec.module);
+        if could_be_woken && self.fleet.is_current(owner, incarnation) {
+            self.fleet.change(id, |program| program.put_away_ordered_at = Some(self.now));
+            self.order(owner, Order::PutAway(incarnation, checkpoint));
         }
     }
 
-    /// Call it once the store's copy of a storable program's checkpoint has been read.
-    pub(super) fn order_put_away(&mut self, id: ProgramId) {
-        let is_ready = |it: &&Program| it.activity == Activity::Sleeping && it.is_left_alone();
-        // It could not be woken while no commit goes through.
-        if let Some(program) = self.fleet.program(id).filter(is_ready)
-            && let Some(owner) = program.record.owner()
-            && !self.unsaved.is_stuck(self.now)
-        {
-            let chunks = program.record.history.latest.checkpoint.chunks;
-            self.order(owner, Order::PutAway(program.incarnation(), chunks));
-        }
+    /// Whether all that names the program's layers is one checkpoint, which its owner has only just read back.
+    pub(super) fn has_just_been_put_away(&self, id: ProgramId) -> bool {
+        let ordered_at = self.fleet.long_sleeper(id).and_then(|it| it.put_away_ordered_at);
+        ordered_at.is_some_and(|at| self.since(at) < STEP_HOLDS_FOR)
+            && self.audit_facts().dependants(id).count() == 1
+            && self.audit.damage(&Subject::Program(id)).next().is_none()
     }
 
     /// The order may have been an earlier leader's. If the program is wanted by now, this is a release.

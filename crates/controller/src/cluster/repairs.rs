@@ -108,7 +108,10 @@ impl Cluster {
         if self.fleet.executor(executor).is_some_and(|it| it.eviction.is_none())
             && !self.has_duty(executor, id)
         {
-            self.audit.wait(Subject::Program(id), Wait::Discard(executor), self.now);
+            match self.has_just_been_put_away(id) {
+                true => self.order(executor, Order::Discard(id)),
+                false => self.audit.wait(Subject::Program(id), Wait::Discard(executor), self.now),
+            }
         }
     }
 

@@ -1,14 +1,15 @@
 //! Programs that no executor has: what wakes them, what commands do to them, and what may die meanwhile.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use driftwood_controller::view::{Inspection, KeyState, KeysView, StatusView};
-use driftwood_lab::{Cluster, Objects, Program, Role, guest, tree, wait};
+use driftwood_lab::{Cluster, Program, Role, guest, wait};
 use driftwood_protocol::stop_point::StopPoint;
 use serde::de::DeserializeOwned;
 
+use crate::endings::files_under;
 use crate::rig::{User, deploy};
 
 const CONTROLLER: &str = "controller-0";
@@ -36,7 +37,7 @@ fn await_empty_disks(cluster: &Cluster) -> Result<()> {
     let executors = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor);
     let folders = Vec::from_iter(executors.map(|node| node.dir.join("cache/programs")));
     wait::until("executors to drop their files", || {
-        Ok(folders.iter().all(|folder| tree::files(folder).is_empty()))
+        Ok(folders.iter().all(|folder| files_under(folder).is_empty()))
     })
 }
 
@@ -94,7 +95,7 @@ fn commands_work_on_a_long_sleeper_and_most_leave_it_asleep() -> Result<()> {
     assert_eq!(cluster.cli(&["logs", "a"])?, "good night\n");
     cluster.cli(&["rm", "a"])?;
     let objects = cluster.dir().join("embedded/store/programs/1");
-    wait::until("its objects to be deleted", || Ok(tree::files(&objects).is_empty()))
+    wait::until("its objects to be deleted", || Ok(files_under(&objects).is_empty()))
 }
 
 #[test]
@@ -208,14 +209,15 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
 
     let Inspection { history, program: view, .. } = json(&cluster, &["inspect", "dormouse"])?;
     assert_eq!(view.epoch.0, program.epoch);
-    let (objects, key) = (Objects::of(&cluster)?, history.latest.checkpoint.layers[0].key(view.id));
-    let backup = objects.read(&key).context("the checkpoint is not in the store")?;
-    objects.delete(&key)?;
+    let object =
+        cluster.dir().join("embedded/store").join(history.latest.checkpoint.layers[0].key(view.id));
+    let backup = fs::read(&object)?;
+    fs::write(&object, &backup[1..])?;
     wait::for_value("`status` to name it", 3 * wait::TIMEOUT, || {
         let problems = json::<StatusView>(&cluster, &["status"])?.problems;
         Ok(problems.into_iter().find(|problem| problem.contains("dormouse")))
     })?;
-    objects.write(&key, &backup)?;
+    fs::write(&object, &backup)?;
     assert_eq!(visit(&program, "count")?, "2");
     Ok(())
 }

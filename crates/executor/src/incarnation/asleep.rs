@@ -16,12 +16,22 @@ use super::action::Action;
 use super::attempts::Attempts;
 use crate::mail::Urgency;
 
+/// How far a sleeper is on its way to the [store](driftwood_protocol::long_sleep).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Departure {
+    Staying,
+    Offered,
+    ReadingBack,
+    ReadBackAt(Duration),
+}
+
 pub struct Asleep {
     pub sleeper: Box<Sleeper>,
     /// From our uptime to that of the incarnation that was last live, which the sleeper's times are in.
     pub shift: ClockShift,
     /// The ways to rebuild it, unless it has run here. They lead only to the start of this incarnation.
     pub attempts: Option<Box<Attempts>>,
+    pub departure: Departure,
     /// The anchors that it is to be attached to, each with the link on which it last did.
     wanted: BTreeMap<Boot, Option<LinkId>>,
     /// The anchors that have answered our attach on their present link.
@@ -31,7 +41,14 @@ pub struct Asleep {
 impl Asleep {
     pub fn new(sleeper: Box<Sleeper>, shift: ClockShift, attempts: Option<Box<Attempts>>) -> Self {
         let wanted = sleeper.anchors().map(|anchor| (anchor, None)).collect();
-        Self { sleeper, shift, attempts, wanted, attached: BTreeSet::new() }
+        Self {
+            sleeper,
+            shift,
+            attempts,
+            departure: Departure::Staying,
+            wanted,
+            attached: BTreeSet::new(),
+        }
     }
 
     /// When its next timer is due.

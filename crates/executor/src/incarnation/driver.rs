@@ -30,6 +30,7 @@ use super::machine::Incarnation;
 use crate::holder::{Backlog, Ownership, Peers};
 use crate::link::Links;
 use crate::log::{Log, Output};
+use crate::long_sleep;
 use crate::mail::{Mail, News, Outbox, Urgency};
 use crate::platform::{Clock, Platform};
 use crate::progress::{PROBE_EVERY, Watch};
@@ -400,6 +401,10 @@ impl Driver {
                     Ok(restorer.layers.sleeper(&spec, &top).await)
                 };
                 self.spawn(secure.map(Input::Secured).map(Done::Input));
+            }
+            Action::ReadBack(top, stored) => {
+                let is_sound = long_sleep::read_back(layers(), id.program, stored);
+                self.spawn(is_sound.map(move |it| Done::Input(Input::ReadBack(top, it))));
             }
             Action::SaveConsole(from, bytes) => {
                 let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());

@@ -47,6 +47,8 @@ pub struct Program {
     /// Why `Release` was sent. It cannot be taken back.
     pub releasing: Option<Ending>,
     pub upgrade: Option<Box<Upgrade>>,
+    /// When `PutAway` was last sent.
+    pub put_away_ordered_at: Option<Duration>,
     /// Changes to its history that wait while it has a replica, which a new checkpoint would make
     /// useless.
     pub deferred: Deferred,
@@ -97,6 +99,7 @@ impl Program {
             replica: None,
             releasing: None,
             upgrade: None,
+            put_away_ordered_at: None,
             deferred: Deferred::default(),
             placement_failure: None,
             refusals: None,

@@ -33,6 +33,8 @@ use crate::scheduler::{LARGE_BYTES, Work};
 
 /// After this much growth a capture is much of a heap, which stays in memory until it is on disk.
 const HEAP_BYTES: u64 = 32 << 20;
+/// A sleeper with a checkpoint this small stores it whole, since a wake from the store pays for each object.
+const ONE_OBJECT_BYTES: u64 = 1 << 20;
 
 /// What the worker is doing for us.
 enum Step {
@@ -120,6 +122,13 @@ impl Checkpointer {
     pub fn store_inherited(&mut self, now: Duration, shift: ClockShift) {
         self.policy.handle_unstored(now, Demand::Checkpoint);
         self.shift = Some(shift);
+    }
+
+    /// Has the newest draft stored as soon as may be.
+    pub fn store_draft(&mut self, now: Duration) {
+        if self.draft.is_some() && self.upload.is_none() {
+            self.policy.handle_unstored(now, Demand::Checkpoint);
+        }
     }
 
     pub fn handle_run(&mut self, took: Duration, memory_bytes: u64) {
@@ -277,8 +286,10 @@ impl Checkpointer {
             (Task::Store, Some(draft), _) => {
                 self.policy.handle_storing(now);
                 self.upload = Some(draft);
-                let below =
-                    if self.is_lost() { Vec::new() } else { self.checkpoint.layers.clone() };
+                let stored_bytes: u64 = self.checkpoint.layers.iter().map(|it| it.bytes).sum();
+                let is_whole =
+                    self.is_lost() || guest == Guest::Asleep && stored_bytes <= ONE_OBJECT_BYTES;
+                let below = if is_whole { Vec::new() } else { self.checkpoint.layers.clone() };
                 Action::Store { below, top: draft.moment }
             }
             (Task::Sleep, _, Some(tip)) => Action::Secure(*self.securing.insert(tip)),

@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::Offset;
-use driftwood_protocol::long_sleep::Resting;
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::long_sleep::{Resting, STEP_HOLDS_FOR};
 use driftwood_protocol::stop_point::StopPoint;
+use driftwood_protocol::{Checkpoint, Layer, Offset};
 
 use super::{Incarnation, State};
-use crate::incarnation::action::End;
-use crate::incarnation::asleep::Asleep;
+use crate::incarnation::action::{Action, End};
+use crate::incarnation::asleep::{Asleep, Departure};
 use crate::mail::News;
 
 impl Incarnation {
@@ -22,24 +23,67 @@ impl Incarnation {
         }
     }
 
-    pub(super) fn handle_offer(&mut self) {
-        if self.storable().is_some() {
+    pub(super) fn handle_offer(&mut self, now: Duration) {
+        if self.idle().is_some_and(|asleep| asleep.departure != Departure::ReadingBack) {
+            self.set_departure(Departure::Offered);
+            self.keeping(|it, _| it.store_draft(now));
+            self.tell_if_storable();
+        }
+    }
+
+    /// Call it whenever it has stored a checkpoint.
+    pub(super) fn tell_if_storable(&mut self) {
+        if self.storable().is_some_and(|(asleep, _)| asleep.departure != Departure::Staying) {
             StopPoint::Storable.reach("");
             self.tell(News::Storable(self.id));
         }
     }
 
-    /// The leader has had the checkpoint with so many `chunks` read back.
-    pub(super) fn handle_put_away(&mut self, now: Duration, chunks: u64) {
-        let Some(asleep) = self.storable().filter(|_| chunks == self.usage.chunks) else { return };
-        let nanos = |time: Duration| u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
-        let resting = Resting {
-            chunks,
-            uptime_ns: nanos(asleep.shift.apply(now)),
-            timer_ns: asleep.sleeper.timer().map(nanos),
-            console_end: asleep.sleeper.console(Offset(u64::MAX)).0,
-        };
-        self.begin_end(now, End::PutAway(resting));
+    /// It is the leader's `checkpoint` that is read, since only that one will be kept.
+    pub(super) fn handle_put_away(
+        &mut self,
+        now: Duration,
+        Checkpoint { layers, chunks }: Checkpoint,
+    ) {
+        let Some((asleep, top)) = self.storable() else { return };
+        match asleep.departure {
+            _ if layers.last().map(Layer::moment) != Some(top) => {}
+            Departure::Staying | Departure::ReadingBack => {}
+            Departure::ReadBackAt(at) if now < at + STEP_HOLDS_FOR => {
+                let nanos = |time: Duration| u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
+                let resting = Resting {
+                    chunks,
+                    uptime_ns: nanos(asleep.shift.apply(now)),
+                    timer_ns: asleep.sleeper.timer().map(nanos),
+                    console_end: asleep.sleeper.console(Offset(u64::MAX)).0,
+                };
+                self.begin_end(now, End::PutAway(resting));
+            }
+            Departure::Offered | Departure::ReadBackAt(_) => {
+                self.set_departure(Departure::ReadingBack);
+                self.actions.push_back(Action::ReadBack(top, layers));
+            }
+        }
+    }
+
+    pub(super) fn handle_read_back(&mut self, now: Duration, top: Moment, is_sound: bool) {
+        if self
+            .storable()
+            .is_some_and(|(it, ours)| (it.departure, ours) == (Departure::ReadingBack, top))
+        {
+            self.set_departure(if is_sound {
+                Departure::ReadBackAt(now)
+            } else {
+                Departure::Staying
+            });
+            self.tell_if_storable();
+        }
+    }
+
+    fn set_departure(&mut self, departure: Departure) {
+        if let State::Asleep(asleep) = &mut self.state {
+            asleep.departure = departure;
+        }
     }
 
     /// The program, if it sleeps with no stream.
@@ -48,9 +92,9 @@ impl Incarnation {
         (!asleep.sleeper.has_streams()).then_some(asleep)
     }
 
-    /// The same, if its stored checkpoint holds all that it has done.
-    fn storable(&self) -> Option<&Asleep> {
-        let stored_chunks = self.checkpointer.as_ref()?.checkpoint().chunks;
-        self.idle().filter(|_| stored_chunks == self.usage.chunks)
+    /// The same, and the capture that it sleeps on, if that has been stored.
+    fn storable(&self) -> Option<(&Asleep, Moment)> {
+        let stored = self.checkpointer.as_ref().filter(|it| it.draft().is_none())?;
+        self.idle().filter(|_| stored.checkpoint().chunks == self.usage.chunks).zip(stored.tip())
     }
 }

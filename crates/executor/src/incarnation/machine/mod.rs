@@ -187,6 +187,7 @@ impl Incarnation {
             }
             Input::Stored(top, stored) => self.handle_stored(top, stored),
             Input::Secured(sleeper) => self.handle_secured(now, sleeper),
+            Input::ReadBack(top, is_sound) => self.handle_read_back(now, top, is_sound),
             Input::ConsoleSaved => self.flush(),
             Input::Successor(outcome) => self.handle_successor(outcome),
         }
@@ -301,8 +302,8 @@ impl Incarnation {
             }
             Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, now.saturating_add(wait)),
             Mail::Release => self.end(now, End::Released),
-            Mail::Offer => self.handle_offer(),
-            Mail::PutAway(chunks) => self.handle_put_away(now, chunks),
+            Mail::Offer => self.handle_offer(now),
+            Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),
             Mail::Stop => {
                 // A stop would delete the state that a failure keeps.
                 let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };

@@ -194,6 +194,7 @@ impl Incarnation {
             asleep.attempts = None;
         }
         self.keeping(|it, actions| it.handle_stored(top, stored, actions));
+        self.tell_if_storable();
     }
 
     pub(super) fn handle_secured(
