@@ -42,7 +42,7 @@ export async function refresh(nodes, name) {
   const others = nodes.filter((it) => it.role === "executor" && it.state === "up" && it.name !== program.executor);
   const options = others.map((it) => h("option", { value: it.name }, it.name));
   show(byId("migrate").elements.to, h("option", { value: "" }, "Anywhere"), options);
-  byId("migrate").hidden = !program.executor;
+  byId("migrate").hidden = !program.executor && program.state !== "sleeping";
   // Only its executor knows these, and between two executors there is none to ask.
   if (["starting", "recovering"].includes(program.state)) return;
   await Promise.all([listStreams(path), followLogs(shown)]).catch((error) => {

@@ -1,7 +1,7 @@
 //! `driftwood start`, `migrate` and `fork`.
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, Forked, ProgramView};
+use driftwood_controller::view::{self, Forked, ProgramState, ProgramView};
 use driftwood_protocol::control::Outcome;
 use driftwood_protocol::fork::SentEffect;
 
@@ -127,6 +127,9 @@ pub fn sentence(program: &ProgramView) -> String {
             format!("{name} {state}: {why}\n")
         }
         (None, Some(executor)) => format!("{name} is {state} on {executor}, in epoch {epoch}\n"),
+        (None, None) if program.state == ProgramState::Sleeping => {
+            format!("{name} is sleeping in the store, on no executor\n")
+        }
         (None, None) => format!("{name} is waiting for an executor\n"),
     };
     if program.held && program.outcome.is_none() {
