@@ -157,6 +157,10 @@ impl Repairer {
         let base = holders.span(program, None, top.moment(), layers).await?;
         let layer = Layer { tag: top.tag.rewritten(random), bytes: base.size() as u64, ..top };
         self.restorer.layers.put(program, layer, &base.read_all().map_err(Corrupt::from)?).await;
+        // With no holder the old layers are the only other copy, and that goes only after a second reading.
+        if !holders.has(program, top.moment()) {
+            self.auditor().read_stored(&Object::Layer(program, layer)).await?;
+        }
         tracing::info!(key = layer.key(program), "wrote a checkpoint again");
         Ok(Some(layer))
     }
