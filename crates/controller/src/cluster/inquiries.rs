@@ -18,8 +18,11 @@ impl Cluster {
         anchor: Boot,
         inquiries: Vec<Inquiry>,
     ) -> Vec<(ProgramId, Fate)> {
-        let awaited =
-            Vec::from_iter(inquiries.iter().filter(|it| it.has_peers).map(|it| it.program));
+        let is_awaited = |it: &&Inquiry| {
+            it.has_peers
+                && it.url_generation >= self.accesses.saved_version(it.program).url_generation
+        };
+        let awaited = Vec::from_iter(inquiries.iter().filter(is_awaited).map(|it| it.program));
         self.handle_demand(&awaited);
         self.policies.stranded.handle_inquiry(anchor, &awaited, &self.fleet, self.now);
 
