@@ -9,8 +9,8 @@ use driftwood_checkpoint::{Cache, Disk};
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::{History, Layer, ProgramId};
 
-use super::Cluster;
 use super::chains::{Age, age_of_key, ends_of_chains};
+use super::{Cluster, Lulls};
 use crate::guest::BUILD;
 use crate::history::Impairment;
 use crate::stores::CacheDisk;
@@ -154,8 +154,8 @@ impl Cluster {
     }
 
     /// A holder verifies its own copy too, before others drop theirs. One that has no
-    /// cache or no room cannot, and the store's copy is then the only one by design. So where there is such an
-    /// executor, damage between the two steps is undone before anybody can look again. If the store's
+    /// cache or no room cannot, and the store's copy is then the only one by design, as it is for a long sleeper. So where there is
+    /// either, damage between the two steps is undone before anybody can look again. If the store's
     /// copy was not verified after the others were made, or if the cluster has since tried to repair
     /// it, the cluster gets no such help.
     fn damage(self: &Arc<Self>, key: String, is_lost: bool) {
@@ -167,7 +167,8 @@ impl Cluster {
             let (cluster, watched) = (Arc::downgrade(self), key.clone());
             self.objects.undo_damage_when(&key, move || {
                 cluster.upgrade().is_some_and(|it| {
-                    it.cached_copies(&watched).is_empty() && it.history().has_executor_without_cache
+                    it.cached_copies(&watched).is_empty()
+                        && (it.history().has_executor_without_cache || it.lulls != Lulls::None)
                 })
             });
         }
