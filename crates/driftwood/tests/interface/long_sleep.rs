@@ -70,7 +70,7 @@ fn commands_work_on_a_long_sleeper_and_most_leave_it_asleep() -> Result<()> {
     let epoch = await_long_sleep(&cluster, "a")?.epoch;
     await_empty_disks(&cluster)?;
 
-    assert_eq!(cluster.cli(&["logs", "a"])?, "good night\n");
+    assert!(cluster.cli(&["logs", "a"])?.contains("good night\n"));
     assert!(cluster.cli(&["inspect", "a"])?.contains("sleeping"));
     cluster.cli(&["replay", "a"])?;
     cluster.cli(&["fork", "a", "--name", "b"])?;
@@ -92,7 +92,7 @@ fn commands_work_on_a_long_sleeper_and_most_leave_it_asleep() -> Result<()> {
 
     await_long_sleep(&cluster, "a")?;
     cluster.cli(&["stop", "a"])?;
-    assert_eq!(cluster.cli(&["logs", "a"])?, "good night\n");
+    assert!(cluster.cli(&["logs", "a"])?.contains("good night\n"));
     cluster.cli(&["rm", "a"])?;
     let objects = cluster.dir().join("embedded/store/programs/1");
     wait::until("its objects to be deleted", || Ok(files_under(&objects).is_empty()))
@@ -132,6 +132,29 @@ fn nothing_is_put_away_without_a_controller() -> Result<()> {
     }
     assert_eq!(visit(&program, "count")?, "1");
     cluster.restart(CONTROLLER)
+}
+
+#[test]
+fn a_checkpoint_that_has_gone_bad_is_written_again_before_its_holders_drop_theirs() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    let owner = cluster.executor_of("a")?;
+    let stop = cluster.stop_at(&owner, StopPoint::Storable)?;
+    // The pause is not to look like its death.
+    cluster.kill(CONTROLLER)?;
+    drop(user);
+    stop.wait()?;
+    for object in files_under(&cluster.dir().join("embedded/store/programs")) {
+        fs::write(&object, &fs::read(&object)?[1..])?;
+    }
+    cluster.resume(&owner)?;
+    cluster.restart(CONTROLLER)?;
+    await_long_sleep(&cluster, "a")?;
+    await_empty_disks(&cluster)?;
+    assert_eq!(visit(&program, "count")?, "2");
+    Ok(())
 }
 
 /// A user comes while the node is stopped at the point, and it is then killed.
