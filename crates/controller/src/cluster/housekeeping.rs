@@ -29,7 +29,7 @@ const ROUND_JOBS_AT_ONCE: usize = 16;
 const CLEANUPS_AT_ONCE: usize = 128;
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 const LIST_LOGS_EVERY: Duration = Duration::from_secs(30);
-const SCAN_STORE_EVERY: Duration = Duration::from_secs(300);
+const SWEEP_EVERY: Duration = Duration::from_secs(300);
 /// So many of the programs that a scan has found are compared with their records in each tick.
 const SCANNED_PER_TICK: usize = 512;
 const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
@@ -51,6 +51,7 @@ pub struct Housekeeping {
     next_round_at: Duration,
     next_listing_at: Duration,
     next_scan_at: Duration,
+    next_sweep_at: Duration,
     next_store_trial_at: Duration,
     logs: BTreeMap<Boot, Log>,
     has_listed_logs: bool,
@@ -124,6 +125,7 @@ impl Housekeeping {
             next_round_at: now + ROUND_EVERY,
             next_listing_at: now,
             next_scan_at: now,
+            next_sweep_at: now,
             next_store_trial_at: now,
             logs: BTreeMap::new(),
             has_listed_logs: false,
@@ -332,11 +334,11 @@ impl Housekeeping {
         }
     }
 
-    /// Sweeps run whenever a scan of the store is due.
     fn plan_sweeps(&mut self, facts: &Facts) {
-        if facts.now < self.next_scan_at {
+        if facts.now < self.next_sweep_at {
             return;
         }
+        self.next_sweep_at = facts.now + SWEEP_EVERY;
         let ended = facts.membership.saved_boots().iter().filter(|(_, it)| {
             it.ended_at_ms.is_some() && !it.is_anchor && !facts.has_long_ended(it)
         });
@@ -347,7 +349,7 @@ impl Housekeeping {
     fn plan_listings(&mut self, facts: &Facts) {
         for (due, every, job) in [
             (&mut self.next_listing_at, LIST_LOGS_EVERY, Job::ListLogs),
-            (&mut self.next_scan_at, SCAN_STORE_EVERY, Job::ScanStore),
+            (&mut self.next_scan_at, facts.fleet.listing_period(), Job::ScanStore),
         ] {
             if facts.now >= *due && (job != Job::ScanStore || self.scanned.is_empty()) {
                 *due = facts.now + every;

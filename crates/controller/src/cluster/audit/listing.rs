@@ -11,7 +11,6 @@ use driftwood_protocol::audit::{Object, Subject};
 use super::Facts;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
-const LIST_ALL_EVERY: Duration = Duration::from_secs(300);
 const LIST_ALL_GAP_MIN: Duration = Duration::from_secs(10);
 /// How many subjects are gathered, or missing objects looked up, in one turn of the deciding thread.
 const PER_TICK: usize = 512;
@@ -53,7 +52,8 @@ impl Listings {
                 self.step = Step::Sampling;
                 return Some(self.next_sample(facts));
             }
-            (self.listed_all_at, self.list_all_at) = (facts.now, facts.now + LIST_ALL_EVERY);
+            (self.listed_all_at, self.list_all_at) =
+                (facts.now, facts.now + facts.fleet.listing_period());
             self.step = Step::Gathering(None, Vec::new());
         }
         let Step::Gathering(cursor, objects) = &mut self.step else { return None };

@@ -175,6 +175,11 @@ impl Fleet {
         self.packed.len()
     }
 
+    /// How often to list the whole checkpoint store: every five minutes, or 5.6 hours with a million long sleepers.
+    pub fn listing_period(&self) -> Duration {
+        Duration::from_secs(300.max(self.packed.len() as u64 / 50))
+    }
+
     pub fn contains(&self, id: ProgramId) -> bool {
         self.programs.contains_key(&id) || self.packed.contains(id)
     }
