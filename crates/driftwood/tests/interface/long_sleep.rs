@@ -33,12 +33,14 @@ fn await_long_sleep(cluster: &Cluster, name: &str) -> Result<Program> {
     })
 }
 
-fn await_empty_disks(cluster: &Cluster) -> Result<()> {
+fn is_any_program_on_disk(cluster: &Cluster) -> Result<bool> {
     let executors = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor);
-    let folders = Vec::from_iter(executors.map(|node| node.dir.join("cache/programs")));
-    wait::until("executors to drop their files", || {
-        Ok(folders.iter().all(|folder| files_under(folder).is_empty()))
-    })
+    let mut files = executors.flat_map(|node| files_under(&node.dir.join("cache")));
+    Ok(files.any(|file| file.to_string_lossy().contains("cache/programs")))
+}
+
+fn await_empty_disks(cluster: &Cluster) -> Result<()> {
+    wait::until("executors to drop their files", || Ok(!is_any_program_on_disk(cluster)?))
 }
 
 fn visit(program: &Program, command: &str) -> Result<String> {
@@ -48,7 +50,10 @@ fn visit(program: &Program, command: &str) -> Result<String> {
 #[test]
 fn a_long_sleeper_is_on_no_executor_and_goes_on_after_every_node_has_been_replaced() -> Result<()> {
     let cluster = cluster("")?;
-    assert_eq!(visit(&cluster.start("probe", "a", &[])?, "count")?, "1");
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    wait::until("its holders to have files", || is_any_program_on_disk(&cluster))?;
+    drop(user);
     let asleep = await_long_sleep(&cluster, "a")?;
     await_empty_disks(&cluster)?;
     assert_eq!(json::<StatusView>(&cluster, &["status"])?.problems, [""; 0]);
