@@ -229,6 +229,11 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
     let program = await_long_sleep(&cluster, "dormouse")?;
     await_empty_disks(&cluster)?;
     cluster.cli(&["key", "rotate"])?;
+    // An idle executor's log would keep the old key for six minutes.
+    for executor in cluster.names(Role::Executor)? {
+        cluster.kill(&executor)?;
+        cluster.restart(&executor)?;
+    }
     wait::for_value("the first key to be unneeded", 3 * wait::TIMEOUT, || {
         let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
         Ok((keys[0].state == KeyState::Unneeded).then_some(()))
