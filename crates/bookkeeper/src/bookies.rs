@@ -4,7 +4,6 @@
 //! cancelled by dropping it, which leaves nothing queued for a bookie that has stopped.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,8 +20,8 @@ use crate::{Address, LedgerId, Transport};
 
 /// The most entries that one read asks for.
 pub const BATCH_ENTRIES: u32 = 256;
-/// How long connecting may take, and then each answer.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long connecting may take, and how long a request may go without a byte moving.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_CONNECTIONS_PER_BOOKIE: usize = 8;
 
 /// Whether the bookie at `address` answers. Its port opens some time before it does.
@@ -43,9 +42,9 @@ impl Bookies {
     /// A new connection on which the bookie has answered. Connecting alone proves nothing, since
     /// the kernel accepts connections for a stopped process.
     pub async fn probe(&self, bookie: &str, ledger: LedgerId) -> io::Result<Connection> {
-        let mut connection = self.connect(bookie).await?;
+        let mut connection = self.connect(bookie, REQUEST_TIMEOUT).await?;
         let request = Request::Read { first: 0, most: 1, priority: Priority::High };
-        exchange(&mut connection, &[request.encode(ledger)]).await?;
+        exchange(&mut connection, &[request.encode(ledger)], REQUEST_TIMEOUT).await?;
         Ok(connection)
     }
 
@@ -55,7 +54,8 @@ impl Bookies {
 
     /// Fences the ledger, and returns the bookie's last entry if it has an intact one.
     pub async fn fence(&self, bookie: &str, ledger: LedgerId) -> io::Result<Option<Entry>> {
-        let mut response = self.call(bookie, &[Request::Fence.encode(ledger)]).await?;
+        let mut response =
+            self.call(bookie, &[Request::Fence.encode(ledger)], REQUEST_TIMEOUT).await?;
         match response.status {
             Status::Ok => Ok(response.entries.pop().and_then(|last| Entry::decode(ledger, last))),
             Status::Missing => Ok(None),
@@ -71,9 +71,21 @@ impl Bookies {
         wanted: Range<u64>,
         priority: Priority,
     ) -> io::Result<ReadOutcome> {
+        self.read_unless_silent(bookie, ledger, wanted, priority, REQUEST_TIMEOUT).await
+    }
+
+    /// The same, for a caller who bears less `silence`.
+    pub async fn read_unless_silent(
+        &self,
+        bookie: &str,
+        ledger: LedgerId,
+        wanted: Range<u64>,
+        priority: Priority,
+        silence: Duration,
+    ) -> io::Result<ReadOutcome> {
         let most = u32::try_from(wanted.end - wanted.start).unwrap_or(u32::MAX).min(BATCH_ENTRIES);
         let request = Request::Read { first: wanted.start, most, priority }.encode(ledger);
-        let response = self.call(bookie, &[request]).await?;
+        let response = self.call(bookie, &[request], silence).await?;
         let check = |(stored, id)| Entry::decode(ledger, stored).filter(|entry| entry.id == id);
         let intact: Vec<_> = response.entries.into_iter().zip(wanted).map_while(check).collect();
         match response.status {
@@ -92,22 +104,27 @@ impl Bookies {
         entries: &[Entry],
     ) -> io::Result<()> {
         let requests: Vec<_> = entries.iter().map(|e| Request::Restore(e).encode(ledger)).collect();
-        match self.call(bookie, &requests).await?.status {
+        match self.call(bookie, &requests, REQUEST_TIMEOUT).await?.status {
             Status::Ok => Ok(()),
             status => Err(refusal(status)),
         }
     }
 
-    async fn call(&self, bookie: &str, requests: &[Frame]) -> io::Result<Response> {
+    async fn call(
+        &self,
+        bookie: &str,
+        requests: &[Frame],
+        silence: Duration,
+    ) -> io::Result<Response> {
         let idle = self.idle.lock().get_mut(bookie).and_then(Vec::pop);
         if let Some(connection) = idle {
-            match self.call_on(connection, bookie, requests).await {
+            match self.call_on(connection, bookie, requests, silence).await {
                 // The bookie may have restarted, or been cut off, while the connection lay idle.
                 Err(error) if !is_unanswered(&error) => {}
                 outcome => return outcome,
             }
         }
-        self.call_on(self.connect(bookie).await?, bookie, requests).await
+        self.call_on(self.connect(bookie, silence).await?, bookie, requests, silence).await
     }
 
     async fn call_on(
@@ -115,8 +132,9 @@ impl Bookies {
         mut connection: Connection,
         bookie: &str,
         requests: &[Frame],
+        silence: Duration,
     ) -> io::Result<Response> {
-        let outcome = exchange(&mut connection, requests).await;
+        let outcome = exchange(&mut connection, requests, silence).await;
         let mut idle = self.idle.lock();
         let idle = idle.entry(bookie.to_owned()).or_default();
         if outcome.is_err() {
@@ -128,18 +146,23 @@ impl Bookies {
         outcome
     }
 
-    async fn connect(&self, bookie: &str) -> io::Result<Connection> {
-        Ok(Connection::new(timeout(REQUEST_TIMEOUT, self.transport.connect(bookie)).await??))
+    async fn connect(&self, bookie: &str, limit: Duration) -> io::Result<Connection> {
+        Ok(Connection::new(timeout(limit, self.transport.connect(bookie)).await??))
     }
 }
 
 /// Sends `requests`, awaits every answer, and returns the first that is not a success, or the last.
-async fn exchange(connection: &mut Connection, requests: &[Frame]) -> io::Result<Response> {
+async fn exchange(
+    connection: &mut Connection,
+    requests: &[Frame],
+    silence: Duration,
+) -> io::Result<Response> {
     requests.iter().for_each(|request| connection.queue(request.clone()));
     let mut verdict: Option<Response> = None;
     for _ in requests {
-        let response = timeout(REQUEST_TIMEOUT, poll_fn(|cx| connection.poll_response(cx))).await;
-        let response = response.map_err(|_| io::Error::new(ErrorKind::TimedOut, Unanswered))??;
+        let response = connection.response(silence).await;
+        let response =
+            response.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, Unanswered))??;
         verdict = verdict.filter(|earlier| earlier.status != Status::Ok).or(Some(response));
     }
     Ok(verdict.expect("there was a request"))
@@ -212,6 +235,27 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_idle_connection_that_expired_in_an_earlier_partition_is_replaced() {
         assert!(dials_after(join(Expired, sink())).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_on_a_slow_link_times_out_only_once_its_bytes_stop_moving() {
+        let (ours, mut theirs) = duplex(10);
+        let (mut connection, began) =
+            (Connection::new(Box::new(ours)), tokio::time::Instant::now());
+        let slow_link = async {
+            for _ in 0..60 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::io::AsyncReadExt::read_exact(&mut theirs, &mut [0; 10]).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        let request = [[vec![0; 1000].into(), <_>::default()]];
+        let outcome = tokio::select! {
+            outcome = exchange(&mut connection, &request, REQUEST_TIMEOUT) => outcome,
+            never = slow_link => never,
+        };
+        assert!(outcome.is_err_and(|error| is_unanswered(&error)));
+        assert_eq!(began.elapsed(), Duration::from_secs(60) + REQUEST_TIMEOUT);
     }
 
     #[tokio::test(start_paused = true)]

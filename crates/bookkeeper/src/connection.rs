@@ -1,8 +1,9 @@
 //! Frames to and from one bookie, over any kind of stream.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 use tokio_util::io::poll_read_buf;
 
 use crate::proto::wire::{Frame, Response};
@@ -67,11 +69,28 @@ pub struct Connection {
     stream: Box<dyn Stream>,
     unsent: VecDeque<Bytes>,
     received: BytesMut,
+    moved_bytes: usize,
 }
 
 impl Connection {
     pub fn new(stream: Box<dyn Stream>) -> Self {
-        Self { stream, unsent: VecDeque::new(), received: BytesMut::new() }
+        Self { stream, unsent: VecDeque::new(), received: BytesMut::new(), moved_bytes: 0 }
+    }
+
+    /// The next response, unless no byte moves either way for the time of `silence`.
+    pub async fn response(&mut self, silence: Duration) -> Option<io::Result<Response>> {
+        let mut alarm = pin!(sleep(silence));
+        poll_fn(|cx| {
+            let before = self.moved_bytes;
+            if let Poll::Ready(response) = self.poll_response(cx) {
+                return Poll::Ready(Some(response));
+            }
+            if self.moved_bytes != before {
+                alarm.set(sleep(silence));
+            }
+            alarm.as_mut().poll(cx).map(|()| None)
+        })
+        .await
     }
 
     /// The caller bounds how much is queued.
@@ -90,8 +109,9 @@ impl Connection {
             if self.received.len() == self.received.capacity() || self.received.is_empty() {
                 self.received.reserve(MIN_READ_BYTES);
             }
-            if ready!(poll_read_buf(Pin::new(&mut self.stream), cx, &mut self.received))? == 0 {
-                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+            match ready!(poll_read_buf(Pin::new(&mut self.stream), cx, &mut self.received))? {
+                0 => return Poll::Ready(Err(ErrorKind::UnexpectedEof.into())),
+                bytes => self.moved_bytes += bytes,
             }
         }
     }
@@ -108,6 +128,7 @@ impl Connection {
             if written == 0 {
                 return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }
+            self.moved_bytes += written;
             while let Some(part) = self.unsent.pop_front_if(|part| part.len() <= written) {
                 written -= part.len();
             }
@@ -121,7 +142,6 @@ impl Connection {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::future::poll_fn;
     use std::os::fd::AsRawFd;
 
     use tokio::net::TcpListener;

@@ -46,7 +46,9 @@ pub use catalog::{Address, Bookie, BookieState, BootCount, Catalog, Rack, Versio
 pub use client::Client;
 pub use connection::{Stream, Tcp, Transport};
 pub use error::Error;
-pub use named::{Backlog, Garbage, Health, Listed, Loss, Mark, NamedLedger, NamedLedgers};
+pub use named::{
+    Backlog, Contents, Garbage, Health, Listed, Loss, Mark, NamedLedger, NamedLedgers,
+};
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{Copies, LedgerId};

@@ -54,7 +54,7 @@ impl Hedging {
     }
 
     /// The bookies that hold `entry`, in the order to ask them. Successive batches take turns.
-    fn order<'a>(&mut self, ledger: &'a Ledger, entry: u64) -> Vec<&'a Address> {
+    pub fn order<'a>(&mut self, ledger: &'a Ledger, entry: u64) -> Vec<&'a Address> {
         self.suspected.retain(|_, since| since.elapsed() < SUSPECT_PERIOD);
         let (members, _) = ledger.members_at(entry);
         let copy_states = ledger.copy_states().unwrap_or_default();
@@ -151,17 +151,7 @@ impl Client {
         ledger: &Ledger,
         wanted: Range<u64>,
     ) -> Result<Vec<Entry>, Error> {
-        self.read_batch_as(priority(&wanted), id, ledger, wanted).await
-    }
-
-    /// The same, for a caller who knows that a few entries are much to read.
-    pub(crate) async fn read_batch_as(
-        &self,
-        priority: Priority,
-        id: LedgerId,
-        ledger: &Ledger,
-        wanted: Range<u64>,
-    ) -> Result<Vec<Entry>, Error> {
+        let priority = priority(&wanted);
         let first = wanted.start;
         let end = wanted.end.min(ledger.members_at(first).1);
         let (order, delay) = {

@@ -6,24 +6,19 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use driftwood_bookkeeper::{NamedLedgers, ZooKeeper, transport};
 use driftwood_tls::Credentials;
 use object_store::aws::AmazonS3Builder;
-use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
-use object_store::{
-    ClientConfigKey, ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3ConfigKey,
-};
+use object_store::{ObjectStore, RetryConfig};
 use url::Url;
 
+use crate::http::Client;
 use crate::ledgers::Ledgers;
 use crate::mount::Root;
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Opened = Result<Arc<dyn ObjectStore>, Box<dyn Error>>;
 
@@ -128,50 +123,22 @@ fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {
     // This fails only if a provider is installed already.
     #[allow(deprecated, reason = "ring is the one provider that this workspace builds")]
     let _ = rustls::crypto::ring::default_provider().install_default();
+    let tls = tls.filter(|_| url.query_pairs().any(|(name, _)| name == "endpoint"));
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(url.host_str().ok_or("it names no bucket")?)
+        .with_http_connector(Client::new(tls)?)
         // Signing a payload hashes all of it, which would hold up an async thread for tens of
         // milliseconds.
         .with_unsigned_payload(true)
-        // Enough to get past a pooled connection that has died. Outages are for callers to wait out.
-        .with_retry(RetryConfig {
-            max_retries: 2,
-            retry_timeout: Duration::from_secs(2),
-            ..RetryConfig::default()
-        })
-        // `Store` sets deadlines that know the size of the object.
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
+        // Enough to get past a connection that has died, so that a long upload repeats only one part.
+        // Outages are for callers to wait out.
+        .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
     for (name, value) in url.query_pairs() {
         builder = match &*name {
-            "endpoint" if let Some(tls) = tls => {
-                builder.with_http_connector(Member::new(tls)?).with_endpoint(value)
-            }
             "endpoint" => builder.with_allow_http(value.starts_with("http:")).with_endpoint(value),
             "region" => builder.with_region(value),
             _ => return Err(format!("`{name}` is neither `endpoint` nor `region`").into()),
         };
     }
     Ok(Arc::new(PrefixStore::new(builder.build()?, url.path())))
-}
-
-/// An HTTP client with a certificate, which `object_store` has no setting for.
-#[derive(Debug)]
-struct Member(reqwest::Client);
-
-impl Member {
-    fn new(tls: &Credentials) -> reqwest::Result<Self> {
-        reqwest::Client::builder()
-            .tls_certs_merge(reqwest::Certificate::from_pem_bundle(tls.authority_pem())?)
-            .identity(reqwest::Identity::from_pem(tls.identity_pem())?)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .http1_only()
-            .build()
-            .map(Self)
-    }
-}
-
-impl HttpConnector for Member {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
-    }
 }

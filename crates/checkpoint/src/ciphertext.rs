@@ -37,6 +37,10 @@ impl Ciphertext {
         ciphertext_bytes(self.plaintext.size())
     }
 
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.plaintext.in_memory().is_some()
+    }
+
     /// Part of it. This may block on the disk.
     pub fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
         if range.is_empty() || range.end > self.size() {
@@ -56,13 +60,6 @@ impl Ciphertext {
 /// Room for an object, all of which must be overwritten.
 pub(crate) fn buffer(key: &str, bytes: usize) -> Result<Buffer, Error> {
     Buffer::for_overwriting(bytes).map_err(|error| unavailable(key, error))
-}
-
-/// The caller keeps `contents`, to cache it or to try again, so this has to copy.
-pub(crate) async fn encrypt(with: &WriteKey, key: &str, contents: &[u8]) -> Result<Bytes, Error> {
-    let mut object = buffer(key, ciphertext_bytes(contents.len()))?;
-    with.encrypt(Place::Object(key), contents, &mut object).await;
-    Ok(object.freeze())
 }
 
 pub(crate) async fn decrypt(

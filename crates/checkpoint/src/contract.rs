@@ -1,9 +1,11 @@
 //! What every backend must do. It is public so that whoever can start a server can hold it to this.
 
 use bytes::Bytes;
+use driftwood_encryption::ciphertext_bytes;
 
-use crate::store::PART_BYTES;
-use crate::{Error, Store};
+use crate::store::read::PART_BYTES;
+use crate::store::write::UPLOAD_PART_BYTES;
+use crate::{Error, Store, Urgency};
 
 /// Holds `store` to the contract of [`Store`], using keys under `contract/`.
 ///
@@ -12,6 +14,7 @@ use crate::{Error, Store};
 /// If the store breaks it.
 pub async fn check(store: &Store) {
     objects_of_any_size_come_back_whole(store).await;
+    ranges_are_those_of_the_whole_and_a_short_object_is_corrupt(store).await;
     deleted_objects_are_not_found(store).await;
     listing_goes_by_prefix_and_is_sorted(store).await;
     readers_never_see_a_mix_of_two_puts(store).await;
@@ -22,13 +25,27 @@ pub async fn check(store: &Store) {
 }
 
 async fn objects_of_any_size_come_back_whole(store: &Store) {
-    for size in [0, 1, 100_000, PART_BYTES, 2 * PART_BYTES + 1] {
+    for size in [0, 1, 100_000, PART_BYTES, 2 * PART_BYTES + 1, UPLOAD_PART_BYTES] {
         // The period does not divide a part, so a part in the wrong place shows.
-        let contents: Bytes = (0..251).cycle().take(size).collect();
+        let contents = Bytes::from(Vec::from_iter(0..251).repeat(size / 251 + 1)).slice(..size);
         let key = format!("contract/sizes/{size}");
         store.put(&key, contents.clone()).await.unwrap();
         assert!(store.get(&key).await.unwrap() == contents, "{key} came back changed");
         assert_eq!(store.key_id(&key).await, Ok(store.keys().progress().writes));
+    }
+}
+
+async fn ranges_are_those_of_the_whole_and_a_short_object_is_corrupt(store: &Store) {
+    let (key, bytes) = (&format!("contract/sizes/{PART_BYTES}"), ciphertext_bytes(PART_BYTES));
+    let whole = store.download(key, Urgency::Bulk).await.unwrap();
+    let (turn, mut part) = (store.admit(Urgency::User).await, vec![0; 100_000]);
+    for offset in [0, PART_BYTES / 2 - 7, bytes - part.len()] {
+        store.ranges(key, bytes).read(offset, &mut part, &turn).await.unwrap();
+        assert!(whole[offset..].starts_with(&part), "at {offset}");
+    }
+    for offset in [0, bytes] {
+        let read = store.ranges(key, 2 * bytes).read(offset, &mut part, &turn).await;
+        assert_eq!(read, Err(Error::Corrupt(key.clone())));
     }
 }
 

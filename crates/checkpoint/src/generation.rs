@@ -62,6 +62,6 @@ impl Store {
         let key = &generation.to_string();
         self.objects(key)?;
         self.upload(key, Bytes::new()).await?;
-        self.download(key).await.map(drop)
+        self.download(key, crate::Urgency::User).await.map(drop)
     }
 }

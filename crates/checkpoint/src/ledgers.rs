@@ -40,10 +40,12 @@ impl ObjectStore for Ledgers {
         let meta = ObjectMeta { size, e_tag: Some(ledger.id().to_string()), ..named(key.clone()) };
         let (key, mut extensions) = (key.clone(), options.extensions);
         extensions.insert(ledger.clone());
-        let contents = ledger.read(range.clone()).map_err(move |error| match error {
-            bookkeeper::Error::Lost(_) => not_found(&key, error.into()),
-            error => failure(error),
-        });
+        let is_urgent = extensions.get() == Some(&crate::Urgency::User);
+        let contents =
+            ledger.urgent(is_urgent).read(range.clone()).map_err(move |error| match error {
+                bookkeeper::Error::Lost(_) => not_found(&key, error.into()),
+                error => failure(error),
+            });
         let payload = GetResultPayload::Stream(contents.boxed());
         Ok(GetResult { payload, meta, range, attributes: Attributes::new(), extensions })
     }

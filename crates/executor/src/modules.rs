@@ -201,7 +201,7 @@ impl Modules {
         }
         let store = self.auditor.cache.store();
         let key = hash.artifact_key(&self.templates.engine().fingerprint());
-        let stored = match retry(&self.meters, || store.get(&key)).await {
+        let stored = match retry(&self.meters, || store.get_urgently(&key)).await {
             Ok(bytes) => {
                 Some(self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await)
             }

@@ -36,6 +36,7 @@ pub use self::index::Mark;
 pub use self::losses::Loss;
 pub use self::progress::Backlog;
 pub use self::read::NamedLedger;
+pub use self::write::Contents;
 use self::write::InFlight;
 use crate::{Client, Error, LedgerId, Transport, ZooKeeper};
 
@@ -68,6 +69,8 @@ pub struct Listed {
 impl NamedLedgers {
     /// The fewest copies that a ledger can have, and how many it gets unless told otherwise.
     pub const MIN_COPIES: usize = 2;
+    /// A read of any range costs as much as one of the whole entries, of this size, that it lies in.
+    pub const ENTRY_BYTES: usize = ENTRY_BYTES;
 
     /// A client that connects when it first needs to.
     pub fn new(catalog: ZooKeeper, transport: Arc<dyn Transport>) -> Self {

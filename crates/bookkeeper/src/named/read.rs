@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{ENTRY_BYTES, NamedLedgers};
-use crate::bookies::is_disk_error;
+use crate::bookies::{REQUEST_TIMEOUT, is_disk_error};
 use crate::proto::entry::Entry;
 use crate::proto::ledger::Ledger;
 use crate::proto::recovery::ReadOutcome;
@@ -19,6 +19,9 @@ use crate::{Bookie, BookieState, Error, LedgerId};
 
 /// For a bookie that is neither registered nor meant to have a copy. Its address may be long dead.
 const OUTSIDER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member that sends nothing for this long is left for the next. Two are never asked at once, which
+/// would double the traffic just when the links are full.
+const NEXT_MEMBER_AFTER: Duration = Duration::from_secs(1);
 
 /// What a name meant when it was looked up.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct NamedLedger {
     owner: NamedLedgers,
     id: LedgerId,
     ledger: Ledger,
+    priority: Priority,
 }
 
 impl NamedLedgers {
@@ -34,7 +38,7 @@ impl NamedLedgers {
         let Some((id, metadata)) = self.index.resolve(name).await? else { return Ok(None) };
         let unusable = |reason| Error::Unusable { ledger: id, reason };
         let ledger = Ledger::decode(&metadata).map_err(unusable)?;
-        Ok(Some(NamedLedger { owner: self.clone(), id, ledger }))
+        Ok(Some(NamedLedger { owner: self.clone(), id, ledger, priority: Priority::Bulk }))
     }
 
     /// Whether `bookie` gives an entry that matches its checksum.
@@ -49,6 +53,34 @@ impl NamedLedgers {
         Ok(matches!(outcome, ReadOutcome::Found(_)))
     }
 
+    async fn read_from_members(
+        &self,
+        id: LedgerId,
+        ledger: &Ledger,
+        entry: u64,
+        priority: Priority,
+    ) -> Result<Entry, Error> {
+        let (client, mut failures) = (&self.client, Vec::new());
+        let order = client.hedging.lock().order(ledger, entry);
+        for bookie in &order {
+            let silence =
+                if Some(bookie) == order.last() { REQUEST_TIMEOUT } else { NEXT_MEMBER_AFTER };
+            let read =
+                client.bookies.read_unless_silent(bookie, id, entry..entry + 1, priority, silence);
+            failures.push(match read.await {
+                Ok(ReadOutcome::Found(mut found)) => return found.pop().ok_or(Error::NoLedger(id)),
+                Ok(ReadOutcome::Missing) => format!("{bookie} lacks it"),
+                Ok(ReadOutcome::Damaged) => format!("it is damaged on {bookie}"),
+                Err(error) => {
+                    client.hedging.lock().suspect(bookie);
+                    format!("{bookie}: {error}")
+                }
+            });
+        }
+        let failures = failures.join("; ");
+        Err(Error::Unavailable(format!("cannot read entry {entry} of ledger {id}: {failures}")))
+    }
+
     /// One entry, from a member or else from any bookie that has kept a copy since it was one.
     ///
     /// Only a checksum or an answer that there is no such entry proves a copy bad.
@@ -57,10 +89,11 @@ impl NamedLedgers {
         id: LedgerId,
         ledger: &Ledger,
         entry: u64,
+        priority: Priority,
     ) -> Result<Entry, Error> {
         let (client, wanted) = (&self.client, || entry..entry + 1);
-        let failure = match client.read_batch_as(Priority::Bulk, id, ledger, wanted()).await {
-            Ok(mut found) => return found.pop().ok_or(Error::NoLedger(id)),
+        let failure = match self.read_from_members(id, ledger, entry, priority).await {
+            Ok(found) => return Ok(found),
             Err(failure) => failure,
         };
         let bookie_list = client.catalog.bookies().await?;
@@ -111,14 +144,20 @@ impl NamedLedger {
         self.ledger.length()
     }
 
+    /// The same, with reads that bookies serve before others, if a user waits for them.
+    #[must_use]
+    pub fn urgent(self, is_urgent: bool) -> Self {
+        Self { priority: if is_urgent { Priority::High } else { Priority::Bulk }, ..self }
+    }
+
     /// Those of the bytes in `range` that exist, an entry at a time as the stream is polled.
     pub fn read(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes, Error>> + Send {
         let stride = ENTRY_BYTES as u64;
         let (start, end) = (range.start, range.end.min(self.length()));
         stream::iter(start / stride..end.div_ceil(stride)).then(move |entry| {
-            let Self { owner, id, ledger } = self.clone();
+            let Self { owner, id, ledger, priority } = self.clone();
             async move {
-                let payload = owner.read_entry(id, &ledger, entry).await?.payload;
+                let payload = owner.read_entry(id, &ledger, entry, priority).await?.payload;
                 let within = |offset: u64| {
                     let offset = usize::try_from(offset.saturating_sub(entry * stride));
                     offset.map_or(payload.len(), |offset| offset.min(payload.len()))

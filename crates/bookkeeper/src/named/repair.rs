@@ -7,6 +7,7 @@ use super::duties::{Duty, Urgency, targets};
 use super::index::Mark;
 use crate::bookies::is_disk_error;
 use crate::proto::ledger::Ledger;
+use crate::proto::wire::Priority;
 use crate::{Bookie, Error, LedgerId};
 
 /// How a repair ended.
@@ -84,7 +85,7 @@ impl NamedLedgers {
         for entry in 0..ledger.closed_at().unwrap_or(0) {
             let is_there = async || self.has_entry(target, id, entry).await.unwrap_or(false);
             if !is_there().await {
-                let entry = [self.read_entry(id, ledger, entry).await?];
+                let entry = [self.read_entry(id, ledger, entry, Priority::Bulk).await?];
                 if self.client.bookies.restore(target, id, &entry).await.is_err()
                     || !is_there().await
                 {

@@ -1,10 +1,12 @@
 //! Writing a named ledger: all its entries to each of its bookies, and then its name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
@@ -23,34 +25,60 @@ const BOOKIE_LIST_TTL: Duration = Duration::from_secs(5);
 /// One entry travels while the one before is synced.
 const ENTRIES_IN_FLIGHT: usize = 2;
 
+/// What a ledger is to hold. It is read an entry at a time, once for each copy.
+#[async_trait]
+pub trait Contents: Send + Sync {
+    /// How many bytes there are.
+    fn size(&self) -> usize;
+
+    /// Some of them.
+    async fn part(&self, range: Range<usize>) -> io::Result<Bytes>;
+}
+
+#[async_trait]
+impl Contents for Bytes {
+    fn size(&self) -> usize {
+        self.len()
+    }
+
+    async fn part(&self, range: Range<usize>) -> io::Result<Bytes> {
+        Ok(self.slice(range))
+    }
+}
+
 impl NamedLedgers {
     /// Makes `name` mean `contents`. On success every copy is synced, each on a bookie of its own,
     /// and in a rack of its own unless too few racks take writes, in which case it is moved later.
     ///
     /// What the name meant before is deleted, but only once every new copy has been read back.
     pub async fn write(&self, name: &str, contents: Bytes) -> Result<(), Error> {
-        let (entries, spare_id) = (split(contents), self.spare_ids.lock().pop());
+        self.write_from(name, &contents).await
+    }
+
+    /// The same, for contents that need not all be in memory.
+    pub async fn write_from(&self, name: &str, contents: &dyn Contents) -> Result<(), Error> {
+        let spare_id = self.spare_ids.lock().pop();
         let spare = spare_id.map(|id| self.reservation(id));
-        if self.try_write(name, &entries, spare, BOOKIE_LIST_TTL).await.is_ok() {
+        if self.try_write(name, contents, spare, BOOKIE_LIST_TTL).await.is_ok() {
             return Ok(());
         }
         // Spare ids lapse together, with the session.
         let spare_ids = mem::take(&mut *self.spare_ids.lock());
         spare_ids.into_iter().for_each(|id| drop(self.reservation(id)));
-        self.try_write(name, &entries, None, Duration::ZERO).await
+        self.try_write(name, contents, None, Duration::ZERO).await
     }
 
     async fn try_write(
         &self,
         name: &str,
-        entries: &[Entry],
+        contents: &dyn Contents,
         spare: Option<Reservation>,
         list_age: Duration,
     ) -> Result<(), Error> {
         let bookie_list = self.client.bookie_list_within(list_age).await?;
         // A leader writes an empty one before it deletes anything, and deleting is how room is made.
         let has_room = |it: &&Bookie| {
-            it.is_writable() || entries.is_empty() && it.state == BookieState::ReadOnly
+            it.is_writable() || contents.size() == 0 && it.state == BookieState::ReadOnly
         };
         let writable: Vec<_> = bookie_list.iter().filter(has_room).collect();
         if writable.len() < self.copies {
@@ -64,12 +92,12 @@ impl NamedLedgers {
             Some(spare) => spare,
             None => self.reserve().await?,
         };
-        let members = self.write_copies(reservation.id, entries, writable).await?;
+        let members = self.write_copies(reservation.id, contents, writable).await?;
 
         let addresses = members.iter().map(|member| member.address.clone()).collect();
         let states: Vec<_> = members.iter().map(|it| CopyState::IntactDuring(it.boot)).collect();
         let mut ledger = Ledger::new(name, addresses, &states);
-        ledger.close(entries.len() as u64, entries.last().map_or(0, |last| last.length), |_| true);
+        ledger.close(entries(contents) as u64, contents.size() as u64, |_| true);
         // The list may be older than the first bookie of another rack.
         let racks = BTreeSet::from_iter(members.iter().map(|it| &it.rack));
         let zones = Vec::from_iter(racks.iter().filter_map(|it| it.zone.as_ref()));
@@ -81,7 +109,7 @@ impl NamedLedgers {
         let new = Publication { id, ledger, members, mark, may_replace: false, next: next.id };
         let mut published = self.index.publish(&new).await?;
         if published == Published::NameIsTaken {
-            self.read_back(id, entries, members).await?;
+            self.read_back(id, contents, members).await?;
             published = self.index.publish(&Publication { may_replace: true, ..new }).await?;
         }
         if published != Published::Yes {
@@ -106,7 +134,7 @@ impl NamedLedgers {
     async fn write_copies<'a>(
         &self,
         id: LedgerId,
-        entries: &[Entry],
+        contents: &dyn Contents,
         mut untried: Vec<&'a Bookie>,
     ) -> Result<Vec<&'a Bookie>, Error> {
         let (mut members, mut failures) = (Vec::new(), Vec::new());
@@ -120,7 +148,7 @@ impl NamedLedgers {
                 let counted = self.in_flight.add(&next.address);
                 writes.push(async move {
                     let _counted = counted;
-                    (next, self.write_copy(id, entries, next).await)
+                    (next, self.write_copy(id, contents, next).await)
                 });
             }
             match writes.next().await {
@@ -154,21 +182,31 @@ impl NamedLedgers {
         })
     }
 
-    async fn write_copy(&self, id: LedgerId, entries: &[Entry], to: &Bookie) -> io::Result<()> {
-        let write = |entry| self.client.bookies.restore(&to.address, id, entry);
-        let writes: Vec<_> = entries.chunks(1).map(write).collect();
+    async fn write_copy(
+        &self,
+        id: LedgerId,
+        contents: &dyn Contents,
+        to: &Bookie,
+    ) -> io::Result<()> {
+        let write = |index: usize| async move {
+            let end = contents.size().min((index + 1) * ENTRY_BYTES);
+            let (number, payload) = (index as u64, contents.part(index * ENTRY_BYTES..end).await?);
+            let entry = Entry { id: number, confirmed: number, length: end as u64, payload };
+            self.client.bookies.restore(&to.address, id, &[entry]).await
+        };
+        let writes: Vec<_> = (0..entries(contents)).map(write).collect();
         stream::iter(writes).buffer_unordered(ENTRIES_IN_FLIGHT).try_collect().await
     }
 
     async fn read_back(
         &self,
         id: LedgerId,
-        entries: &[Entry],
+        contents: &dyn Contents,
         members: &[&Bookie],
     ) -> Result<(), Error> {
         for Bookie { address, .. } in members {
-            for entry in entries {
-                if !self.has_entry(address, id, entry.id).await.unwrap_or(false) {
+            for entry in 0..entries(contents) as u64 {
+                if !self.has_entry(address, id, entry).await.unwrap_or(false) {
                     self.client.hedging.lock().suspect(address);
                     return Err(self.too_few(&format!("{address} does not give its copy back")));
                 }
@@ -183,15 +221,8 @@ impl NamedLedgers {
     }
 }
 
-fn split(mut contents: Bytes) -> Vec<Entry> {
-    let (mut entries, mut length) = (Vec::new(), 0);
-    while !contents.is_empty() {
-        let (id, payload) =
-            (entries.len() as u64, contents.split_to(contents.len().min(ENTRY_BYTES)));
-        length += payload.len() as u64;
-        entries.push(Entry { id, confirmed: id, length, payload });
-    }
-    entries
+fn entries(contents: &dyn Contents) -> usize {
+    contents.size().div_ceil(ENTRY_BYTES)
 }
 
 /// How many copies this client is writing to each bookie.

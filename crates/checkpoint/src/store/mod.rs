@@ -1,5 +1,8 @@
 //! Durable objects by key.
 
+pub(crate) mod read;
+pub(crate) mod write;
+
 use std::fmt::Display;
 use std::fs::File;
 use std::io;
@@ -13,7 +16,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_bookkeeper::Loss;
 use driftwood_encryption::{Keys, TRAILER_BYTES};
-use driftwood_image::Buffer;
 use driftwood_protocol::{ClusterId, KeyId, UnsupportedFormat};
 use driftwood_tls::Credentials;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -21,35 +23,21 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::backend::{Kind, link_to};
+use crate::lanes::Lanes;
 use crate::ledgers::is_lost;
 use crate::mount::Root;
 use crate::refusal::{Action, Refusal};
-use crate::{backend, ciphertext, unfinished};
+use crate::{Stride, Urgency, backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// An upload shows no progress, so it is given the time that it would take at this rate.
-const SLOWEST_UPLOAD_BYTES_PER_MS: u64 = 1000;
-
-/// Likewise for each object that is deleted.
+/// What each object that is deleted adds to that.
 const SLOWEST_DELETION: Duration = Duration::from_millis(100);
-
-/// S3 services limit each connection to far less than a machine's bandwidth, so a large object is
-/// fetched in parts.
-pub(crate) const PART_BYTES: usize = 8 << 20;
-const PARTS_AT_ONCE: usize = 4;
-/// Across all of a node's downloads. The rest wait here, where no time limit runs, and not in the
-/// store's queues, where a rack's worth of restores would all time out together.
-const PARTS_IN_FLIGHT: usize = 32;
-
-/// The most that S3 takes in one request.
-const MAX_OBJECT_BYTES: usize = 5 << 30;
 
 /// The directory in which an empty object is named after the cluster that the store belongs to. It
 /// can be read without a data key, and two clusters that claim a store at once both leave a trace.
@@ -107,7 +95,8 @@ pub struct Store {
     /// The key of the claim without which a directory is not written to.
     required_claim: Arc<OnceLock<String>>,
     refusal: Arc<Mutex<Option<String>>>,
-    parts: Arc<Semaphore>,
+    lanes: Arc<Lanes>,
+    stride: Stride,
     kind: Kind,
     /// The open directory through which a [pinned](Self::pin) store reaches its files.
     pin: Option<Arc<File>>,
@@ -123,7 +112,11 @@ impl Store {
     /// With `tls`, an `endpoint` may be a member of the cluster, and is shown that we are one.
     pub fn open(url: &str, tls: Option<&Credentials>, keys: Keys) -> Result<Self, Error> {
         backend::open(url, tls)
-            .map(|(objects, kind)| Self { kind, ..Self::new(objects, keys) })
+            .map(|(objects, kind)| Self {
+                stride: Stride::of(&kind),
+                kind,
+                ..Self::new(objects, keys)
+            })
             .map_err(|reason| Error::BadUrl { url: url.to_owned(), reason: reason.to_string() })
     }
 
@@ -134,7 +127,6 @@ impl Store {
 
     /// A store over any backend.
     pub fn new(objects: Arc<dyn ObjectStore>, keys: Keys) -> Self {
-        let parts = Arc::new(Semaphore::new(PARTS_IN_FLIGHT));
         Self {
             objects,
             keys,
@@ -142,7 +134,8 @@ impl Store {
             has_custody: Arc::new(true.into()),
             required_claim: Arc::default(),
             refusal: Arc::default(),
-            parts,
+            lanes: Arc::default(),
+            stride: Stride::NEAR,
             kind: Kind::Other,
             pin: None,
         }
@@ -208,7 +201,7 @@ impl Store {
             if !has_worked || self.refusal().is_some() {
                 let trial = async {
                     self.try_write().await?;
-                    self.download(TRIAL_KEY).await?;
+                    self.download(TRIAL_KEY, Urgency::Bulk).await?;
                     self.markers().await
                 };
                 has_worked = trial.await.is_ok();
@@ -266,34 +259,6 @@ impl Store {
         &self.keys
     }
 
-    /// Writes an object, which is durable on return. But see [`set_custody`](Self::set_custody).
-    pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
-        let bytes = contents.len() as u64;
-        self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await?;
-        let write_key = self.keys.for_writing().map_err(|why| ciphertext::error(key, why))?;
-        let contents = ciphertext::encrypt(&write_key, key, &contents).await?;
-        let objects = self.objects(key)?;
-        if !self.has_custody.load(Ordering::Relaxed) {
-            match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path(key)?)).await) {
-                Err(Error::NotFound(_)) => {}
-                found => return found.map(drop),
-            }
-        }
-        self.upload(key, contents).await
-    }
-
-    pub(crate) async fn upload(&self, key: &str, contents: Bytes) -> Result<(), Error> {
-        let upload = Duration::from_millis(contents.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_MS);
-        let (limit, path, name) = (TIMEOUT + upload, path(key)?, key.to_owned());
-        let put = move |store: Self| async move {
-            let outcome = store.objects.put(&path, contents.into()).await;
-            outcome.map(drop).map_err(|error| unavailable(&name, error))
-        };
-        let late = |_| unavailable(key, format_args!("no answer in {limit:.0?}"));
-        let outcome = timeout(limit, self.change(key, put)).await.map_err(late).flatten();
-        self.explain(Action::Put, outcome)
-    }
-
     /// Makes a change to `key`. Files are changed through a pinned directory that shows our claim, so
     /// all of it happens on our own disk.
     async fn change<F>(&self, key: &str, work: impl FnOnce(Self) -> F) -> Result<(), Error>
@@ -338,7 +303,12 @@ impl Store {
 
     /// Reads a whole object, and says which key it was encrypted with.
     pub async fn get_with_key_id(&self, key: &str) -> Result<(Bytes, KeyId), Error> {
-        ciphertext::decrypt(&self.keys, key, self.download(key).await?).await
+        ciphertext::decrypt(&self.keys, key, self.download(key, Urgency::Bulk).await?).await
+    }
+
+    /// Reads a whole object that a user waits for.
+    pub async fn get_urgently(&self, key: &str) -> Result<Bytes, Error> {
+        Ok(ciphertext::decrypt(&self.keys, key, self.download(key, Urgency::User).await?).await?.0)
     }
 
     /// Says which key an object is encrypted with, having read only its last bytes.
@@ -367,7 +337,7 @@ impl Store {
 
     /// The backend's own error, if it answers a read of the whole object with one.
     async fn read_error(&self, key: &str) -> Option<object_store::Error> {
-        let (path, _permit) = (path(key).ok()?, self.admit_part().await);
+        let (path, _permit) = (path(key).ok()?, self.admit(Urgency::Bulk).await);
         let response = stream::once(self.objects(key).ok()?.get(&path));
         let mut chunks = pin!(response.map_ok(GetResult::into_stream).try_flatten());
         loop {
@@ -391,70 +361,6 @@ impl Store {
         let catalog = ledgers.0.catalog();
         catalog.dismiss(handled).await.map_err(|error| unavailable(KEY, error))?;
         catalog.losses().await.map_err(|error| unavailable(KEY, error))
-    }
-
-    pub(crate) async fn download(&self, key: &str) -> Result<Buffer, Error> {
-        self.objects(key)?;
-        self.explain(Action::Get, self.download_parts(key).await)
-    }
-
-    async fn download_parts(&self, key: &str) -> Result<Buffer, Error> {
-        let permit = self.admit_part().await;
-        let first = within(TIMEOUT, key, self.objects(key)?.get(&path(key)?)).await?;
-        let meta = first.meta.clone();
-        // Store nodes say here where the object is, so that it is looked up only once.
-        let options = GetOptions::new().with_extensions(first.extensions.clone());
-        let size = usize::try_from(meta.size).ok().filter(|size| *size <= MAX_OBJECT_BYTES);
-        let size = size.ok_or_else(|| unavailable(key, "it is too large to be ours"))?;
-        let mut contents = ciphertext::buffer(key, size)?;
-
-        // The first response offers the whole object, and is abandoned after one part.
-        let mut first = Some((first, permit));
-        let mut parts = Vec::new();
-        for (index, part) in contents.chunks_mut(PART_BYTES).enumerate() {
-            parts.push(self.get_part(&meta, &options, first.take(), index * PART_BYTES, part));
-        }
-        stream::iter(parts).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(contents)
-    }
-
-    async fn admit_part(&self) -> SemaphorePermit<'_> {
-        self.parts.acquire().await.expect("it is never closed")
-    }
-
-    async fn get_part(
-        &self,
-        meta: &ObjectMeta,
-        options: &GetOptions,
-        begun: Option<(GetResult, SemaphorePermit<'_>)>,
-        offset: usize,
-        mut part: &mut [u8],
-    ) -> Result<(), Error> {
-        let key = meta.location.as_ref();
-        let range = offset as u64..(offset + part.len()) as u64;
-        let (response, _permit) = match begun {
-            Some(begun) => begun,
-            None => {
-                let permit = self.admit_part().await;
-                let options = options.clone().with_range(Some(range.clone()));
-                let request = self.objects(key)?.get_opts(&meta.location, options);
-                (within(TIMEOUT, key, request).await?, permit)
-            }
-        };
-        if (response.meta.size, &response.meta.e_tag) != (meta.size, &meta.e_tag) {
-            return Err(unavailable(key, "it was replaced while being read"));
-        }
-        let offers_more = response.range.end > range.end;
-        let mut chunks = response.into_stream();
-        // Reading a response to its end lets its connection be used again.
-        while !(part.is_empty() && offers_more)
-            && let Some(chunk) = next(key, &mut chunks).await?
-        {
-            let (filled, rest) = part.split_at_mut(chunk.len().min(part.len()));
-            filled.copy_from_slice(&chunk[..filled.len()]);
-            part = rest;
-        }
-        if part.is_empty() { Ok(()) } else { Err(unavailable(key, "the response ended early")) }
     }
 
     /// Deletes an object, if it exists.

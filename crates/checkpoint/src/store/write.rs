@@ -1,0 +1,112 @@
+//! Writing an object, whose ciphertext is made as it is sent.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use driftwood_bookkeeper::Contents;
+use driftwood_image::{Buffer, Source};
+use object_store::{MultipartUpload, ObjectStoreExt};
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::timeout;
+
+use super::{Error, Store, TIMEOUT, path, unavailable, within};
+use crate::Ciphertext;
+use crate::backend::Kind;
+use crate::refusal::Action;
+
+/// A larger object goes in parts of this size. It is more than most heaps take, since requests cost money.
+pub(crate) const UPLOAD_PART_BYTES: usize = 128 << 20;
+
+impl Store {
+    /// Writes an object, which is durable on return. But see [`set_custody`](Self::set_custody).
+    pub async fn put(&self, key: &str, contents: Bytes) -> Result<(), Error> {
+        self.put_from(key, contents.into()).await
+    }
+
+    /// The same, for contents that need not be in memory.
+    pub async fn put_from(&self, key: &str, contents: Source) -> Result<(), Error> {
+        let bytes = contents.size() as u64;
+        self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await?;
+        let (contents, objects) = (Ciphertext::new(&self.keys, key, contents)?, self.objects(key)?);
+        if !self.has_custody.load(Ordering::Relaxed) {
+            match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path(key)?)).await) {
+                Err(Error::NotFound(_)) => {}
+                found => return found.map(drop),
+            }
+        }
+        self.upload(key, Outgoing(contents.into())).await
+    }
+
+    pub(crate) async fn upload(
+        &self,
+        key: &str,
+        contents: impl Contents + 'static,
+    ) -> Result<(), Error> {
+        // The clients of S3 and of store nodes give up once bytes stop moving. A file shows no progress.
+        let slowest_bytes_per_ms = match self.kind {
+            Kind::S3 | Kind::StoreNodes(_) => 10,
+            Kind::Files(_) | Kind::Other => 1000,
+        };
+        let limit = TIMEOUT + Duration::from_millis(contents.size() as u64 / slowest_bytes_per_ms);
+        let name = key.to_owned();
+        let put = move |store: Self| async move {
+            store.send(&name, &contents).await.map_err(|error| unavailable(&name, error))
+        };
+        let late = |_| unavailable(key, format_args!("no answer in {limit:.0?}"));
+        let outcome = timeout(limit, self.change(key, put)).await.map_err(late).flatten();
+        self.explain(Action::Put, outcome)
+    }
+
+    async fn send(&self, key: &str, contents: &dyn Contents) -> io::Result<()> {
+        let (path, size) = (path(key).map_err(io::Error::other)?, contents.size());
+        if let Kind::StoreNodes(ledgers) = &self.kind {
+            return ledgers.0.write_from(key, contents).await.map_err(io::Error::other);
+        }
+        if size <= UPLOAD_PART_BYTES {
+            return Ok(self
+                .objects
+                .put(&path, contents.part(0..size).await?.into())
+                .await
+                .map(drop)?);
+        }
+        let mut upload = self.objects.put_multipart(&path).await?;
+        let send_parts = async {
+            for start in (0..size).step_by(UPLOAD_PART_BYTES) {
+                let part = contents.part(start..size.min(start + UPLOAD_PART_BYTES)).await?;
+                upload.put_part(part.into()).await?;
+            }
+            Ok(upload.complete().await.map(drop)?)
+        };
+        let outcome: io::Result<()> = send_parts.await;
+        if outcome.is_err() {
+            _ = timeout(TIMEOUT, upload.abort()).await;
+        }
+        outcome
+    }
+}
+
+struct Outgoing(Arc<Ciphertext>);
+
+#[async_trait]
+impl Contents for Outgoing {
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
+    async fn part(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let (ciphertext, mut part) = (self.0.clone(), Buffer::with_capacity(range.len()));
+        if !ciphertext.is_in_memory() {
+            return spawn_blocking(move || ciphertext.read(range)).await?;
+        }
+        for piece in ciphertext.pieces(range) {
+            part.extend(&piece?);
+            yield_now().await;
+        }
+        Ok(part.freeze())
+    }
+}
