@@ -18,6 +18,8 @@ pub enum Corrupt {
     Index,
     #[error("the layer's file cannot be read: {0}")]
     Unreadable(io::ErrorKind),
+    #[error("bytes {0:?} of the layer have not arrived")]
+    NotYet(std::ops::Range<usize>),
     #[error("the file does not match its checksum")]
     Checksum,
     #[error("the block at byte {offset} of the layer is damaged")]
@@ -39,7 +41,7 @@ impl Corrupt {
     /// read them, as for want of a descriptor.
     pub fn is_damage(&self) -> bool {
         match self {
-            Self::Unsupported(_) => false,
+            Self::Unsupported(_) | Self::NotYet(_) => false,
             Self::Unreadable(kind) => {
                 matches!(kind, io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
             }
@@ -50,9 +52,6 @@ impl Corrupt {
 
 impl From<io::Error> for Corrupt {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::InvalidData => Self::Checksum,
-            kind => Self::Unreadable(kind),
-        }
+        error.downcast().unwrap_or_else(|error| Self::Unreadable(error.kind()))
     }
 }

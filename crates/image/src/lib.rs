@@ -46,7 +46,7 @@ pub use buffer::Buffer;
 pub use changes::Precopy;
 pub use compaction::compaction;
 pub use corrupt::Corrupt;
-pub use encrypted::Encrypted;
+pub use encrypted::{Encrypted, Fetch, Rest};
 pub use image::Image;
 pub use layer::Layer;
 pub use lines::MAX_LINED_PAGES;
@@ -54,7 +54,7 @@ pub use merge::{Merger, merge};
 pub use pager::Prefetch;
 pub use snapshot::Snapshot;
 pub use source::Source;
-pub use spool::Spool;
+pub use spool::{Spool, memory_file};
 pub use tracker::Tracker;
 pub use userfault::open_kernel_interfaces;
 

@@ -68,7 +68,9 @@ impl Prefetch {
             // keeps its queue short.
             let (ahead_in, ahead) = &read_ahead;
             let start = block.stored.start;
-            if !std::ptr::eq(*ahead_in, layer) || !ahead.contains(&(start + READ_AHEAD_BYTES / 2)) {
+            let is_ahead =
+                std::ptr::eq(*ahead_in, layer) && ahead.contains(&(start + READ_AHEAD_BYTES / 2));
+            if !is_ahead && !layer.is_remote() {
                 read_ahead = (layer, start..start + READ_AHEAD_BYTES);
                 layer.read_ahead(read_ahead.1.clone());
                 _ = layer.read(start..start + 1);

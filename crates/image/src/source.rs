@@ -40,7 +40,7 @@ pub enum Source {
         bytes: usize,
     },
     /// They are the plaintext of another source. A read of bytes that were changed fails with
-    /// [`io::ErrorKind::InvalidData`].
+    /// an error that holds [`Corrupt::Checksum`](crate::Corrupt::Checksum).
     Encrypted(Arc<Encrypted>),
 }
 

@@ -83,7 +83,8 @@ impl Source {
     }
 }
 
-fn memory_file() -> io::Result<File> {
+/// An empty file in memory.
+pub fn memory_file() -> io::Result<File> {
     Ok(memfd_create("layer", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into())
 }
 

@@ -2,11 +2,14 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use driftwood_protocol::clip::Clip;
+use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
+use crate::asking::{Line, answer};
 use crate::watchdog::{PROBE_EVERY, Watchdog};
 use crate::{Activity, Command, Connection, Event, Status, Template};
 
@@ -22,6 +25,9 @@ pub enum Lost {
     /// It owed an answer, and has been killed.
     #[error("its worker was killed, because {0}")]
     Stuck(&'static str),
+    /// It needed part of a layer that could not be fetched, and has been killed.
+    #[error("a page of its memory could not be fetched: {0}")]
+    Page(io::Error),
 }
 
 /// One worker. Dropping this kills it.
@@ -32,7 +38,16 @@ pub struct Worker {
     /// `None` if it has spoken since the alarm last rang.
     watchdog: Option<Watchdog>,
     alarm: Pin<Box<Sleep>>,
+    /// One for each layer that is still arriving.
+    answerers: JoinSet<Result<(), Unanswered>>,
+    /// Shared with each answerer that it is waiting for.
+    waiting: Arc<()>,
+    /// Why it could not be sent a layer.
+    unsent: Option<io::Error>,
 }
+
+/// Why, and the line, which stays open so that the worker goes no further.
+type Unanswered = (io::Error, Box<dyn Line>);
 
 impl Worker {
     /// Starts one, with no program yet.
@@ -43,13 +58,27 @@ impl Worker {
             status: Status::default(),
             watchdog: None,
             alarm: Box::pin(sleep(PROBE_EVERY)),
+            answerers: JoinSet::new(),
+            waiting: Arc::default(),
+            unsent: None,
         })
     }
 
     /// Queues a command. It is sent while somebody waits for an event.
     pub fn send(&mut self, command: Command) {
         self.commands += 1;
-        self.connection.push(command);
+        let Command::Layer(layer) = &command else { return self.connection.push(command) };
+        let Some(fetcher) = layer.fetcher().cloned() else { return self.connection.push(command) };
+        let (bytes, waiting) = (layer.size(), Arc::downgrade(&self.waiting));
+        match self.connection.push_arriving(layer.clone()) {
+            Ok(mut line) => {
+                self.answerers.spawn(async move {
+                    let outcome = answer(&mut *line, fetcher, bytes, waiting).await;
+                    outcome.map_err(|error| (error, line))
+                });
+            }
+            Err(error) => self.unsent = Some(error),
+        }
     }
 
     /// Whether its guest has long kept it from reading its commands. Wasmtime can end a time slice
@@ -64,6 +93,15 @@ impl Worker {
 
     /// Sends what is queued, and waits for its next event.
     pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Result<Event, Lost>> {
+        self.unsent.take().map_or(Ok(()), Err)?;
+        while !self.answerers.is_empty()
+            && let Poll::Ready(Some(ended)) = self.answerers.poll_join_next(cx)
+        {
+            if let Err((error, _line)) = ended.map_err(io::Error::from)? {
+                self.connection.kill();
+                return Poll::Ready(Err(Lost::Page(error)));
+            }
+        }
         if let Poll::Ready(event) = self.connection.poll_event(cx)?.map(Event::clipped) {
             match event {
                 Event::Status(status) => self.status = status,
@@ -77,7 +115,8 @@ impl Worker {
         while self.owes_status() || self.status.has_job {
             ready!(self.alarm.as_mut().poll(cx));
             self.alarm.set(sleep(PROBE_EVERY));
-            let Some(watchdog) = &mut self.watchdog else {
+            let waits_for_page = Arc::strong_count(&self.waiting) > 1;
+            let Some(watchdog) = self.watchdog.as_mut().filter(|_| !waits_for_page) else {
                 self.watchdog = Some(Watchdog::default());
                 continue;
             };

@@ -6,14 +6,17 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use driftwood_image::Source;
 use driftwood_runtime::{Artifact, Code, Engine, World};
+use tokio::io::{DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::asking::ask_ahead;
 use crate::runner::Runner;
-use crate::{Command, Connection, Event, Launcher, Sample, Template};
+use crate::{Command, Connection, Event, Launcher, Line, Sample, Template};
 
 /// Stands for a socket's buffer: a worker waits once its executor is this far behind.
 const EVENTS_QUEUED_MAX: usize = 64;
@@ -32,7 +35,7 @@ pub struct InProcess {
 struct Loaded(InProcess, Code);
 
 struct Task {
-    commands: mpsc::UnboundedSender<Command>,
+    commands: mpsc::UnboundedSender<(Command, Option<DuplexStream>)>,
     events: mpsc::Receiver<Event>,
     task: AbortOnDropHandle<()>,
 }
@@ -64,7 +67,7 @@ impl InProcess {
     async fn drive(
         self,
         mut runner: Runner,
-        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut commands: mpsc::UnboundedReceiver<(Command, Option<DuplexStream>)>,
         events: mpsc::Sender<Event>,
     ) {
         let mut jobs = JoinSet::new();
@@ -75,7 +78,7 @@ impl InProcess {
                 tokio::select! {
                     biased;
                     Some(Ok(done)) = jobs.join_next() => runner.handle_done(done),
-                    Some(command) = commands.recv() => runner.handle_command(command),
+                    Some(command) = commands.recv() => runner.handle_command(once_arrived(command).await),
                     else => return,
                 }
             }
@@ -83,7 +86,7 @@ impl InProcess {
                 runner.handle_done(done);
             }
             while let Ok(command) = commands.try_recv() {
-                runner.handle_command(command);
+                runner.handle_command(once_arrived(command).await);
             }
             runner.run(Duration::default);
             while let Some(job) = runner.poll_job() {
@@ -100,9 +103,28 @@ impl InProcess {
     }
 }
 
+/// Asks for all of a layer that is still arriving, in an order that races its executor's own.
+async fn once_arrived((command, line): (Command, Option<DuplexStream>)) -> Command {
+    if let (Command::Layer(layer), Some(mut line)) = (&command, line) {
+        let bytes = layer.size();
+        for range in [bytes / 2..bytes, 0..bytes / 2] {
+            if ask_ahead(&mut line, range).await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+    command
+}
+
 impl Connection for Task {
     fn push(&mut self, command: Command) {
-        _ = self.commands.send(command);
+        _ = self.commands.send((command, None));
+    }
+
+    fn push_arriving(&mut self, layer: Source) -> io::Result<Box<dyn Line>> {
+        let (ours, theirs) = duplex(16);
+        _ = self.commands.send((Command::Layer(layer), Some(theirs)));
+        Ok(Box::new(ours))
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {

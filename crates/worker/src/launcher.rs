@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
+use driftwood_image::Source;
 use driftwood_runtime::Artifact;
 
-use crate::{Command, Event, Sample};
+use crate::{Command, Event, Line, Sample};
 
 /// Loads machine code where workers can start from it.
 #[async_trait]
@@ -29,6 +30,9 @@ pub trait Template: Send + Sync {
 pub trait Connection: Send {
     /// Queues a command. It is sent while the connection is polled.
     fn push(&mut self, command: Command);
+
+    /// Queues a layer that is still arriving, and returns the line on which the worker will ask for more of it.
+    fn push_arriving(&mut self, layer: Source) -> io::Result<Box<dyn Line>>;
 
     /// Waits for the next event. The worker's death is an error.
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>>;

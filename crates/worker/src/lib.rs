@@ -14,6 +14,7 @@
 //! A worker holds nothing that must be saved: what counts is what the executor has journaled. It
 //! must not know of logs, stores, other programs or any key.
 
+mod asking;
 mod attachments;
 mod handle;
 #[cfg(feature = "in-process")]
@@ -25,6 +26,7 @@ mod runner;
 mod sent;
 mod watchdog;
 
+pub use asking::Line;
 pub use driftwood_sandbox::Sample;
 
 pub use self::handle::{Lost, Worker};

@@ -37,6 +37,8 @@ use crate::sent;
 pub enum Command {
     /// The next layer of an image, base first. Its bytes have been verified before.
     Layer(#[serde(with = "sent::with_key")] Source),
+    /// Where to ask for those of its bytes that have not arrived. This does not count as a command.
+    Line(#[serde(with = "driftwood_sandbox::descriptor")] Arc<std::fs::File>),
     /// Restore the program from those layers, or start it afresh if there were none.
     Start(Arc<Spec>),
     /// Replay these chunks, each with its place in its log.

@@ -146,6 +146,13 @@ impl Connection for Treacherous<Box<dyn Connection>> {
         self.0.push(command);
     }
 
+    fn push_arriving(
+        &mut self,
+        layer: driftwood_image::Source,
+    ) -> io::Result<Box<dyn driftwood_worker::Line>> {
+        self.0.push_arriving(layer)
+    }
+
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
         self.0.poll_event(cx).map_ok(|event| {
             assert!(!self.1.swap(false, Ordering::Relaxed), "a bug");

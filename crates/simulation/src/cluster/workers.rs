@@ -79,6 +79,14 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         self.0.push(command);
     }
 
+    fn push_arriving(
+        &mut self,
+        layer: driftwood_image::Source,
+    ) -> io::Result<Box<dyn driftwood_worker::Line>> {
+        crate::world::tally("layers paged in");
+        self.0.push_arriving(layer)
+    }
+
     /// A stopped worker's events wait. The executor's watchdog has this polled again.
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
         let fate = &mut *self.1.lock();

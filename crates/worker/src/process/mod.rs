@@ -7,12 +7,14 @@ mod world;
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
+use driftwood_image::Source;
 use driftwood_runtime::Artifact;
 use driftwood_sandbox::{Child, Zygote, descriptor};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -22,7 +24,7 @@ use tokio::runtime::Handle;
 pub use self::serve::serve;
 pub use self::world::SystemWorld;
 use crate::watchdog::{PROBE_EVERY, Watchdog};
-use crate::{Command, Connection, Event, Launcher, Sample, Template};
+use crate::{Command, Connection, Event, Launcher, Line, Sample, Template};
 
 /// A chunk holds about half a megabyte at most, and layers travel as files.
 const EVENT_BYTES_MAX: usize = 4 << 20;
@@ -85,6 +87,15 @@ impl Connection for Child {
             command => command,
         };
         Child::push(self, &command);
+    }
+
+    fn push_arriving(&mut self, layer: Source) -> io::Result<Box<dyn Line>> {
+        let (ours, theirs) = UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let ours = tokio::net::UnixStream::from_std(ours)?;
+        Child::push(self, &Command::Layer(layer));
+        Child::push(self, &Command::Line(Arc::new(OwnedFd::from(theirs).into())));
+        Ok(Box::new(ours))
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {

@@ -109,6 +109,9 @@ impl Runner {
     }
 
     pub fn handle_command(&mut self, command: Command) {
+        if let (Command::Line(line), Some(layer)) = (&command, self.layers.last_mut()) {
+            return crate::asking::connect(layer, line.clone());
+        }
         self.commands += 1;
         if let Err(failure) = self.obey(command) {
             self.fail(failure);
