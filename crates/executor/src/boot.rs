@@ -119,12 +119,19 @@ impl Node {
         let meters = Arc::<Meters>::default();
         let modules = Modules::new(self.templates.clone(), auditor.clone(), meters.clone());
         let tag = Tag::of(boot);
-        let layers =
-            Layers { cache: cache.clone(), auditor, scheduler: scheduler.clone(), meters, tag };
+        let layers = Layers {
+            cache: cache.clone(),
+            auditor,
+            scheduler: scheduler.clone(),
+            meters,
+            downloads: Arc::default(),
+            tag,
+        };
         let restorer = Restorer {
             modules,
             holders: Holders::new(layers.clone(), self.calls.is_some()),
             layers,
+            network: (network.clone(), self.executor.cluster),
             tails: Tails::new(journal.clone(), scheduler.clone(), platform.memory().capacity_bytes),
             scheduler,
             outbox: outbox.clone(),

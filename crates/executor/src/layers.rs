@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_checkpoint::{Cache, Error, Trust};
+use driftwood_checkpoint::{Cache, Error, Trust, Urgency};
 use driftwood_image::{self as image, Corrupt, Source, Spool};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec, Tag};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
-use tokio::sync::{Mutex, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use crate::audit::Auditor;
 use crate::meters::Meters;
+use crate::paging::{Download, Downloads, Remote};
 use crate::progress::{Wait, waiting_for};
 use crate::retry::{PAUSE_MAX, retry};
 use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
@@ -27,11 +28,9 @@ const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
 /// Each check may download a corrupt layer.
 const REPAIR_CHECK_EVERY: Duration = Duration::from_secs(10);
-/// A program's larger layers take turns to be downloaded, when each is in memory twice.
-const ONE_AT_A_TIME_BYTES: u64 = 64 << 20;
 
 /// Why part of a checkpoint cannot be had.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum LayerError {
     #[error(transparent)]
     Store(#[from] Error),
@@ -65,54 +64,95 @@ pub struct Layers {
     pub auditor: Auditor,
     pub scheduler: Scheduler,
     pub meters: Arc<Meters>,
+    pub downloads: Arc<Downloads>,
     /// That of the layers which it stores.
     pub tag: Tag,
 }
 
 impl Layers {
-    /// Opens verified copies of `layers`, from this disk or else from the store.
+    /// Opens `layers`, from this disk or else from the store. For a user, the large ones may still be
+    /// [arriving](crate::paging). All others have been verified.
     pub async fn fetch(
         &self,
         program: ProgramId,
         layers: &[Layer],
+        urgency: Urgency,
     ) -> Result<Vec<image::Layer>, LayerError> {
         let keys: Vec<_> = layers.iter().map(|layer| layer.key(program)).collect();
-        let copies = waiting_for(Wait::Disk, self.cache.open_copies(&keys, open)).await;
-        let missing = layers.iter().zip(&copies).filter(|(_, copy)| copy.is_none());
-        let _ticket = match missing.map(|(layer, _)| layer.bytes).sum::<u64>() > LARGE_BYTES {
+        let copies = match keys.iter().any(|key| self.cache.contains(key)) {
+            true => waiting_for(Wait::Disk, self.cache.open_copies(&keys, open)).await,
+            false => vec![None; keys.len()],
+        };
+        let all = layers.iter().zip(copies).map(|(layer, copy)| async move {
+            if let Some(copy) = copy {
+                return Ok(copy);
+            }
+            if let Some(paged) =
+                self.page_in(program, *layer, urgency, Some(layer) == layers.last()).await
+            {
+                return Ok(paged);
+            }
+            self.download(program, *layer, urgency).await.inspect_err(|error| {
+                if error.is_damage() {
+                    self.auditor.report(Object::Layer(program, *layer));
+                }
+            })
+        });
+        try_join_all(all).await
+    }
+
+    /// Nothing if the layer is better read whole: it is small, or of level 1, or may be damaged.
+    async fn page_in(
+        &self,
+        program: ProgramId,
+        layer: Layer,
+        urgency: Urgency,
+        is_top: bool,
+    ) -> Option<image::Layer> {
+        let (key, store) = (layer.key(program), self.cache.store());
+        let (stride, bytes) = (store.stride(), usize::try_from(layer.bytes).ok()?);
+        if bytes <= 2 * stride.unit_bytes || self.cache.contains(&key) || self.downloads.shuns(&key)
+        {
+            return None;
+        }
+        let origin = Arc::new(store.ranges(&key, driftwood_encryption::ciphertext_bytes(bytes)));
+        let remote = Remote { source: key.clone(), key, bytes: layer.bytes, origin, stride };
+        let download = match self.downloads.find(&remote.source) {
+            Some(under_way) => under_way,
+            None => Download::begin(self, remote, urgency).await.ok()?,
+        };
+        match urgency {
+            Urgency::User => download.open(is_top).await.ok(),
+            Urgency::Bulk => {
+                let object = download.finish().await.ok()?;
+                self.scheduler.run(Work::Restore, || image::Layer::reopen(object)).await.ok()
+            }
+        }
+    }
+
+    async fn download(
+        &self,
+        program: ProgramId,
+        layer: Layer,
+        urgency: Urgency,
+    ) -> Result<image::Layer, LayerError> {
+        let key = layer.key(program);
+        let _ticket = match layer.bytes > LARGE_BYTES {
             true => {
                 Some(waiting_for(Wait::OtherDownloads, self.scheduler.admit(Work::Download)).await)
             }
             false => None,
         };
-        let turn = &Mutex::new(());
-        let layers = layers.iter().zip(copies).map(|(layer, copy)| async move {
-            let _turn = match copy.is_none() && layer.bytes > ONE_AT_A_TIME_BYTES {
-                true => Some(turn.lock().await),
-                false => None,
-            };
-            match copy {
-                Some(copy) => Ok(copy),
-                None => self.download(program, *layer).await.inspect_err(|error| {
-                    if error.is_damage() {
-                        self.auditor.report(Object::Layer(program, *layer));
-                    }
-                }),
-            }
-        });
-        try_join_all(layers).await
-    }
-
-    async fn download(&self, program: ProgramId, layer: Layer) -> Result<image::Layer, LayerError> {
-        let key = layer.key(program);
         // A copy on this disk that could not be read may be readable before the store is back.
         let get = || async {
             match self.cache.contains(&key) {
                 true => self.cache.get(&key).await,
+                false if urgency == Urgency::User => self.cache.store().get_urgently(&key).await,
                 false => self.cache.store().get(&key).await,
             }
         };
-        let object = waiting_for(Wait::Store, retry(&self.meters, get)).await?;
+        let (object, _turn) =
+            waiting_for(Wait::Store, self.retry_in_turn(layer.bytes, get)).await?;
         let open = move || {
             let mut spool = Spool::default();
             spool.extend(&object);
@@ -123,6 +163,16 @@ impl Layers {
 
     /// The same for one layer that no user is waiting for, if the store answers.
     pub async fn fetch_once(&self, program: ProgramId, layer: Layer) -> Result<Source, LayerError> {
+        if let Some(under_way) = self.downloads.find(&layer.key(program)) {
+            while timeout(PAUSE_MAX, under_way.finish()).await.is_err() {
+                if self.meters.is_store_down() {
+                    return Err(Error::Unavailable("a download waits for it".into()).into());
+                }
+            }
+            if let Ok(object) = under_way.finish().await {
+                return Ok(object);
+            }
+        }
         let (_ticket, _turn) = (
             self.scheduler.admit(Work::StoreCall).await,
             self.scheduler.turn_for(layer.bytes).await,
@@ -220,6 +270,13 @@ impl Layers {
         program: ProgramId,
         layers: &[Layer],
     ) -> Result<(), LayerError> {
+        // A checkpoint displaces the fallback, so it must not build on pages that nobody has read yet.
+        for layer in layers {
+            let Some(download) = self.downloads.find(&layer.key(program)) else { continue };
+            if download.finish().await.is_err() {
+                self.fetch(program, &[*layer], Urgency::Bulk).await?;
+            }
+        }
         let (prefix, _ticket) = (program.prefix(), self.scheduler.admit(Work::StoreCall).await);
         let stored = retry(&self.meters, || self.cache.store().list(&prefix)).await?;
         let Some(lost) = layers.iter().find(|layer| !stored.contains(&layer.key(program))) else {
@@ -256,7 +313,14 @@ pub mod tests {
         let (news, reports) = (unbounded_channel().0, unbounded_channel().0);
         let outbox = Outbox { news, reports, monitor: Monitor::default() };
         let auditor = Auditor { cache: cache.clone(), scheduler: scheduler.clone(), outbox };
-        Layers { cache, auditor, scheduler, meters: Arc::default(), tag: Tag(1) }
+        Layers {
+            cache,
+            auditor,
+            scheduler,
+            meters: Arc::default(),
+            downloads: Arc::default(),
+            tag: Tag(1),
+        }
     }
 
     /// The store never answers one upload, and answers every later call at once.

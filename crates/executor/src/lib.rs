@@ -16,6 +16,7 @@
 // Each module uses only those above it.
 mod flapping;
 mod idlers;
+mod paging;
 mod platform;
 
 mod memory;

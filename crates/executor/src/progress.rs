@@ -52,6 +52,11 @@ struct Steps {
 }
 
 impl Progress {
+    /// That of the restore which this task is part of, or else one that nobody watches.
+    pub fn current() -> Self {
+        CURRENT.try_with(Self::clone).unwrap_or_default()
+    }
+
     /// Counts the steps of `restore`.
     pub fn track<F: Future>(&self, restore: F) -> impl Future<Output = F::Output> + use<F> {
         CURRENT.scope(self.clone(), restore)
@@ -105,7 +110,7 @@ impl Watch {
     pub fn handle_probe(&mut self) -> Option<Status> {
         let Steps { ended, under_way } = &*self.progress.0.lock();
         let has_advanced = std::mem::replace(&mut self.ended, *ended) != *ended
-            || under_way.contains(&Wait::Worker);
+            || under_way.contains(&Wait::Worker) && !under_way.contains(&Wait::Store);
         let was_stalled = self.idle_for >= STALLED_AFTER;
         self.idle_for = if has_advanced { Duration::ZERO } else { self.idle_for + PROBE_EVERY };
         match (was_stalled, self.idle_for >= STALLED_AFTER) {

@@ -335,6 +335,7 @@ impl Supervisor {
         let reports = self.roster.handle_assign(self.now(), id, assignment.history.clone());
         self.report(reports);
         self.holders.own(id, &assignment.history);
+        self.holders.set_lenders(id.program, assignment.holders.clone());
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
             assignment.history.bases().for_each(|base| self.post(id.program, Mail::Base(base)));
@@ -384,6 +385,7 @@ impl Supervisor {
         let program = assignment.spec.id;
         self.holders.hush();
         let earlier = self.preparations.remove(&program);
+        self.holders.set_lenders(program, assignment.holders.clone());
         self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
     }
 

@@ -270,6 +270,9 @@ pub struct Assignment {
     pub history: History,
     /// What it may do just now.
     pub permit: Permit,
+    /// Where executors listen that may have its chain.
+    #[serde(default)]
+    pub holders: Vec<String>,
 }
 
 impl Assignment {

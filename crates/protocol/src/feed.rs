@@ -28,6 +28,9 @@ use crate::{Layer, Position, ProgramId};
 pub enum Call {
     /// To send [`ToStandby`], and receive [`ToOwner`].
     Feed,
+    /// To restore a program. The caller sends its id and lineage, and gets the [`Label`] of each part of a
+    /// chain. It then sends a part's number and a range, and gets those back with that much ciphertext.
+    Pages,
 }
 
 /// What a part of a chain holds.

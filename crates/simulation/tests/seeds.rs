@@ -53,6 +53,7 @@ fn no_seed_breaks_a_promise() {
         "objects restored",
         "repairs spoilt",
         "keys retired",
+        "layers paged in",
         "excused: the server was down",
         "programs diverged",
         "programs exited with an error",

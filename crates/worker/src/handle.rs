@@ -128,3 +128,72 @@ impl Worker {
         Poll::Pending
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::ops::Range;
+    use std::time::Duration;
+
+    use driftwood_encryption::MessageKey;
+    use driftwood_image::{Encrypted, Fetch, Rest, Source};
+
+    use super::*;
+    use crate::Sample;
+
+    /// A worker that asks for a page, and neither runs nor speaks.
+    struct Faulting;
+
+    impl Template for Faulting {
+        fn start(&self) -> io::Result<Box<dyn Connection>> {
+            Ok(Box::new(Self))
+        }
+
+        fn is_usable(&self) -> bool {
+            true
+        }
+    }
+
+    impl Connection for Faulting {
+        fn push(&mut self, _: Command) {}
+
+        fn push_arriving(&mut self, _: Source) -> io::Result<Box<dyn Line>> {
+            let (ours, mut theirs) = tokio::io::duplex(16);
+            tokio::spawn(async move { crate::asking::ask_ahead(&mut theirs, 0..1).await });
+            Ok(Box::new(ours))
+        }
+
+        fn poll_event(&mut self, _: &mut Context<'_>) -> Poll<io::Result<Event>> {
+            Poll::Pending
+        }
+
+        fn sample(&self) -> Option<Sample> {
+            Some(Sample::default())
+        }
+
+        fn kill(&self) {}
+    }
+
+    struct FailsAfterAnHour;
+
+    impl Fetch for FailsAfterAnHour {
+        fn fetch(
+            self: Arc<Self>,
+            _: Range<usize>,
+        ) -> Pin<Box<dyn Future<Output = io::Result<()>> + Send>> {
+            Box::pin(async {
+                sleep(Duration::from_hours(1)).await;
+                Err(io::ErrorKind::NotFound.into())
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_that_waits_for_a_page_is_not_stuck_however_long_that_takes() {
+        let layer = Encrypted::new(bytes::Bytes::new().into(), MessageKey::import(([0; 32], 1)));
+        let mut worker = Worker::start(&Faulting).unwrap();
+        worker.send(Command::Layer(layer.with_rest(Rest::Fetch(Arc::new(FailsAfterAnHour)))));
+        let lost = poll_fn(|cx| worker.poll_recv(cx)).await.unwrap_err();
+        assert!(matches!(lost, Lost::Page(_)), "{lost}");
+    }
+}

@@ -112,7 +112,15 @@ impl Cluster {
 
     pub(super) fn assignment(&self, program: &Program, record: &ProgramRecord) -> Assignment {
         let (spec, history) = (program.spec.clone(), record.history.clone());
-        Assignment { permit: self.permit(spec.id, record), spec, epoch: record.epoch, history }
+        let standbys = self.fleet.standbys_of(program).map(|(executor, _)| executor);
+        let holders = standbys.filter_map(|it| it.vitals.address.clone()).collect();
+        Assignment {
+            permit: self.permit(spec.id, record),
+            spec,
+            epoch: record.epoch,
+            history,
+            holders,
+        }
     }
 
     /// The program as decided, with a history that ends at the last position known to be durable.

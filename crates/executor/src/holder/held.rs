@@ -26,6 +26,10 @@ pub type Line = mpsc::UnboundedSender<ToOwner>;
 pub struct Held {
     pub chain: Chain,
     pub duty: Duty,
+    /// Where other holders listen.
+    pub lenders: Vec<String>,
+    /// Cancelled once no parts are on their way from one of those.
+    pub borrowing: Option<tokio_util::sync::CancellationToken>,
 }
 
 #[derive(Default)]

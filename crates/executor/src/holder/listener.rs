@@ -55,6 +55,8 @@ impl Holders {
             while callers.try_join_next().is_some() {}
             match call {
                 Call::Feed => callers.spawn(self.clone().serve(inbound, outbound)),
+                Call::Pages => callers
+                    .spawn(futures::FutureExt::map(self.clone().lend(inbound, outbound), drop)),
             };
         }
     }

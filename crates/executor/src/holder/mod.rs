@@ -15,6 +15,7 @@ mod chain;
 mod feed;
 mod giving_way;
 mod held;
+mod lending;
 mod listener;
 mod ownership;
 mod part;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_checkpoint::Trust;
+use driftwood_checkpoint::{Trust, Urgency};
 use driftwood_image::{self as image, Merger, Source};
 use driftwood_protocol::feed::{Label, ToOwner};
 use driftwood_protocol::holding::Moment;
@@ -209,7 +209,7 @@ impl Holders {
             Trust::Unknown => image::Layer::open(source.clone()).map(|_| source),
         };
         let mut files = self.open_files(program, parts, verify_once).await?.into_iter();
-        let mut fetched = self.fetch(program, parts).await?.into_iter();
+        let mut fetched = self.fetch(program, parts, Urgency::Bulk).await?.into_iter();
         let sources = parts.iter().filter_map(|part| match &part.place {
             Place::Disk => files.next(),
             Place::Memory(object) => Some(object.clone()),
@@ -225,7 +225,7 @@ impl Holders {
         stored: &[Layer],
     ) -> Result<Opened, LayerError> {
         let mut files = self.open_files(program, path, crate::layers::open).await?.into_iter();
-        let mut fetched = self.fetch(program, path).await?.into_iter();
+        let mut fetched = self.fetch(program, path, Urgency::User).await?.into_iter();
         let mut opened = Opened::default();
         for Part { label, place } in path {
             let layer = match place {
@@ -256,10 +256,11 @@ impl Holders {
         &self,
         program: ProgramId,
         parts: &[Part],
+        urgency: Urgency,
     ) -> Result<Vec<image::Layer>, LayerError> {
         match &Vec::from_iter(parts.iter().filter_map(Part::stored_layer))[..] {
             [] => Ok(Vec::new()),
-            layers => self.layers.fetch(program, layers).await,
+            layers => self.layers.fetch(program, layers, urgency).await,
         }
     }
 

@@ -62,6 +62,13 @@ impl Holders {
     /// Returns nothing if the disk does not take it.
     async fn make_part(&self, program: ProgramId, job: Job) -> Result<Option<Part>, LayerError> {
         let (Job::Write(run) | Job::Shrink(run)) = &job;
+        let borrowing = self.look(program, |held| held.borrowing.clone());
+        if let Some(borrowing) =
+            borrowing.filter(|it| !it.is_cancelled() && run[0].stored_layer().is_some())
+        {
+            _ = timeout(super::REVIEW_EVERY, borrowing.cancelled()).await;
+            return Err(LayerError::Replaced);
+        }
         let takes_memory = !matches!(&run[..], [part] if part.is_in_memory());
         let _ticket = match takes_memory && total_bytes(run) > LARGE_BYTES {
             true => Some(self.layers.scheduler.admit(Work::Maintenance).await),

@@ -88,7 +88,9 @@ impl Attempts {
             RestoreError::Unsupported(why) => return Err(End::Unreadable(why)),
             RestoreError::Trap(why) => return Err(End::Ended(Outcome::Failed(why))),
             RestoreError::NoRoom(bytes) => return Err(End::NoRoom(bytes)),
-            RestoreError::Host(why) | RestoreError::WorkerLost(why) => {
+            RestoreError::Host(why)
+            | RestoreError::WorkerLost(why)
+            | RestoreError::PageLost(why) => {
                 return Err(End::GivenUp(why));
             }
         }

@@ -42,6 +42,9 @@ pub enum RestoreError {
     /// The draft that it slept on has gone from this machine. The journal has all that was in it.
     #[error("the draft that it slept on is no longer on this executor")]
     DraftLost,
+    /// Its worker needed a page that its source did not give.
+    #[error("{0}")]
+    PageLost(String),
     /// It needs the store, and another lineage does not.
     #[error("its checkpoint is only in the store, and the one before is here")]
     StoreDown,
@@ -67,7 +70,10 @@ impl RestoreError {
 
 impl From<Lost> for RestoreError {
     fn from(lost: Lost) -> Self {
-        Self::WorkerLost(lost.to_string())
+        match lost {
+            Lost::Page(_) => Self::PageLost(lost.to_string()),
+            _ => Self::WorkerLost(lost.to_string()),
+        }
     }
 }
 

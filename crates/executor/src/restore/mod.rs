@@ -44,6 +44,10 @@ const SPAN_COST: Duration = Duration::from_millis(40);
 /// A replica with this much to replay before the newest draft starts again from there. That loses the
 /// memory that it has loaded, which costs less.
 const FAR_BEHIND: Duration = Duration::from_secs(1);
+/// How long holders have to answer before the store is asked as well.
+const HOLDERS_HEAD_START: Duration = Duration::from_millis(100);
+/// Two standbys, and then the store by ranges.
+const PAGED_SOURCES_MAX: usize = 3;
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 /// Where the parts of a program's past come from.
@@ -51,14 +55,17 @@ pub struct Restorer {
     pub modules: Modules,
     pub layers: Layers,
     pub holders: Holders,
+    /// The way to other holders.
+    pub network: (Arc<dyn driftwood_net::Network>, driftwood_protocol::ClusterId),
     pub tails: Tails,
     pub scheduler: Scheduler,
     pub outbox: Outbox,
 }
 
-/// A failed try, and whether a copy on this disk that has gone bad could explain it.
+/// A failed try.
 struct Failed {
     error: RestoreError,
+    /// Whether a copy on this disk that has gone bad could explain it.
     is_corrupt: bool,
 }
 
@@ -173,14 +180,21 @@ impl Restorer {
     }
 
     /// A copy on this disk may have gone bad, so corruption is worth a second try that verifies them.
+    /// A source of pages that has failed is shunned, so that is worth another too.
     async fn or_with_fresh_copies<F: Future<Output = Result<Replica, Failed>>>(
         &self,
         spec: &Spec,
         epoch: Epoch,
         first: F,
-        second: impl FnOnce() -> F,
+        second: impl Fn() -> F,
     ) -> Result<Replica, RestoreError> {
-        match first.await {
+        let mut built = first.await;
+        for _ in 0..PAGED_SOURCES_MAX {
+            if let Err(Failed { error: RestoreError::PageLost(_), .. }) = built {
+                built = second().await;
+            }
+        }
+        match built {
             Err(Failed { error, is_corrupt: true }) => {
                 self.outbox.report_revocation(spec, epoch, &error.to_string());
                 self.layers.distrust(spec.id);
@@ -276,15 +290,48 @@ impl Restorer {
         let mut tail = pin!(self.read(spec, lineage, cursor_after(draft)));
         _ = futures::poll!(tail.next());
 
+        let mut stopwatch = Stopwatch::start();
         let mut replica = loop {
-            draft = match self.open(spec, &lineage.checkpoint, draft).await? {
-                Err(LayerError::NotHeld) if draft.is_some() => {
+            let asking = CancellationToken::new();
+            let lender = self.holders.find_lender(
+                &self.network,
+                spec.id,
+                lineage,
+                asking.clone().drop_guard(),
+            );
+            let here_or_in_store = async {
+                _ = tokio::time::timeout(HOLDERS_HEAD_START, asking.cancelled()).await;
+                self.open(spec, &lineage.checkpoint, draft).await
+            };
+            let opened = tokio::select! {
+                biased;
+                lender = lender => Err(lender),
+                opened = here_or_in_store => Ok(opened?),
+            };
+            draft = match opened {
+                Ok(Err(LayerError::NotHeld)) if draft.is_some() => {
                     self.holders.newest(spec.id, lineage, &is_wanted)
                 }
-                Err(LayerError::Unreadable) if draft.is_some() => None,
-                opened => break opened?,
+                Ok(Err(LayerError::Unreadable)) if draft.is_some() => None,
+                Ok(opened) => break opened?,
+                Err(lender) => {
+                    let lent = self.holders.borrow(
+                        spec.id,
+                        lender,
+                        &lineage.checkpoint.layers,
+                        &is_wanted,
+                    );
+                    let Some((draft, chain)) = lent.await else { continue };
+                    self.modules.template(&spec.module).await?;
+                    break Replica {
+                        chain,
+                        ..Replica::new(spec, lineage.checkpoint.clone(), draft)
+                    };
+                }
             };
         };
+        let recovery = &mut replica.restored.recovery;
+        (recovery.fetch_us, recovery.drafts) = (stopwatch.lap_us(), replica.chain.drafts);
         if let Some(top) = replica.chain.layers.last().filter(|_| !replica.chain.is_unsettled) {
             replica.restored.sleeper = self.layers.sleeper(spec, top).await;
         }

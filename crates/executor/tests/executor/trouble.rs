@@ -138,6 +138,7 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     let mut history = History::default();
     history.open(Epoch(1), rig.boot, rig.vitals.durable);
     rig.order(Order::Assign(Assignment {
+        holders: Vec::new(),
         spec: spec.into(),
         epoch: Epoch(1),
         history,

@@ -83,6 +83,10 @@ impl Cluster {
 
     /// Some executors keep nothing on disk. One that has done so goes on, as it may have last copies.
     fn open_cache(&self, host: Host, store: Store) -> Cache {
+        // Layers here are tiny, and would never be paged in with a real stride.
+        let [units, at_once] = [(); 2].map(|()| chance::pick(&[1, 4]));
+        let unit_bytes = chance::pick(&[256, 1024, 1 << 20]);
+        let store = store.with_stride(driftwood_checkpoint::Stride { unit_bytes, units, at_once });
         let disk = self.cache_disk(host);
         let keeps_copies =
             !disk.keys().is_empty() || !chance::one_in(5) || self.history().all_have_caches;

@@ -3,4 +3,5 @@
 mod chains;
 mod disks;
 mod feeding;
+mod paging;
 mod rig;

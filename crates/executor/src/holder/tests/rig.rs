@@ -154,7 +154,7 @@ impl Disk for SharedDisk {
 pub struct Cluster {
     pub wires: Arc<Wires>,
     pub store: Store,
-    objects: Arc<ThrottledStore<InMemory>>,
+    pub objects: Arc<ThrottledStore<InMemory>>,
 }
 
 pub struct Node {

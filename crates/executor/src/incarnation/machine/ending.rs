@@ -152,6 +152,7 @@ mod tests {
     fn an_ending_closes_no_connection_until_a_new_entry_is_durable_and_a_divergence_never_does() {
         for diverges in [true, false] {
             let assignment = Assignment {
+                holders: Vec::new(),
                 spec: Arc::default(),
                 epoch: Epoch(2),
                 history: History::default(),
@@ -184,6 +185,7 @@ mod tests {
     #[test]
     fn anchors_are_told_that_a_program_has_left() {
         let assignment = Assignment {
+            holders: Vec::new(),
             spec: Arc::default(),
             epoch: Epoch(2),
             history: History::default(),

@@ -280,6 +280,7 @@ mod tests {
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let mut incarnation = Incarnation::new(
             Assignment {
+                holders: Vec::new(),
                 spec: Arc::default(),
                 epoch: Epoch(1),
                 history: History::default(),
@@ -303,7 +304,13 @@ mod tests {
             let (spec, history) = (Arc::default(), History::default());
             let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
             let mut incarnation = Incarnation::new(
-                Assignment { spec, epoch: Epoch(1), history, permit: Default::default() },
+                Assignment {
+                    holders: Vec::new(),
+                    spec,
+                    epoch: Epoch(1),
+                    history,
+                    permit: Default::default(),
+                },
                 CheckpointLimits::default(),
                 Arc::new([(ANCHOR, anchor)].into()),
                 FormatLevel::V1,

@@ -1,0 +1,145 @@
+//! Restores on an executor that lacks the chain, from sources that are slow, bad or dying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftwood_image::{Corrupt, Image, Mode, Source, Tracker};
+use driftwood_net::Network;
+use driftwood_protocol::feed::{Label, Resume};
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::{Epoch, Position};
+use object_store::ObjectStoreExt;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::rig::{Cluster, MIB, MINUTE, Node, Owner, PROGRAM, until};
+use crate::holder::Opened;
+
+const HEAP_BYTES: usize = 8 * MIB;
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const LATE: std::ops::Range<usize> = 7 * MIB + 10_000..7 * MIB + 20_000;
+
+/// An owner that has stored a heap, the layer that it made of that, and an executor that has nothing.
+async fn stored_heap() -> (Cluster, Owner, Bytes, [Node; 2]) {
+    let cluster = Cluster::new();
+    let nodes = cluster.nodes().await;
+    let (mut owner, mut heap) = (Owner::new(&nodes[0], PROGRAM), vec![0; HEAP_BYTES]);
+    rand::fill(&mut heap[..]);
+    // SAFETY: the heap outlives the tracker, which only reads it.
+    let mut tracker = unsafe { Tracker::new(&mut heap[..0], HEAP_BYTES, Mode::Portable) };
+    let object = tracker.capture(&heap, vec![7]).encode();
+    let top = Moment { epoch: Epoch(1), serial: 1, capturer: 1 };
+    let resume = Some(Resume { chunks: 1, from: Position(0) });
+    owner.ownership.add(
+        Label { after: None, top, resume, bytes: object.len() as u64 },
+        object.into(),
+        0,
+    );
+    owner.tip = Some(top);
+    owner.store().await;
+    let object = cluster.store.get(&key(&owner)).await.unwrap();
+    cluster.objects.config_mut(|it| it.wait_get_per_call = ROUND_TRIP);
+    (cluster, owner, object, nodes)
+}
+
+fn key(owner: &Owner) -> String {
+    owner.history.latest.checkpoint.layers[0].key(PROGRAM)
+}
+
+async fn from_store(node: &Node, owner: &Owner) -> Result<Source, crate::layers::LayerError> {
+    let stored = &owner.history.latest.checkpoint.layers;
+    node.holders.open(PROGRAM, owner.tip.unwrap(), stored).await.map(base)
+}
+
+async fn from_holder(cluster: &Cluster, node: &Node, owner: &Owner) -> Option<Source> {
+    let (network, lineage) = (cluster.wires.clone() as Arc<dyn Network>, &owner.history.latest);
+    let (network, asking) = ((network, Default::default()), CancellationToken::new().drop_guard());
+    let lender = timeout(MINUTE / 6, node.holders.find_lender(&network, PROGRAM, lineage, asking))
+        .await
+        .ok()?;
+    Some(base(node.holders.borrow(PROGRAM, lender, &lineage.checkpoint.layers, |_| true).await?.1))
+}
+
+fn base(opened: Opened) -> Source {
+    Image::chain(opened.layers.clone()).unwrap();
+    opened.layers[0].source().clone()
+}
+
+/// As a worker does.
+async fn touch(layer: &Source) -> std::io::Result<Bytes> {
+    layer.fetcher().unwrap().clone().fetch(LATE).await?;
+    layer.read(LATE)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_heap_opens_in_one_round_trip_a_page_takes_another_and_the_rest_follows() {
+    let (_cluster, mut owner, object, [_first, heir]) = stored_heap().await;
+    let began = Instant::now();
+    let layer = from_store(&heir, &owner).await.unwrap();
+    assert_eq!(layer.read(LATE).map_err(Corrupt::from), Err(Corrupt::NotYet(LATE)));
+    assert!(touch(&layer).await.unwrap() == object[LATE]);
+    assert!(began.elapsed() < 3 * ROUND_TRIP, "{:?}", began.elapsed());
+
+    owner.fail_over(&heir);
+    assert!(!heir.has(&owner));
+    until(|| heir.disk.used_bytes() > HEAP_BYTES && heir.has(&owner)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_waits_out_an_outage_of_the_store() {
+    let (cluster, owner, object, [_first, heir]) = stored_heap().await;
+    let layer = from_store(&heir, &owner).await.unwrap();
+    cluster.stop_store();
+    let mut page = std::pin::pin!(touch(&layer));
+    assert!(timeout(5 * MINUTE, &mut page).await.is_err());
+    cluster.objects.config_mut(|it| it.wait_get_per_call = ROUND_TRIP);
+    assert!(page.await.unwrap() == object[LATE]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_page_in_the_store_is_never_served_nor_built_on_and_the_next_restore_calls_it_damage()
+{
+    let (cluster, owner, _, [_first, heir]) = stored_heap().await;
+    let path = key(&owner).into();
+    let mut stored = cluster.objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+    stored[driftwood_encryption::ciphertext_bytes(LATE.start)] ^= 1;
+    cluster.objects.put(&path, stored.into()).await.unwrap();
+
+    let layer = from_store(&heir, &owner).await.unwrap();
+    let built_on =
+        heir.holders.layers.check_listed(PROGRAM, &owner.history.latest.checkpoint.layers);
+    assert!(built_on.await.is_err_and(|error| error.is_damage()));
+    assert!(touch(&layer).await.is_err());
+    assert!(from_store(&heir, &owner).await.is_err_and(|error| error.is_damage()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_lends_its_chain_without_the_store_even_if_its_files_go_meanwhile() {
+    let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
+    cluster.stop_store();
+    heir.holders.own(owner.id, &owner.history);
+    heir.holders.set_lenders(PROGRAM, vec!["127.0.0.1:9".into(), first.address.clone()]);
+    let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
+    drop(owner.fail_over(&heir));
+    assert!(!heir.has(&owner));
+    first.holders.release(PROGRAM);
+    first.holders.discard(PROGRAM);
+
+    touch(&layer).await.unwrap();
+    until(|| heir.disk.used_bytes() > HEAP_BYTES && heir.has(&owner)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_breaks_off_is_not_asked_again_and_the_store_takes_its_place() {
+    let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
+    heir.holders.own(owner.id, &owner.history);
+    heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
+    let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
+    cluster.wires.cut();
+
+    assert!(touch(&layer).await.is_err());
+    assert!(from_holder(&cluster, &heir, &owner).await.is_none());
+    owner.fail_over(&heir);
+    until(|| heir.has(&owner)).await;
+}
