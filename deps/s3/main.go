@@ -35,7 +35,7 @@ func main() {
 		Ports:             []string{listen},
 		MaxConnections:    maxConnections,
 		MaxRequests:       maxConnections,
-		MultipartMaxParts: 1,
+		MultipartMaxParts: 10000,
 		KeepAlive:         true,
 		Quiet:             true,
 	}))

@@ -21,7 +21,7 @@ const PIECE_BYTES: usize = 256 << 10;
 pub struct Ciphertext {
     plaintext: Source,
     encryptor: Encryptor,
-    _in_use: Arc<WriteKey>,
+    _in_use: Option<Arc<WriteKey>>,
 }
 
 impl Ciphertext {
@@ -29,7 +29,19 @@ impl Ciphertext {
     pub fn new(keys: &Keys, key: &str, plaintext: Source) -> Result<Self, Error> {
         let write_key = keys.for_writing().map_err(|why| error(key, why))?;
         let encryptor = write_key.begin(Place::Object(key), plaintext.size());
-        Ok(Self { plaintext, encryptor, _in_use: write_key })
+        Ok(Self { plaintext, encryptor, _in_use: Some(write_key) })
+    }
+
+    /// What a stored object that ends in `end` must be, if it holds `plaintext`.
+    pub(crate) fn expected(
+        keys: &Keys,
+        key: &str,
+        plaintext: Source,
+        end: &[u8],
+    ) -> Result<Self, Error> {
+        let encryptor =
+            keys.for_comparing(Place::Object(key), ciphertext_bytes(plaintext.size()), end);
+        Ok(Self { plaintext, encryptor: encryptor.map_err(|why| error(key, why))?, _in_use: None })
     }
 
     /// How many bytes it has.

@@ -31,6 +31,9 @@ async fn objects_of_any_size_come_back_whole(store: &Store) {
         let key = format!("contract/sizes/{size}");
         store.put(&key, contents.clone()).await.unwrap();
         assert!(store.get(&key).await.unwrap() == contents, "{key} came back changed");
+        assert_eq!(store.read_back(&key, contents.clone().into()).await, Ok(()));
+        let other = Bytes::from([&[255], contents.get(1..).unwrap_or_default()].concat());
+        assert_eq!(store.read_back(&key, other.into()).await, Err(Error::Corrupt(key.clone())));
         assert_eq!(store.key_id(&key).await, Ok(store.keys().progress().writes));
     }
 }

@@ -148,6 +148,17 @@ impl Keys {
         has_ranges.then(|| MessageKey::new(&key, trailer, place, bytes)).transpose()
     }
 
+    /// What would make that ciphertext again, for comparing the two. What it makes must not be stored or sent.
+    pub fn for_comparing(
+        &self,
+        place: Place<'_>,
+        bytes: usize,
+        end: &[u8],
+    ) -> Result<Encryptor, Error> {
+        let key = self.for_ranges(place, bytes, end)?.ok_or(Error::Corrupt)?;
+        Ok(Encryptor { key, trailer: *trailer(end)? })
+    }
+
     fn with_ring<T>(&self, read: impl FnOnce(&Ring) -> Result<T, Error>) -> Result<T, Error> {
         read(self.ring.borrow().as_ref().ok_or(Error::NoKeys)?)
     }

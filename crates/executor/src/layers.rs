@@ -234,8 +234,7 @@ impl Layers {
         let store = self.cache.store();
         let bytes = object.len() as u64;
         drop(self.retry_in_turn(bytes, || store.put(key, object.clone())).await?);
-        let (stored, _turn) = self.retry_in_turn(bytes, || store.get(key)).await?;
-        if stored == *object { Ok(()) } else { Err(Error::Corrupt(key.to_owned())) }
+        retry(&self.meters, || store.read_back(key, object.clone().into())).await
     }
 
     /// Repeats a call that copies so many `bytes`, and returns its answer with the turn that it took.

@@ -9,15 +9,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use driftwood_bookkeeper::Contents;
+use driftwood_encryption::{TRAILER_BYTES, ciphertext_bytes};
 use driftwood_image::{Buffer, Source};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::timeout;
 
+use super::read::PART_BYTES;
 use super::{Error, Store, TIMEOUT, path, unavailable, within};
-use crate::Ciphertext;
 use crate::backend::Kind;
 use crate::refusal::Action;
+use crate::{Ciphertext, Urgency, ciphertext};
 
 /// A larger object goes in parts of this size. It is more than most heaps take, since requests cost money.
 pub(crate) const UPLOAD_PART_BYTES: usize = 128 << 20;
@@ -40,6 +43,30 @@ impl Store {
             }
         }
         self.upload(key, Outgoing(contents.into())).await
+    }
+
+    /// Succeeds if every byte of the object is as in `contents`. It holds only a few parts in memory.
+    pub async fn read_back(&self, key: &str, contents: Source) -> Result<(), Error> {
+        let bytes = ciphertext_bytes(contents.size());
+        let ranges = &self.ranges(key, bytes);
+        let read = |range: Range<usize>| async move {
+            let turn = self.admit(Urgency::Bulk).await;
+            let mut part = ciphertext::buffer(key, range.len())?;
+            ranges.read(range.start, &mut part, &turn).await.map(|()| (range, part))
+        };
+        let last_start = (bytes - TRAILER_BYTES) / PART_BYTES * PART_BYTES;
+        let last = read(last_start..bytes).await?;
+        let expected = Outgoing(Ciphertext::expected(&self.keys, key, contents, &last.1)?.into());
+        let others =
+            Vec::from_iter((0..last_start).step_by(PART_BYTES).map(|at| read(at..at + PART_BYTES)));
+        let mut parts = stream::iter([Ok(last)])
+            .chain(stream::iter(others).buffer_unordered(self.stride.at_once));
+        while let Some((range, part)) = parts.try_next().await? {
+            if expected.part(range).await.map_err(|error| unavailable(key, error))? != part[..] {
+                return Err(Error::Corrupt(key.to_owned()));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn upload(
