@@ -40,6 +40,13 @@ pub async fn save(layers: Layers, past: Assignment) -> Option<Report> {
 
 async fn console(layers: &Layers, past: &Assignment, from: Offset) -> Option<(Offset, Vec<u8>)> {
     let top = [*past.history.latest.checkpoint.layers.last()?];
-    let top = timeout(GIVE_UP_AFTER, layers.fetch(past.spec.id, &top)).await.ok()?.ok()?.pop()?;
+    let top = timeout(
+        GIVE_UP_AFTER,
+        layers.fetch(past.spec.id, &top, driftwood_checkpoint::Urgency::User),
+    )
+    .await
+    .ok()?
+    .ok()?
+    .pop()?;
     Some(layers.sleeper(&past.spec, &top).await?.console(from))
 }

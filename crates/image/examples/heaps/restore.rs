@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use driftwood_checkpoint::{Cache, Store};
-use driftwood_image::{Image, Layer};
+use driftwood_image::{Image, Layer, Source};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Harness, scatter};
@@ -34,6 +34,9 @@ pub struct Args {
     /// Also wait for the background to load the rest.
     #[arg(long)]
     settle: bool,
+    /// Read plain files, to see what encryption costs.
+    #[arg(long)]
+    plain: bool,
 }
 
 struct Bench<'a> {
@@ -41,6 +44,7 @@ struct Bench<'a> {
     shape: Shape,
     runtime: Runtime,
     cache: Cache,
+    dir: &'a Path,
     data: File,
 }
 
@@ -54,8 +58,12 @@ pub fn run(args: &Args, shape: Shape) {
     for layer in 0..LAYERS {
         let bytes = harness.memory.capture(&[]).encode();
         for copy in 0..COPIES.min(args.programs) {
+            if args.plain {
+                fs::write(dir.path().join(format!("{copy}-{layer}")), &bytes).unwrap();
+                continue;
+            }
             runtime.block_on(cache.insert(
-                &format!("{copy}/{layer}"),
+                &format!("{copy}-{layer}"),
                 bytes.clone(),
                 driftwood_checkpoint::Trust::Unknown,
             ));
@@ -63,7 +71,7 @@ pub fn run(args: &Args, shape: Shape) {
         harness.churn(1, shape.run_pages);
     }
     drop(harness.memory);
-    let bench = Bench { args, shape, runtime, cache, data: harness.data };
+    let bench = Bench { args, shape, runtime, cache, dir: dir.path(), data: harness.data };
     for _ in 0..args.rounds {
         if args.cold {
             drop_page_cache(dir.path());
@@ -102,9 +110,17 @@ impl Bench<'_> {
 
     fn restore(&self, program: usize) -> Restored {
         let started = Instant::now();
-        let keys = (0..LAYERS).map(|layer| format!("{}/{layer}", program % COPIES));
+        let keys = (0..LAYERS).map(|layer| format!("{}-{layer}", program % COPIES));
         let (keys, open): (Vec<_>, _) = (keys.collect(), |bytes, _| Layer::open(bytes));
-        let layers = self.runtime.block_on(self.cache.open_copies(&keys, open));
+        let open_plain = |key| {
+            let file = File::open(self.dir.join(key)).ok()?;
+            let bytes = file.metadata().ok()?.len().try_into().ok()?;
+            Layer::open(Source::File { file: file.into(), bytes }).ok()
+        };
+        let layers = match self.args.plain {
+            true => keys.iter().map(open_plain).collect(),
+            false => self.runtime.block_on(self.cache.open_copies(&keys, open)),
+        };
         let image = Image::chain(layers.into_iter().flatten().collect()).unwrap();
         let verified = started.elapsed();
         let mut memory = Memory::restore(&self.data, &image, self.shape.mode).unwrap();
