@@ -16,7 +16,7 @@ use driftwood_image::{Corrupt, Source};
 use driftwood_protocol::KeyId;
 use driftwood_protocol::disk_room::{Space, Use};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, Semaphore, oneshot};
+use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, oneshot};
 
 use crate::cache_file::{self, CHECKSUM_BYTES};
 use crate::calls::Calls;
@@ -24,10 +24,6 @@ use crate::files::Files;
 use crate::inventory::Inventory;
 use crate::{Ciphertext, Disk, Error, Store};
 
-/// Bounds how much has been downloaded but is not yet on the disk.
-const DOWNLOADS_MAX: usize = 2;
-/// The same for objects that are offered. One that is larger still may wait alone.
-const OFFERED_BYTES_MAX: u32 = 64 << 20;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// No small read from a working disk takes these ten seconds.
@@ -76,6 +72,7 @@ struct Local {
     keys: Keys,
     /// No file is plain, or under a data key before this one.
     oldest_key: AtomicU64,
+    renewing: Mutex<Option<String>>,
     inventory: Mutex<Inventory>,
     /// Keys whose files could not be read, or were found at the start, perhaps after a power cut.
     doubtful: Mutex<BTreeSet<String>>,
@@ -83,8 +80,6 @@ struct Local {
     discarded: Mutex<Vec<String>>,
     /// Keys being written or downloaded.
     busy: Mutex<BTreeMap<String, Weak<KeyLock<()>>>>,
-    downloads: Semaphore,
-    offered_bytes: Arc<Semaphore>,
     /// Those that are short on any working disk.
     calls: Calls,
     hangs: AtomicBool,
@@ -104,12 +99,11 @@ impl Cache {
             disk: Box::new(disk),
             keys: store.keys().clone(),
             oldest_key: AtomicU64::new(0),
+            renewing: Mutex::default(),
             inventory: Mutex::new(Inventory::new(budget_bytes)),
             doubtful: Mutex::default(),
             discarded: Mutex::default(),
             busy: Mutex::default(),
-            downloads: Semaphore::new(DOWNLOADS_MAX),
-            offered_bytes: Arc::new(Semaphore::new(OFFERED_BYTES_MAX as usize)),
             calls: Calls::default(),
             hangs: AtomicBool::new(false),
             space: Mutex::new(Space::UNKNOWN),
@@ -163,15 +157,6 @@ impl Cache {
         local.run(Local::measure).await
     }
 
-    /// Whether `bytes` more could be kept for convenience, and still leave both the budget and the
-    /// disk as much again as is in use for copies that are needed.
-    pub async fn has_room_to_spare(&self, bytes: u64) -> bool {
-        let Some(local) = &self.local else { return false };
-        self.measure().await;
-        let used_bytes = local.inventory.lock().used_bytes();
-        self.free_bytes() / 2 >= used_bytes + bytes
-    }
-
     /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
     pub fn hangs(&self) -> bool {
         self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
@@ -214,7 +199,9 @@ impl Cache {
                 for key in self.keys() {
                     let key_lock = local.lock_key(&key).await;
                     let renew = move |local: &Local, key: &str| local.renew(key, wanted, key_lock);
+                    *local.renewing.lock() = Some(key.clone());
                     are_all_new &= local.on_disk(&key, renew).await;
+                    *local.renewing.lock() = None;
                 }
                 match are_all_new {
                     true => local.oldest_key.store(wanted.0, Ordering::Relaxed),
@@ -247,7 +234,7 @@ impl Cache {
 
     /// Reads an object from disk, or else from the store. It leaves no new copy.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        match self.read(&[key.to_owned()], Trust::Unknown, Copy::intact).await.remove(0) {
+        match self.verify(key).await {
             Some(object) => Ok(object),
             None => self.store.get(key).await,
         }
@@ -265,13 +252,27 @@ impl Cache {
     }
 
     /// The local copies of objects that have checksums of their own, which `open` checks in place of
-    /// the cache's, on a blocking thread. A copy that it finds damaged is discarded.
+    /// the cache's, on a blocking thread. A copy that it finds damaged is discarded. One thread reads
+    /// them all: a failover would otherwise start hundreds.
     pub async fn open_copies<T: Send + 'static>(
         &self,
         keys: &[String],
         open: fn(Source, Trust) -> Result<T, Corrupt>,
     ) -> Vec<Option<T>> {
-        self.read(keys, Trust::Verified, move |copy| open(copy.object, copy.trust)).await
+        let Some(local) = &self.local else { return keys.iter().map(|_| None).collect() };
+        let mut held = Vec::new();
+        for key in keys {
+            // A file that is only being written again can be read meanwhile.
+            if local.renewing.lock().as_ref() != Some(key) {
+                drop(local.lock_key(key).await);
+            }
+            held.push(self.contains(key).then(|| key.clone()));
+        }
+        let open = move |copy: Copy| open(copy.object, copy.trust);
+        let read_all = move |local: &Local| {
+            held.into_iter().map(|key| local.read(&key?, Trust::Verified, open)).collect()
+        };
+        local.run(read_all).await
     }
 
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same
@@ -285,8 +286,6 @@ impl Cache {
         is_sound: impl FnOnce(Bytes) -> bool + Send + 'static,
     ) -> Result<(), Error> {
         let Some(local) = &self.local else { return Ok(()) };
-        // Acquired before the key's lock, so that readers do not wait for a queued download.
-        let _download = local.downloads.acquire().await;
         let key_lock = local.lock_key(key).await;
         if local.on_disk(key, Local::holds).await {
             return Ok(());
@@ -308,25 +307,6 @@ impl Cache {
         let (Some(local), object) = (&self.local, object.into()) else { return };
         let key_lock = local.lock_key(key).await;
         local.on_disk(key, move |local, key| local.write(key, object, trust, &key_lock)).await;
-    }
-
-    /// Puts on disk, in the background, a verified object that the store has. If much is waiting for the
-    /// disk already, it is let go, and [warmed](Self::warm) in its turn. Readers would otherwise wait
-    /// behind all those writes, and memory would hold them.
-    pub fn offer(&self, key: String, object: Bytes, is_sound: fn(Bytes) -> bool) {
-        let (Some(local), cache) = (&self.local, self.clone()) else { return };
-        let bytes = u32::try_from(object.len()).unwrap_or(u32::MAX).min(OFFERED_BYTES_MAX);
-        match local.offered_bytes.clone().try_acquire_many_owned(bytes) {
-            Ok(room) => tokio::spawn(async move {
-                cache.insert(&key, object, Trust::Verified).await;
-                drop(room);
-            }),
-            Err(_) => tokio::spawn(async move {
-                while let Err(Error::Unavailable(_)) = cache.warm(&key, is_sound).await {
-                    tokio::time::sleep(TRY_AGAIN_AFTER).await;
-                }
-            }),
-        };
     }
 
     /// Stops treating the copies under `prefix` as [`Trust::Verified`].
@@ -360,27 +340,6 @@ impl Cache {
             };
             local.run(remove_all).await;
         }
-    }
-
-    /// The local copy of each key, if there is one that `accept` likes. One thread reads them all: a
-    /// failover would otherwise start hundreds.
-    async fn read<T: Send + 'static>(
-        &self,
-        keys: &[String],
-        at_best: Trust,
-        accept: impl Fn(Copy) -> Result<T, Corrupt> + Send + 'static,
-    ) -> Vec<Option<T>> {
-        let Some(local) = &self.local else { return keys.iter().map(|_| None).collect() };
-        let mut held = Vec::new();
-        for key in keys {
-            // A download that is under way will finish sooner than a new one.
-            drop(local.lock_key(key).await);
-            held.push(local.inventory.lock().contains(key).then(|| key.clone()));
-        }
-        let read_all = move |local: &Local| {
-            held.into_iter().map(|key| local.read(&key?, at_best, &accept)).collect()
-        };
-        local.run(read_all).await
     }
 }
 

@@ -222,23 +222,3 @@ async fn callers_join_a_download_that_is_under_way() {
     };
     assert_eq!(tokio::join!(first, latecomers).1, (Ok(()), Ok(OBJECT)));
 }
-
-#[tokio::test]
-async fn objects_that_are_offered_faster_than_the_disk_writes_leave_memory_and_still_get_there() {
-    let (dir, store) = (tempdir().unwrap(), Store::memory());
-    let cache = Cache::open(dir.path(), store.clone(), u64::MAX);
-    let objects = [0, 1, 2].map(|it| (format!("programs/{it}/x"), Bytes::from(vec![it; 33 << 20])));
-    for (key, object) in &objects {
-        store.put(key, Bytes::copy_from_slice(object)).await.unwrap();
-    }
-    // Nothing is written before this task yields.
-    objects.iter().for_each(|(key, object)| cache.offer(key.clone(), object.clone(), |_| true));
-    assert_eq!(objects.each_ref().map(|(_, object)| object.is_unique()), [false, true, true]);
-
-    for (key, object) in objects {
-        while !cache.contains(&key) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        assert!(cache.verify(&key).await == Some(object));
-    }
-}
