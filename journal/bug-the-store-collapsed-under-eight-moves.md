@@ -12,7 +12,8 @@ them. The moves need 208 MB, or 19 s of the three links. New standbys download o
 |---|---|---|---|
 | 67907d9 | 1, in 51 s | 5 | 1,173 MB in 124 s, and standbys were still not ready |
 | With the changes below, and nothing else | 7, in 12 to 50 s | 0 | 795 MB in 89 s, when all were ready |
-MOVES
+
+Both runs were made before owners seeded their standbys, which takes most of this traffic off the store. The second had a build with `opt-level = 1`.
 
 ## Why
 

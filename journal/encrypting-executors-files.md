@@ -33,4 +33,5 @@ lab tell a sound file without a key. The price is that whoever can write to the 
 
 ## What it costs
 
-COSTS
+A file is 0.4% larger. The rest is calculated from 0.2 µs a KB, and has **not been measured**: a fault decrypts two or three segments, so it gains about 2 µs beside the
+20 of decompressing, and a wake of a 100 MB heap decrypts an index of 300 KB, in 60 µs. `heaps restore`, with and without `--plain`, measures it.

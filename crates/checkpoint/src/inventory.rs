@@ -38,6 +38,10 @@ impl Inventory {
         self.under(prefix).next().is_some()
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.budget_bytes.saturating_sub(self.used_bytes)
     }

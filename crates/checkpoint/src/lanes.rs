@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify};
 
 const USER_READS_MAX: usize = 32;
 const BULK_READS_MAX: usize = 6;
@@ -23,7 +23,8 @@ pub enum Urgency {
 pub(crate) struct Lanes {
     /// For each urgency, the queue, and how many are under way.
     queues: [Mutex<()>; 2],
-    running: watch::Sender<[usize; 2]>,
+    running: parking_lot::Mutex<[usize; 2]>,
+    one_ended: [Notify; 2],
 }
 
 /// The right to have one read under way.
@@ -36,15 +37,18 @@ impl Lanes {
             Urgency::User => users < USER_READS_MAX,
             Urgency::Bulk => bulk < if users == 0 { BULK_READS_MAX } else { BULK_READS_MIN },
         };
-        _ = self.running.subscribe().wait_for(has_room).await;
-        self.running.send_modify(|running| running[urgency as usize] += 1);
+        while !has_room(&self.running.lock()) {
+            self.one_ended[urgency as usize].notified().await;
+        }
+        self.running.lock()[urgency as usize] += 1;
         Turn(self.clone(), urgency)
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.0.running.send_modify(|running| running[self.1 as usize] -= 1);
+        self.0.running.lock()[self.1 as usize] -= 1;
+        self.0.one_ended.iter().for_each(Notify::notify_one);
     }
 }
 
