@@ -87,7 +87,7 @@ impl Holders {
             (!self.layers.downloads.shuns(&source)).then_some(())?;
             let (mut inbound, mut outbound) =
                 dial(&**network, *cluster, address, Call::Pages).await.ok()?;
-            outbound.send(&(program, lineage)).await.ok()?;
+            outbound.send(&(program, &lineage.checkpoint, &lineage.spans)).await.ok()?;
             let labels: Vec<Label> = inbound.recv().await.ok()?;
             Some(Lender { source, labels, line: Mutex::new(Some((inbound, outbound))) })
         };
@@ -181,8 +181,8 @@ impl Holders {
     }
 
     pub(super) async fn lend(self, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<()> {
-        let (program, lineage): (ProgramId, Lineage) =
-            timeout(SILENCE_MAX, inbound.recv()).await??;
+        let (program, checkpoint, spans) = timeout(SILENCE_MAX, inbound.recv()).await??;
+        let lineage = Lineage { checkpoint, spans, ..Lineage::default() };
         let newest = self.newest(program, &lineage, |_| true).map(|it| it.moment);
         let top = newest.or(lineage.checkpoint.layers.last().map(Layer::moment));
         let Some(path) = top.and_then(|top| self.look(program, |it| it.chain.paths(&[])).to(top))
