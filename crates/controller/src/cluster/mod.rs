@@ -176,6 +176,7 @@ pub enum DisconnectReason {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most are orders")]
 pub enum Output {
     Order(SessionId, Order),
     AnchorOrder(SessionId, AnchorOrder),

@@ -57,6 +57,7 @@ pub type Outgoing = Down<AnyOrder>;
 
 #[derive(Serialize)]
 #[serde(untagged)]
+#[allow(clippy::large_enum_variant, reason = "most are for executors")]
 pub enum AnyOrder {
     Executor(Order),
     Anchor(AnchorOrder),
