@@ -56,6 +56,7 @@ The means are 322 and 320 µs. The runs differ by more than 5%, so they show no 
 
 In three minutes with 48 harnesses, whose sockets broke after 0.1 to 8 s, while an anchor was killed every 14 s and an executor every 7, the lab checked 69,686 turns. No connection was lost, and the worst stall was 2.4 s.
 37 turns failed around anchors' deaths, as the harness's model cannot resume.
+The longest wait after each anchor's death was 1.0 to 2.1 s. That is presumably the effects, which wait for the verdict on their anchor. Here a restart brought it after a second, and without one it takes five.
 
 ## What is left
 
