@@ -57,6 +57,8 @@ It ran first in a mode that only logged (fd5545be, `DRIFTWOOD_ONLY_LOG_DROPS`; t
 The simulation knows which bytes it has damaged. The storm's watcher saw only that the files of a whole chain and the top layer existed, so it is the weaker check. An earlier storm gave no figures: its watcher crashed, and the checker failed it for a `drain` sent while the only controller was dead.
 The simulation now fails any seed in which the last chain goes while a layer of the latest checkpoint is damaged.
 
+Once it deleted, 2,600 runs of mixed seeds passed on two commits, and so did 80 each of six scenarios of damage and lost holders, and a storm of 120 s on replicated stores.
+
 ## What went wrong
 
 - **A drain returned before the repair was saved.** An executor that had found damage and mended it counted as one that had found damage and had no copy.

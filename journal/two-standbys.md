@@ -55,6 +55,8 @@ build with `opt-level = 1` on a machine with a load average over 100, so it is a
 - **A drain of one of two executors never ended.** The policy returned "appoint the missing second" for ever, and so never got to "dismiss the one that is leaving". Those are separate steps now.
 - **A drain could wait for ever** for a successor, if every executor had standbys without room, or the program had no copy left to seed one from. Both were found by reading.
 - **A new leader cut feeds.** It told owners their standbys' addresses before it had heard from those, and nothing told them again (simulation, 1 seed in 100). It now waits until it has.
+- **When an owner and its first standby died together, the second began nothing on suspicion.** The first, silent a heartbeat later, had been given the replica. That now moves to the second. And a replica on an executor with no chain
+  no longer wins against a standby that is ready. A benchmark's heirs that had done nothing ahead led me to both. Their gain was not measured.
 - **The second would have inherited by a race.** When an owner is killed, both standbys report that nobody feeds them. Whoever said so first looked less ready. That report now costs nothing for 2 s. This one was reasoned, and not seen.
 
 ## What is left

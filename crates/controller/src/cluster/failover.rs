@@ -122,6 +122,11 @@ impl Cluster {
         for wish in recovery::on_suspicion(executor, &self.fleet) {
             _ = self.grant(&wish);
         }
+        let hosted = self.fleet.executor(boot).map(|it| recovery::on_suspect_heir(it, &self.fleet));
+        for (id, wish) in hosted.into_iter().flatten() {
+            self.abandon_replica(id);
+            _ = self.grant(&wish);
+        }
     }
 
     fn clear_suspicion(&mut self, boot: Boot) {

@@ -111,6 +111,7 @@ impl Case<'_> {
             (Duty::Own | Duty::Wake | Duty::StandBy { .. } | Duty::Replica(Purpose::Race), _) => {
                 Ok(())
             }
+            (Duty::Replica(Purpose::Suspicion), Some(owner)) if owner.eviction.is_some() => Ok(()),
             _ if !self.program.is_some_and(Program::is_movable) => Err(WhyNot::NotFree),
             (Duty::Replica(Purpose::Move(_)), Some(owner))
                 if owner.moving().len() >= MOVES_PER_SOURCE_MAX =>

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::{Case, Duty};
-use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness};
+use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness, Purpose, Readiness};
 
 impl<'a> Case<'a> {
     /// Who could run the program sooner than any score would tell: whoever has it in memory, and then
@@ -17,6 +17,18 @@ impl<'a> Case<'a> {
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
         standbys.sort_by_key(|(host, standby)| {
             (Reverse(standby.readiness_as_heir(self.now)), host.fitness(), host.strain.is_lagging())
+        });
+        // A replica that was begun on suspicion, with no chain, may wait for the store for long.
+        let is_guess = self
+            .program
+            .and_then(|it| it.replica.as_ref())
+            .is_some_and(|it| it.purpose == Purpose::Suspicion);
+        let mut ready = standbys
+            .iter()
+            .filter(|(_, it)| it.readiness_as_heir(self.now) == Readiness::Ready)
+            .peekable();
+        let replica = replica.filter(|it| {
+            !is_guess || ready.peek().is_none() || ready.any(|(host, _)| host.boot == it.boot)
         });
         replica.into_iter().chain(standbys.into_iter().map(|(host, _)| host))
     }

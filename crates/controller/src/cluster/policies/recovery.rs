@@ -58,3 +58,14 @@ pub fn on_suspicion(suspect: &Executor, fleet: &Fleet) -> Vec<Wish> {
     let duty = Duty::Replica(Purpose::Suspicion);
     running.map(|it| Wish::new(it, duty, Needs::at_worst(Fitness::CutOff))).collect()
 }
+
+/// Executors that fail together fall silent a heartbeat apart, so the later may have been asked to take over from the
+/// earlier. These of its replicas have another ready standby to go to.
+pub fn on_suspect_heir(suspect: &Executor, fleet: &Fleet) -> Vec<(ProgramId, Wish)> {
+    let hosted = fleet.each(suspect.replicas()).filter(|it| {
+        it.replica.as_ref().is_some_and(|it| it.purpose == Purpose::Suspicion)
+            && fleet.standbys_of(it).any(|(host, it)| it.is_ready() && host.is_eligible())
+    });
+    let duty = Duty::Replica(Purpose::Suspicion);
+    hosted.map(|it| (it.id(), Wish::new(it, duty, Needs::at_worst(Fitness::CutOff)))).collect()
+}

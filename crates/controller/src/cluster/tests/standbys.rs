@@ -286,3 +286,35 @@ fn a_new_leader_ends_no_feed_to_a_standby_that_has_yet_to_find_it() {
     });
     assert_eq!(feeds.min(), Some(2));
 }
+
+#[test]
+fn the_second_standby_begins_to_restore_when_the_first_dies_just_after_the_owner() {
+    let mut world = World::with_programs(8, 8, 1);
+    let (id, [first, second]) =
+        (world.incarnation("p0").program, standbys(&world).try_into().unwrap());
+    world.is_journal_down = true;
+    world.kill(&["e0"]);
+    assert!(world.nodes[&first].replicas.contains(&id));
+    world.kill(&[&first]);
+    assert!(world.nodes[&second].replicas.contains(&id));
+}
+
+#[test]
+fn a_ready_standby_inherits_though_another_executor_was_asked_while_it_was_unfit() {
+    let mut world = World::with_programs(8, 8, 1);
+    let (id, standbys) = (world.incarnation("p0").program, standbys(&world));
+    let set_unfit = |world: &mut World, is_unfit| {
+        standbys.iter().for_each(|name| world.node(name).vitals.metadata_down = is_unfit);
+        world.pass(TICK);
+    };
+    set_unfit(&mut world, true);
+    world.is_journal_down = true;
+    world.kill(&["e0"]);
+    assert!(
+        world.nodes.iter().any(|(name, it)| it.replicas.contains(&id) && !standbys.contains(name))
+    );
+    set_unfit(&mut world, false);
+    world.is_journal_down = false;
+    world.pass(TICK);
+    assert_eq!(world.owner("p0"), standbys[0]);
+}
