@@ -12,7 +12,7 @@ Eight executors in four racks carry 16 of the lab's harnesses each, of 12-38 MB.
 thirty-third of a full executor's heaps, so links of 300 Mbit/s stand for 10 Gbit/s. A lost machine
 vanishes without a word. The lab checks every byte.
 
-A case is FAULT[:GAP][+store]. With +store, the store nodes are stopped just before. The faults:
+A case is FAULT[:N][+store]. With +store, the store nodes are stopped just before. The faults:
 """
 
 import argparse
@@ -34,7 +34,7 @@ from namespaces import ISOLATE, OUTSIDE, ROLES, Cluster, Topology, say, until
 from stall_faults import FAULTS, ZONES, Programs, Throttle, first_victims, most_common
 
 LOSSES = ["one", "rack", "anchor", "second:2", "second:5", "pair"]
-ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "holders", "slow", "zone", "requests"]
+ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "holders", "slow", "slow:12", "zone", "requests"]
 WORKLOAD = {
     "events_per_s": 100,
     "events_per_turn": [200, 1000],
@@ -58,7 +58,7 @@ class Case:
         found = re.fullmatch(rf"({'|'.join(FAULTS)})(?::(\d+\.?\d*))?(\+store)?", text)
         if not found:
             sys.exit(f"error: `{text}` is no case; see --help")
-        self.name, self.fault, self.gap, self.stops_store = text, found[1], found[2], bool(found[3])
+        self.name, self.fault, self.n, self.stops_store = text, found[1], found[2], bool(found[3])
 
 
 def topology_for(case: Case, binary: Path, args: argparse.Namespace) -> Topology:
@@ -178,14 +178,14 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     if doomed:
         cluster.cut_power(*doomed)
     if case.fault == "second":
-        gap = float(case.gap or args.gap)
+        gap = float(case.n or 5)
         time.sleep(max(0, gap - 0.5))
         busiest = most_common(it["executor"] for it in programs.inspect())
         time.sleep(max(0, fault_at + gap - time.time()))
         cluster.cut_power(busiest)
     elif case.fault == "slow":
-        Throttle(work.name).hold(cluster.processes("e0"))
-        say("e0 has a quarter of a core")
+        Throttle(work.name).hold(cluster.processes("e0"), float(case.n or 25))
+        say(f"e0 has {case.n or 25}% of a core")
     elif case.fault == "requests":
         s3.take_counts()
         time.sleep(60 * args.count_for)
@@ -245,7 +245,6 @@ def parse_arguments() -> argparse.Namespace:
     add("checkouts", nargs="+", type=lambda it: Path(os.path.abspath(it)), help="they take turns")
     add("--cases", nargs="+", default=["second"], help="or `losses`, or `all`")
     add("--repeat", type=int, default=1, help="runs of each case on each checkout")
-    add("--gap", type=float, default=5, help="seconds between the losses of `second`")
     add("--calm", type=float, default=0, metavar="MINUTES", help="to wait before the fault")
     add("--follow", type=float, metavar="SECONDS", help="after it, at least: 10, or 30 for `slow`")
     add("--count-for", type=float, default=10, metavar="MINUTES", help="of `requests`")

@@ -13,10 +13,10 @@ FAULTS = {
     "one": "an executor is lost",
     "rack": "two executors of one rack are lost",
     "anchor": "the same, with an anchor that has none of the users",
-    "second": "a rack is lost, and --gap seconds later the executor with the most programs",
+    "second": "a rack is lost, and N seconds later (5) the executor with the most programs",
     "pair": "some programs' owner and first standby are lost together",
     "holders": "a program's owner and all its standbys are lost, just before its checkpoint is due",
-    "slow": "an executor is held to a quarter of a core",
+    "slow": "an executor is held to N% of a core (25)",
     "zone": "three of nine executors are lost, with the leader and one node of every other role",
     "requests": "nothing happens, and the store is an S3 server that counts requests",
 }
@@ -100,17 +100,17 @@ def first_victims(fault: str, programs: Programs) -> tuple[str, ...]:
 
 
 class Throttle:
-    """A control group that gets a quarter of a core."""
+    """A control group that gets a part of one core."""
 
     def __init__(self, name: str) -> None:
         root = Path("/sys/fs/cgroup")
         self.is_version_1 = (root / "cpu/cpu.cfs_quota_us").exists()
         self.group = (root / "cpu" if self.is_version_1 else root) / name
 
-    def hold(self, processes: list[int]) -> None:
+    def hold(self, processes: list[int], percent: float) -> None:
         self.group.mkdir()
-        # Of each 100 ms.
-        (self.group / ("cpu.cfs_quota_us" if self.is_version_1 else "cpu.max")).write_text("25000")
+        quota = self.group / ("cpu.cfs_quota_us" if self.is_version_1 else "cpu.max")
+        quota.write_text(f"{percent * 1000:.0f}")  # Microseconds in each 100 ms.
         for pid in processes:
             (self.group / "cgroup.procs").write_text(str(pid))
 

@@ -30,6 +30,7 @@ use crate::mail::{News, Outbox};
 use crate::meters::Meters;
 use crate::modules::{Modules, Templates};
 use crate::monitor::Probe;
+use crate::pauses::Pauses;
 use crate::platform::Clock;
 use crate::progress::{PROBE_EVERY, Progress, Watch};
 use crate::restore::Restorer;
@@ -77,7 +78,11 @@ impl Node {
             ..Vitals::default()
         }));
         let (log, contact) = (ports.log.clone(), writer.contact());
-        let progress = move || log.progress(&contact);
+        let (clock, pauses) = (ports.clock.clone(), Arc::new(Pauses::default()));
+        let progress = move || LogProgress {
+            paused_ms: pauses.total_ms(clock.uptime()),
+            ..log.progress(&contact)
+        };
         let followed = Progress::default();
         let watch = Watch::new(followed.clone());
         let (orders, _uplink) = self.connect(boot, progress, watch, &meters, &vitals, outgoing);
@@ -188,11 +193,12 @@ impl Node {
         };
         let probe: Arc<Probe> = Arc::new(move || {
             let (slow_figures, keys) = (vitals.lock().clone(), keys.progress());
-            let LogProgress { durable, stalled_ms, unreached_ms } = progress();
+            let LogProgress { durable, stalled_ms, unreached_ms, paused_ms } = progress();
             Vitals {
                 durable,
                 stalled_ms,
                 unreached_ms,
+                paused_ms,
                 store_down: meters.is_store_down(),
                 store_refusal: cache.store().refusal(),
                 metadata_down: journal.is_metadata_down(),
@@ -254,7 +260,7 @@ impl Node {
                                 let late = if supervisor.is_crowded() { Duration::MAX } else { late };
                                 lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
                                 fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
-                                (fresh.lag_us, fresh.steal_percent) = (micros(lag), platform.steal_percent());
+                                fresh.lag_us = micros(lag);
                                 *vitals.lock() = fresh;
                             }
                             _ = trims.tick() => platform.trim_memory(),

@@ -22,9 +22,9 @@ mod platform;
 mod memory;
 mod meters;
 mod monitor;
+mod pauses;
 mod progress;
 mod scheduler;
-mod steal;
 mod succession;
 
 mod linux;

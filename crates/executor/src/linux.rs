@@ -26,7 +26,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::memory;
 use crate::platform::Platform;
-use crate::steal::Ticks;
 
 /// These two are granted only with the privilege to raise priorities.
 const HEARTBEAT_NICENESS: i32 = -15;
@@ -125,10 +124,6 @@ impl Platform for Linux {
         self.usage.lock().memory
     }
 
-    fn steal_percent(&self) -> u64 {
-        self.usage.lock().steal_percent
-    }
-
     fn trim_memory(&self) {
         self.spawn_holding_locks(Buffer::release_idle);
         #[cfg(target_env = "gnu")]
@@ -154,7 +149,6 @@ impl Platform for Linux {
 struct Usage {
     memory: Memory,
     is_machine_full: bool,
-    steal_percent: u64,
 }
 
 fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
@@ -162,14 +156,11 @@ fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
     let latest = Arc::new(Mutex::new(first));
     let shared = latest.clone();
     std::thread::Builder::new().name("usage".into()).spawn(move || {
-        let mut ticks = Ticks::read();
         loop {
             std::thread::sleep(MEASURE_EVERY);
-            let before = std::mem::replace(&mut ticks, Ticks::read());
             let usage = Usage {
                 memory: memory::measure(capacity_bytes),
                 is_machine_full: memory::is_machine_full(),
-                steal_percent: ticks.steal_percent_since(before),
             };
             *shared.lock() = usage;
         }

@@ -24,11 +24,6 @@ pub trait Platform: World + 'static {
         Memory::default()
     }
 
-    /// How much of its cores' time the hypervisor has recently given to others.
-    fn steal_percent(&self) -> u64 {
-        0
-    }
-
     /// Gives the system back what memory has been freed.
     fn trim_memory(&self) {}
 

@@ -444,8 +444,8 @@ pub struct Vitals {
     /// How late its own tasks and its workers have lately got their turns on a core, on average. Many
     /// guests that compute and get hardly any CPU time count as very late.
     pub lag_us: u64,
-    /// How much of its cores' time the hypervisor has lately given to others.
-    pub steal_percent: u64,
+    /// As in [`LogProgress`].
+    pub paused_ms: u64,
     /// The few programs with the most linear memory, largest first, if its own is over half full.
     pub largest: Vec<(ProgramId, u64)>,
     /// The linear memory of its programs that are awake.
@@ -475,8 +475,8 @@ pub struct Vitals {
 impl Vitals {
     /// The part that heartbeats carry too.
     pub fn log_progress(&self) -> LogProgress {
-        let Self { durable, stalled_ms, unreached_ms, .. } = *self;
-        LogProgress { durable, stalled_ms, unreached_ms }
+        let Self { durable, stalled_ms, unreached_ms, paused_ms, .. } = *self;
+        LogProgress { durable, stalled_ms, unreached_ms, paused_ms }
     }
 
     /// Replaces that part.
@@ -485,6 +485,7 @@ impl Vitals {
             durable: self.durable,
             stalled_ms: self.stalled_ms,
             unreached_ms: self.unreached_ms,
+            paused_ms: self.paused_ms,
         } = progress;
     }
 }

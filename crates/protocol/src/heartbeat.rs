@@ -4,10 +4,10 @@
 //! as our timeout. A lost datagram delays no other.
 //!
 //! ```text
-//! ┌─────────┬──────┬────────┬─────────┬────────────┬──────────────┬──────────────────────┐
-//! │ version │ boot │ serial │ durable │ stalled_ms │ unreached_ms │ HMAC-SHA256 of those │
-//! │ u8      │ u64  │ u64    │ u64     │ u64        │ u64          │ its first 16 bytes   │
-//! └─────────┴──────┴────────┴─────────┴────────────┴──────────────┴──────────────────────┘
+//! ┌─────────┬──────┬────────┬─────────┬────────────┬──────────────┬───────────┬──────────────────────┐
+//! │ version │ boot │ serial │ durable │ stalled_ms │ unreached_ms │ paused_ms │ HMAC-SHA256 of those │
+//! │ u8      │ u64  │ u64    │ u64     │ u64        │ u64          │ u64       │ its first 16 bytes   │
+//! └─────────┴──────┴────────┴─────────┴────────────┴──────────────┴───────────┴──────────────────────┘
 //!   all big-endian
 //! ```
 //!
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::control::Secret;
 use crate::{Boot, Position};
 
-const VERSION: u8 = 1;
-const BODY_BYTES: usize = 1 + 5 * size_of::<u64>();
+const VERSION: u8 = 2;
+const BODY_BYTES: usize = 1 + 6 * size_of::<u64>();
 const TAG_BYTES: usize = 16;
 
 /// What the leader tells an executor about its heartbeats.
@@ -34,7 +34,9 @@ pub struct HeartbeatPath {
     pub are_arriving: bool,
 }
 
-/// How an executor's log is doing. Of two reports from one boot, the later is the greater.
+/// How an executor's log is doing, and whether its writer gets to run.
+///
+/// Of two reports from one boot, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogProgress {
     /// Every entry before this is durable.
@@ -43,6 +45,8 @@ pub struct LogProgress {
     pub stalled_ms: u64,
     /// How much of that time has passed since it could last connect to the journal.
     pub unreached_ms: u64,
+    /// For how long its machine has not run it, since it booted.
+    pub paused_ms: u64,
 }
 
 /// A heartbeat as it travels. Anybody may have sent it.
@@ -57,8 +61,8 @@ impl Heartbeat {
     pub fn sign(key: &Secret, boot: Boot, serial: u64, progress: LogProgress) -> Self {
         let mut bytes = [VERSION; Self::BYTES];
         let (body, tag) = bytes.split_at_mut(BODY_BYTES);
-        let LogProgress { durable, stalled_ms, unreached_ms } = progress;
-        let fields = [boot.0, serial, durable.0, stalled_ms, unreached_ms];
+        let LogProgress { durable, stalled_ms, unreached_ms, paused_ms } = progress;
+        let fields = [boot.0, serial, durable.0, stalled_ms, unreached_ms, paused_ms];
         body[1..].copy_from_slice(fields.map(u64::to_be_bytes).as_flattened());
         tag.copy_from_slice(&key.mac(body).finalize().into_bytes()[..TAG_BYTES]);
         Self(bytes)
@@ -109,8 +113,9 @@ impl HeartbeatVerifier {
             return None;
         }
         self.last_serial = serial;
-        let [durable, stalled_ms, unreached_ms] = [2, 3, 4].map(|index| heartbeat.field(index));
-        Some(LogProgress { durable: Position(durable), stalled_ms, unreached_ms })
+        let [durable, stalled_ms, unreached_ms, paused_ms] =
+            [2, 3, 4, 5].map(|index| heartbeat.field(index));
+        Some(LogProgress { durable: Position(durable), stalled_ms, unreached_ms, paused_ms })
     }
 }
 
@@ -119,7 +124,7 @@ mod tests {
     use super::*;
 
     const PROGRESS: LogProgress =
-        LogProgress { durable: Position(3), stalled_ms: 4, unreached_ms: 5 };
+        LogProgress { durable: Position(3), stalled_ms: 4, unreached_ms: 5, paused_ms: 6 };
 
     fn key(text: &str) -> Secret {
         Secret(text.into())
@@ -150,11 +155,11 @@ mod tests {
     }
 
     #[test]
-    fn a_heartbeat_is_as_at_level_1() {
+    fn a_heartbeat_is_laid_out_as_drawn() {
         let bytes = hex::decode(
             concat!(
-                "01 0000000000000001 0000000000000002 0000000000000003 0000000000000004 ",
-                "0000000000000005 5f5ed4773681fe8f5338d1864fcc0682"
+                "02 0000000000000001 0000000000000002 0000000000000003 0000000000000004 ",
+                "0000000000000005 0000000000000006 bb4591a1a783d89accbbb2ccaca32e3f"
             )
             .replace(' ', ""),
         )

@@ -71,6 +71,9 @@ pub const STALLED_AFTER: Duration = ms(8_000);
 
 /// It is overloaded if its own tasks and its workers get their turns this late on average.
 pub const OVERLOADED_LAG: Duration = ms(40);
+/// Every timeout for an executor that keeps being paused while most others do too. Its programs would
+/// be no better off elsewhere.
+pub const EVICT_STARVED_AFTER: Duration = ms(20_000);
 
 // Control connections.
 
@@ -212,6 +215,8 @@ const _: () = {
         STALL_MAX,
         "after a failover, a restore may stall on two executors and still be in time on a third",
     );
+
+    fits(&[EVICT_STARVED_AFTER, STALLED_AFTER], STALL_MAX, "starved heirs need time too");
 
     fits(&[EXECUTOR_GATHERS, ms(1)], ANCHOR_LEAVES, "timers round up to a millisecond");
     fits(

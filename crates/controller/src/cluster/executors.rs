@@ -48,7 +48,10 @@ impl Cluster {
 
     pub(super) fn review_executors(&mut self) {
         for executor in self.fleet.executors_mut() {
-            executor.strain.handle_tick(&executor.vitals, self.now);
+            let paused_percent = self.detector.paused_percent(executor.boot);
+            executor.strain.handle_tick(&executor.vitals, paused_percent, self.now);
+            executor.strain.was_slow =
+                self.policies.slow_machines.is_avoided(&executor.name, self.now);
             if let Some((path, session)) =
                 executor.review_heartbeats().zip(executor.presence.session)
             {

@@ -17,7 +17,7 @@ use driftwood_protocol::{Boot, Position, ProgramId};
 use super::anchor_states::Finding;
 use super::controllers::Standing;
 use super::fleet::{Executor, Fitness, Purpose};
-use super::policies::recovery;
+use super::policies::{recovery, slowness};
 use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Verdict;
 use crate::records::Key;
@@ -112,6 +112,19 @@ impl Cluster {
         }
         failed.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
         suspects.into_iter().for_each(|boot| self.suspect(boot));
+        self.evict_a_slow_executor();
+    }
+
+    fn evict_a_slow_executor(&mut self) {
+        let mut slow = self.fleet.executors().values().filter(|it| self.detector.is_slow(it.boot));
+        if let Some(executor) =
+            slow.find(|it| slowness::is_worth_a_failover(it, &self.fleet, self.now))
+        {
+            let boot = executor.boot;
+            self.policies.slow_machines.handle_eviction(&executor.name, self.now);
+            self.suspect(boot);
+            self.evict(boot, Cause::Slow);
+        }
     }
 }
 
@@ -161,8 +174,9 @@ impl Cluster {
         let eviction = self.fleet.executor(boot).and_then(|it| it.eviction);
         let (cause, event) = eviction.expect("only the evicted are sealed");
         self.events.handle_sealed(event, self.now);
+        let ending = if cause == Cause::Slow { Ending::Shed } else { Ending::Lost(cause) };
         for id in self.fleet.duties(boot, Executor::owned) {
-            self.end_incarnation(id, kept.clone(), Ending::Lost(cause));
+            self.end_incarnation(id, kept.clone(), ending);
             match self.policies.victims.handle_sealed(id, self.now) {
                 Duration::ZERO => self.reassign(id, None),
                 delay => {
@@ -186,7 +200,7 @@ impl Cluster {
                 .record
                 .past
                 .last()
-                .is_some_and(|it| matches!(it.ending, Ending::Lost(_))) =>
+                .is_some_and(|it| matches!(it.ending, Ending::Lost(_) | Ending::Shed)) =>
             {
                 self.reassign(id, None)
             }

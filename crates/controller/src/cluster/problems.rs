@@ -63,6 +63,7 @@ impl Cluster {
             anchor.reached_ticks == 0 && self.fleet.executors().values().any(has_missed)
         });
         let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();
+        let pausing = responsive().filter(|it| self.detector.keeps_pausing(it.boot));
         let sentences = [
             those(
                 |it| !it.is_healthy() && !it.is_stuck(),
@@ -100,7 +101,8 @@ impl Cluster {
                 "unable to reach an anchor or a store that others can: check the network",
             ),
             those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),
-            those(|it| it.strain.is_losing_cpu(), "losing CPU time to other guests of the host"),
+            Names::from_iter(pausing.map(|it| &it.name))
+                .are("losing CPU time to a quota, or to others on the host"),
             unreached.map(|names| format!("no executor can reach {names}: check the network")),
         ];
         sentences.into_iter().flatten().collect()

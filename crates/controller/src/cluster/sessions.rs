@@ -88,6 +88,8 @@ impl Cluster {
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
+                executor.strain.was_slow =
+                    self.policies.slow_machines.is_avoided(&hello.name, self.now);
                 self.fleet.add_executor(executor);
                 // Racks of the same name in different zones do not fail together.
                 let rack = format!("{}\n{}", hello.zone.as_deref().unwrap_or_default(), hello.rack);

@@ -7,10 +7,14 @@
 //! A fourth sign depends on nobody else: that an executor follows orders. One that does not would not
 //! release a program either, so only a seal can take them from it.
 //!
+//! Short [pauses] add up. An executor that alone keeps having them is *slow*. If most do, they are
+//! *starved*, and each is given far longer for everything.
+//!
 //! Time is counted in the leader's own ticks, which come only after all waiting input. So a leader
 //! that is paused or overloaded holds none of that time against anybody.
 
 mod node;
+mod pauses;
 #[cfg(test)]
 mod tests;
 
@@ -46,11 +50,18 @@ pub struct Detector {
     nodes: BTreeMap<Boot, Node>,
     now: Duration,
     last_tick_at: Duration,
+    are_most_starved: bool,
 }
 
 impl Detector {
     pub fn new(evict_after: Duration, now: Duration) -> Self {
-        Self { evict_after, nodes: BTreeMap::new(), now, last_tick_at: now }
+        Self {
+            evict_after,
+            nodes: BTreeMap::new(),
+            now,
+            last_tick_at: now,
+            are_most_starved: false,
+        }
     }
 
     /// The node starts out in doubt, which gives it time to find a new leader.
@@ -118,6 +129,19 @@ impl Detector {
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
         self.watch_logs();
+        self.watch_pauses();
+    }
+
+    fn watch_pauses(&mut self) {
+        let (mut executors, mut starved) = (0, 0);
+        for node in self.nodes.values_mut().filter(|it| it.rack().is_some()) {
+            if node.is_heard() {
+                node.pauses.handle_tick(self.evict_after);
+            }
+            executors += 1;
+            starved += usize::from(node.pauses.are_frequent());
+        }
+        self.are_most_starved = starved * 2 > executors;
     }
 
     fn watch_logs(&mut self) {
@@ -142,7 +166,23 @@ impl Detector {
 
     pub fn verdict(&self, boot: Boot) -> Verdict {
         let Some(node) = self.nodes.get(&boot) else { return Verdict::Alive };
-        node.verdict(self.evict_after, self.now)
+        node.verdict(self.evict_after, self.are_most_starved, self.now)
+    }
+
+    /// Whether its users have by now lost as much time to its pauses as to a silence that gets it evicted.
+    pub fn is_slow(&self, boot: Boot) -> bool {
+        let is_slow = |node: &Node| node.pauses.exceed(self.evict_after);
+        !self.are_most_starved && self.nodes.get(&boot).is_some_and(is_slow)
+    }
+
+    /// Whether that has lately been so, whatever others did.
+    pub fn keeps_pausing(&self, boot: Boot) -> bool {
+        self.nodes.get(&boot).is_some_and(|node| node.pauses.have_exceeded(self.evict_after))
+    }
+
+    /// How much of its time it has lately lost to pauses.
+    pub fn paused_percent(&self, boot: Boot) -> u64 {
+        self.nodes.get(&boot).map_or(0, |node| node.pauses.percent())
     }
 
     /// Whether it is connected and on time, so that what it last reported can be relied on.

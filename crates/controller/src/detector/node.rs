@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use driftwood_protocol::heartbeat::LogProgress;
 use driftwood_protocol::timeouts::{
-    ANCHOR_SILENCE_MAX, ANCHOR_SUSPECT_AFTER, CONTROL_SILENCE_MAX, EVICT_IN_DOUBT_AFTER, LAG_MAX,
-    LOG_EVICT_AFTER, LOG_SLOW_AFTER, LOG_SUSPECT_AFTER, STALLED_AFTER, SUSPECT_AFTER, TICK,
+    ANCHOR_SILENCE_MAX, ANCHOR_SUSPECT_AFTER, CONTROL_SILENCE_MAX, EVICT_IN_DOUBT_AFTER,
+    EVICT_STARVED_AFTER, LAG_MAX, LOG_EVICT_AFTER, LOG_SLOW_AFTER, LOG_SUSPECT_AFTER,
+    STALLED_AFTER, SUSPECT_AFTER, TICK,
 };
 
+use super::pauses::Pauses;
 use super::{Kind, Verdict};
 use crate::view::Cause;
 
@@ -32,6 +34,7 @@ pub struct Node {
     /// that wakes from a pause reports a long wait at once, and has not had its chance to end it.
     watched: Duration,
     orders_stall: Duration,
+    pub pauses: Pauses,
 }
 
 impl Node {
@@ -50,6 +53,7 @@ impl Node {
             // A new leader takes most of a wait on trust, or an election would double it.
             watched: LOG_EVICT_AFTER.saturating_sub(LOG_SLOW_AFTER),
             orders_stall: Duration::ZERO,
+            pauses: Pauses::default(),
         }
     }
 
@@ -91,6 +95,7 @@ impl Node {
             (self.heard_at, self.silence) = (now, Duration::ZERO);
             self.commit_wait = Duration::from_millis(log.stalled_ms);
             self.contact_wait = Duration::from_millis(log.unreached_ms);
+            self.pauses.handle_report(log.paused_ms);
             if !self.lacks_commit() {
                 self.stall = Duration::ZERO;
             }
@@ -124,10 +129,15 @@ impl Node {
         self.watched = Duration::ZERO;
     }
 
-    pub fn verdict(&self, evict_after: Duration, now: Duration) -> Verdict {
+    pub fn verdict(&self, evict_after: Duration, are_most_starved: bool, now: Duration) -> Verdict {
+        let is_starved = are_most_starved && self.pauses.are_frequent();
+        let evict_after =
+            if is_starved { evict_after.max(EVICT_STARVED_AFTER) } else { evict_after };
         let silence = match self.kind {
             Kind::Anchor => Limits::without_suspicion(ANCHOR_SILENCE_MAX),
-            _ if self.is_in_doubt(now) => Limits::without_suspicion(EVICT_IN_DOUBT_AFTER),
+            _ if self.is_in_doubt(now) || is_starved => {
+                Limits::without_suspicion(EVICT_IN_DOUBT_AFTER)
+            }
             _ => Limits { suspect: SUSPECT_AFTER, fail: evict_after },
         };
         let cut_off_for = self.contact_wait.min(self.watched);

@@ -1,11 +1,15 @@
 //! An executor that is frozen mid-stream, and woken once its programs live elsewhere.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::Duration;
 
 use anyhow::Result;
 use driftwood_lab::{Cluster, Load, Workload, wait};
+use rustix::process::Signal;
 
-use crate::{cluster, listing, write_heavy};
+use crate::{cluster, listing, signal, write_heavy};
 
 #[test]
 fn no_output_escapes_a_zombie_woken_after_its_programs_moved() -> Result<()> {
@@ -29,6 +33,33 @@ fn no_output_escapes_a_zombie_woken_after_its_log_was_deleted() -> Result<()> {
         !logs.is_subset(&logs_with_ledgers(&cluster))
     })?;
     wake(&cluster, &load, &zombie)?;
+    load.finish().map(drop)
+}
+
+#[test]
+fn an_executor_that_runs_for_a_fifth_of_the_time_is_sealed_while_it_still_serves() -> Result<()> {
+    // No silence is this long, on however busy a machine.
+    let cluster = cluster().executors(3).set("DRIFTWOOD_EVICT_AFTER_MS", "3000").up()?;
+    let load = Load::start(&cluster, Workload::light(3))?;
+    load.wait_until_served()?;
+    let slow = cluster.executor_of(&load.program(0))?;
+    let (pid, is_over) = (cluster.node(&slow)?.pid, AtomicBool::new(false));
+    scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(Relaxed) {
+                for (kind, ms) in [(Signal::STOP, 80), (Signal::CONT, 20)] {
+                    signal(pid, kind).expect("it stays alive");
+                    sleep(Duration::from_millis(ms));
+                }
+            }
+        });
+        let moved =
+            wait::until("a failover", || Ok(cluster.executor_of(&load.program(0))? != slow));
+        is_over.store(true, Relaxed);
+        moved
+    })?;
+    assert!(cluster.cli(&["events"])?.contains("too little CPU time"));
+    wake(&cluster, &load, &slow)?;
     load.finish().map(drop)
 }
 

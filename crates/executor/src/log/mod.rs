@@ -114,7 +114,12 @@ impl Log {
             return LogProgress::default();
         };
         let stalled_ms = millis(self.clock.uptime().saturating_sub(awaited_from));
-        LogProgress { durable, stalled_ms, unreached_ms: stalled_ms.min(millis(contact.age())) }
+        LogProgress {
+            durable,
+            stalled_ms,
+            unreached_ms: stalled_ms.min(millis(contact.age())),
+            ..LogProgress::default()
+        }
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.

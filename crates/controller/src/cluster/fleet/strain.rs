@@ -20,9 +20,9 @@ pub const FULL_PERCENT: u64 = 80;
 pub const SHED_PERCENT: u64 = 85;
 pub const CRITICAL_PERCENT: u64 = 95;
 
-/// Users of a busy executor were seen to stall at over 15%, and hardly ever at under 5%.
-const STEAL_HIGH_PERCENT: u64 = 10;
-const STEAL_LOW_PERCENT: u64 = 5;
+/// Users of a busy executor were seen to stall if it lost over 15% of its time, and hardly ever under 5%.
+const PAUSED_HIGH_PERCENT: u64 = 10;
+const PAUSED_LOW_PERCENT: u64 = 5;
 /// Outlasts the rush after a failover, which moves would only lengthen.
 const EVIDENCE: Duration = Duration::from_secs(5);
 /// For this long after an executor has shed a program, it is not filled up again for evenness.
@@ -34,9 +34,11 @@ const ARRIVAL_TAKES: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Strain {
     lag: Evidence,
-    steal: Evidence,
+    pauses: Evidence,
     /// For how many ticks it has had CPU to spare.
     calm_ticks: u32,
+    /// An earlier boot was evicted for being slow, not long ago.
+    pub was_slow: bool,
     pub shed_at: Option<Duration>,
     /// The programs that are on their way here, and when they will show in its measurements.
     arriving: Vec<(Duration, u64)>,
@@ -57,28 +59,24 @@ impl Evidence {
 }
 
 impl Strain {
-    pub fn handle_tick(&mut self, vitals: &Vitals, now: Duration) {
-        let (lag, steal) = (Duration::from_micros(vitals.lag_us), vitals.steal_percent);
+    pub fn handle_tick(&mut self, vitals: &Vitals, paused_percent: u64, now: Duration) {
+        let lag = Duration::from_micros(vitals.lag_us);
         self.lag.handle_tick(lag >= OVERLOADED_LAG);
         // An executor that keeps up has no need of the time that it loses.
         let keeps_up = lag < OVERLOADED_LAG / 4;
-        self.steal.handle_tick(steal >= STEAL_HIGH_PERCENT && !keeps_up);
-        let is_calm = keeps_up && steal < STEAL_LOW_PERCENT;
+        self.pauses.handle_tick(paused_percent >= PAUSED_HIGH_PERCENT && !keeps_up);
+        let is_calm = keeps_up && paused_percent < PAUSED_LOW_PERCENT;
         self.calm_ticks = consecutive_ticks(self.calm_ticks, is_calm);
         self.arriving.retain(|(measured_at, _)| *measured_at > now);
     }
 
     pub fn is_short_of_cpu(&self) -> bool {
-        self.lag.is_enough() || self.is_losing_cpu()
+        self.lag.is_enough() || self.pauses.is_enough()
     }
 
     /// Whether it has been short of CPU lately, if only for a moment.
     pub fn is_lagging(&self) -> bool {
-        !(self.lag.0.is_zero() && self.steal.0.is_zero())
-    }
-
-    pub fn is_losing_cpu(&self) -> bool {
-        self.steal.is_enough()
+        self.was_slow || !(self.lag.0.is_zero() && self.pauses.0.is_zero())
     }
 
     pub fn has_cpu_to_spare(&self) -> bool {
@@ -86,7 +84,7 @@ impl Strain {
     }
 
     pub fn is_recent(&self, now: Duration) -> bool {
-        self.shed_at.is_some_and(|at| now < at + REMEMBERED_FOR)
+        self.was_slow || self.shed_at.is_some_and(|at| now < at + REMEMBERED_FOR)
     }
 
     pub fn expect_arrival(&mut self, bytes: u64, now: Duration) {

@@ -22,6 +22,7 @@ struct Drawbacks {
     is_short_of_disk: bool,
     has_twice_its_share: bool,
     exposure: Exposure,
+    was_slow: bool,
 }
 
 impl<'a> Case<'a> {
@@ -47,6 +48,7 @@ impl<'a> Case<'a> {
         let scored = able.scan(0, |flawless, it| {
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
+                was_slow: it.strain.was_slow,
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,
                 has_twice_its_share: it.holdings() >= holdings_max,

@@ -9,6 +9,7 @@ pub mod rebalancing;
 pub mod recovery;
 pub mod requests;
 pub mod shedding;
+pub mod slowness;
 pub mod standbys;
 pub mod stranded;
 pub mod victims;
@@ -22,6 +23,7 @@ use super::placer::Wish;
 pub struct Policies {
     pub recovery: recovery::Recovery,
     pub victims: victims::Victims,
+    pub slow_machines: slowness::SlowMachines,
     pub races: races::Races,
     pub stranded: stranded::Stranded,
     pub wakes: wakes::Wakes,
@@ -34,6 +36,7 @@ impl Policies {
         Self {
             recovery: recovery::Recovery::default(),
             victims: victims::Victims::default(),
+            slow_machines: slowness::SlowMachines::default(),
             races: races::Races::default(),
             stranded: stranded::Stranded::default(),
             wakes: wakes::Wakes::default(),

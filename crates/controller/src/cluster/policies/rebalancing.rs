@@ -48,8 +48,9 @@ impl Rebalancer {
         let uneven =
             Vec::from_iter(pairs.take_while(|(from, to)| from.load() > to.load() + tolerated));
         self.is_active = !uneven.is_empty();
-        let uneven =
-            uneven.into_iter().filter(|(from, to)| to.memory_pressure() <= from.memory_pressure());
+        let uneven = uneven.into_iter().filter(|(from, to)| {
+            to.memory_pressure() <= from.memory_pressure() && !to.strain.is_lagging()
+        });
         uneven.map(|(from, to)| easiest_move(from, to, fleet, now)).collect()
     }
 }

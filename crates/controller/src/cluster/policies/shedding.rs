@@ -18,7 +18,7 @@ const MEASURED_AFTER: Duration = Duration::from_millis(1_500);
 /// A round for CPU moves one in so many of the programs that are awake.
 const CPU_ROUND_ONE_IN: usize = 10;
 /// A program that brings the overload with it wherever it goes must not wander.
-const SHED_FOR_CPU_AT_MOST_EVERY: Duration = Duration::from_secs(600);
+pub const SHED_FOR_CPU_AT_MOST_EVERY: Duration = Duration::from_secs(600);
 
 pub enum Round {
     /// There is no time left for a planned move of these programs, of so many bytes. If no executor has

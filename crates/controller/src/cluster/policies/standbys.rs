@@ -185,6 +185,7 @@ impl<'a> Holders<'a> {
             (
                 it.readiness_as_heir(self.now) < Readiness::Ready,
                 is_leaving(host),
+                host.strain.was_slow,
                 host.site == owner.site,
                 share,
             )

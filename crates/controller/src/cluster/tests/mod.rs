@@ -28,6 +28,7 @@ mod secrets;
 mod shedding;
 mod sizes;
 mod slow_audits;
+mod slowness;
 mod stalls;
 mod standbys;
 mod status;

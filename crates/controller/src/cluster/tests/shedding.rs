@@ -89,13 +89,13 @@ fn with_no_room_anywhere_the_largest_programs_wait_unharmed_until_there_is() {
 #[test]
 fn programs_leave_a_host_that_loses_its_cpu_but_only_until_it_no_longer_does() {
     let mut fleet = Fleet::new(3, 60);
-    fleet.world.node("e0").vitals.steal_percent = 30;
+    fleet.world.node("e0").paused_percent = 30;
     fleet.pass(60);
     assert_eq!(fleet.moves(), 0, "it was keeping up");
     fleet.world.node("e0").vitals.lag_us = 15_000;
     for _ in 0..400 {
         let load = fleet.world.load("e0") as u64;
-        fleet.world.node("e0").vitals.steal_percent = load.saturating_sub(4);
+        fleet.world.node("e0").paused_percent = load.saturating_sub(4);
         fleet.pass(1);
     }
     let left = fleet.world.load("e0");

@@ -71,7 +71,7 @@ pub struct World {
     held_commit: Option<Vec<Write>>,
     held_seals: Vec<Boot>,
     log_ends: BTreeMap<Boot, Position>,
-    sealed: BTreeSet<Boot>,
+    pub sealed: BTreeSet<Boot>,
     /// Where each program was last assigned.
     owners: BTreeMap<ProgramId, (String, Boot)>,
     last_id: u64,
@@ -262,6 +262,9 @@ impl World {
         while self.now < until {
             self.now += TICK;
             self.ticks += 1;
+            for node in self.nodes.values_mut().filter(|_| self.ticks.is_multiple_of(2)) {
+                node.vitals.paused_ms += node.paused_percent;
+            }
             for name in self.awake() {
                 if self.nodes[&name].is_executor() || self.ticks.is_multiple_of(2) {
                     self.heartbeat(&name);

@@ -1,0 +1,53 @@
+//! When a slow executor is failed over as if it were dead, and how it is kept empty afterwards.
+//!
+//! A planned move needs much of the source's CPU, and a seal none. But it moves everything at once, so
+//! it is used only where the programs will clearly be better off. Otherwise [shedding](super::shedding)
+//! does what it can.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::shedding::SHED_FOR_CPU_AT_MOST_EVERY;
+use crate::cluster::fleet::{Activity, Executor, FULL_PERCENT, Fitness, Fleet, Program};
+use crate::view::Ending;
+
+const AVOIDED_FOR_MIN: Duration = Duration::from_mins(10);
+const AVOIDED_FOR_MAX: Duration = Duration::from_hours(24);
+
+/// An executor that has lost its programs needs little CPU, and so looks well again. This remembers
+/// it by name: when it was evicted, and for how long it is avoided. That doubles each time.
+#[derive(Default)]
+pub struct SlowMachines(BTreeMap<String, (Duration, Duration)>);
+
+impl SlowMachines {
+    pub fn handle_eviction(&mut self, name: &str, now: Duration) {
+        self.0.retain(|_, (at, period)| now < *at + *period + AVOIDED_FOR_MAX);
+        let period = self.0.get(name).map_or(AVOIDED_FOR_MIN, |(_, last)| *last * 2);
+        self.0.insert(name.into(), (now, period.min(AVOIDED_FOR_MAX)));
+    }
+
+    pub fn is_avoided(&self, name: &str, now: Duration) -> bool {
+        self.0.get(name).is_some_and(|(at, period)| now < *at + *period)
+    }
+}
+
+pub fn is_worth_a_failover(slow: &Executor, fleet: &Fleet, now: Duration) -> bool {
+    let others = fleet.executors().values().filter(|it| it.boot != slow.boot && it.is_eligible());
+    let well = others.clone().filter(|it| it.fitness() == Fitness::Good && !it.strain.was_slow);
+    let room_bytes = well.clone().map(|it| it.vitals.memory).fold(0, |sum: u64, it| {
+        sum.saturating_add((it.capacity_bytes / 100 * FULL_PERCENT).saturating_sub(it.used_bytes))
+    });
+    if well.clone().count() * 2 <= others.count() || room_bytes < slow.vitals.memory.used_bytes {
+        return false;
+    }
+    let has_store = well.clone().all(|it| !it.vitals.store_down);
+    let has_heir = |program: &Program| {
+        has_store
+            || fleet.standbys_of(program).any(|(host, it)| it.is_ready() && host.is_eligible())
+    };
+    // A program that uses up a quota wherever it goes must not bring down one executor after another.
+    let may_be_the_cause =
+        |it: &Program| it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, now);
+    let running = || fleet.each(slow.owned()).filter(|it| it.activity == Activity::Running);
+    running().next().is_some() && running().all(|it| has_heir(it) && !may_be_the_cause(it))
+}
