@@ -99,6 +99,8 @@ impl Node {
             platform.io_runtime(),
         );
         let outbox = ports.outbox.clone();
+        let (forwarder, forwarded) =
+            (ports.log.forwarder.clone(), ports.restorer.tails.forwarded.clone());
         let supervisor = Supervisor::new(ports, &self.executor, connections);
         tokio::select! {
             biased;
@@ -107,8 +109,9 @@ impl Node {
                 BootEnd::Evicted
             }
             end = self.supervise(supervisor, &outbox, &vitals, orders, &followed, incoming) => end,
+            never = forwarder.run(boot, network.clone(), self.executor.cluster) => match never {},
             never = holders.run() => match never {},
-            Some(never) = OptionFuture::from(self.calls.as_ref().map(|it| holders.answer(it))) => match never {},
+            Some(never) = OptionFuture::from(self.calls.as_ref().map(|it| holders.answer(it, &forwarded))) => match never {},
             never = self.executor.cache.watch_disk() => match never {},
             never = self.executor.cache.renew_keys() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},

@@ -31,6 +31,8 @@ pub enum Call {
     /// To restore a program. The caller sends its id and lineage, and gets the [`Label`] of each part of a
     /// chain. It then sends a part's number and a range, and gets those back with that much ciphertext.
     Pages,
+    /// To send [`Run`](crate::forwarding::Run)s.
+    Forward,
 }
 
 /// What a part of a chain holds.

@@ -16,6 +16,7 @@ pub mod feed;
 pub mod fixtures;
 pub mod fork;
 mod format_level;
+pub mod forwarding;
 pub mod heartbeat;
 pub mod holding;
 mod id;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 
 use driftwood_image::{self as image, Corrupt};
 use driftwood_net::pre_auth::PreAuthQueue;
@@ -20,6 +21,7 @@ use super::held::{Duty, Line};
 use super::part::{Part, Place};
 use super::peer::{SILENCE_MAX, send_all};
 use super::{Entry, Holders};
+use crate::log::forwarding::Received;
 use crate::scheduler::Work;
 
 /// What others' parts may take of an executor's memory, if it does not know how much it has.
@@ -48,12 +50,13 @@ impl Calls {
 }
 
 impl Holders {
-    pub async fn answer(&self, calls: &Calls) -> Infallible {
+    pub async fn answer(&self, calls: &Calls, forwarded: &Arc<Received>) -> Infallible {
         let (mut calls, mut callers) = (calls.0.lock().await, JoinSet::new());
         loop {
             let (call, inbound, outbound) = calls.next().await.expect("it never ends");
             while callers.try_join_next().is_some() {}
             match call {
+                Call::Forward => callers.spawn(forwarded.clone().serve(inbound, outbound)),
                 Call::Feed => callers.spawn(self.clone().serve(inbound, outbound)),
                 Call::Pages => callers
                     .spawn(futures::FutureExt::map(self.clone().lend(inbound, outbound), drop)),

@@ -44,7 +44,7 @@ use self::held::{Duty, Held, Owner, Room, Standby};
 pub use self::listener::Calls;
 pub use self::ownership::{Backlog, Ownership, Standing};
 pub use self::part::{Part, Place, Point};
-pub use self::peer::Peers;
+pub use self::peer::{Peers, dial};
 pub use self::reading::Opened;
 use crate::layers::Layers;
 

@@ -29,6 +29,7 @@ use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
 use crate::holder::{Backlog, Ownership, Peers};
 use crate::link::Links;
+use crate::log::forwarding::Route;
 use crate::log::{Log, Output};
 use crate::long_sleep;
 use crate::mail::{Mail, News, Outbox, Urgency};
@@ -93,6 +94,7 @@ pub struct Driver {
     has_journaled_successor: bool,
     jobs: JoinSet<Done>,
     ownership: Ownership,
+    route: Route,
     /// Turns the chain's changes into inputs.
     _watching: AbortOnDropHandle<()>,
     /// The newest capture that the worker has been given, to load its missing pages from.
@@ -127,6 +129,7 @@ impl Driver {
         };
         Self {
             id: assignment.incarnation(),
+            route: ports.log.forwarder.route(assignment.incarnation()),
             spec: assignment.spec.clone(),
             incarnation: Incarnation::new(assignment, limits, anchors, ports.clock.format_level()),
             ports,
@@ -207,6 +210,7 @@ impl Driver {
         if let Poll::Ready(Some(mut mail)) = self.mail.poll_recv(cx) {
             match &mut mail {
                 Mail::Feed(standbys) => {
+                    self.route.lead_to(standbys.addresses.first().and_then(Option::as_deref));
                     let _runtime = self.ports.jobs.enter();
                     self.ownership.set_standbys(std::mem::take(standbys), &self.ports.peers);
                 }

@@ -68,6 +68,10 @@ impl Batch {
         self.chunks
     }
 
+    pub fn into_chunks(self) -> Vec<Chunk> {
+        parse(self.body.into()).expect("it has only been pushed to").1
+    }
+
     pub fn bytes(&self) -> usize {
         self.body.len() - UPTIME_BYTES
     }
@@ -85,13 +89,13 @@ impl Default for Encoder {
 impl Encoder {
     pub fn encode(
         &mut self,
-        Batch { mut body, .. }: Batch,
+        Batch { body, .. }: &mut Batch,
         uptime: Duration,
         level: FormatLevel,
     ) -> Bytes {
         let uptime_ns = u64::try_from(uptime.as_nanos()).unwrap_or(u64::MAX);
         body[..UPTIME_BYTES].copy_from_slice(&uptime_ns.to_le_bytes());
-        let frame = self.0.compress(&body).expect("zstd compresses anything");
+        let frame = self.0.compress(body).expect("zstd compresses anything");
         envelope::wrap(level, &frame).into()
     }
 }
@@ -147,7 +151,7 @@ mod tests {
         chunks
             .iter()
             .for_each(|chunk| batch.push(chunk.incarnation, chunk.sequence, &chunk.records));
-        Encoder::default().encode(batch, UPTIME, FormatLevel::NEWEST).into()
+        Encoder::default().encode(&mut batch, UPTIME, FormatLevel::NEWEST).into()
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod batch;
 mod commit;
+pub mod forwarding;
 mod gate;
 pub mod tail;
 
@@ -19,8 +20,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
-use self::batch::Encoder;
+use self::batch::{Batch, Encoder};
 use self::commit::GroupCommit;
+use self::forwarding::Forwarder;
 use crate::link::Link;
 use crate::mail::Urgency;
 use crate::meters::Meters;
@@ -52,12 +54,13 @@ pub struct Log {
     started: Notify,
     work: Notify,
     clock: Arc<Clock>,
+    pub forwarder: Arc<Forwarder>,
 }
 
 impl Log {
     pub fn new(clock: Arc<Clock>) -> Self {
-        let (commit, committed, started, work) = Default::default();
-        Self { commit, committed, started, work, clock }
+        let (commit, committed, started, work, forwarder) = Default::default();
+        Self { commit, committed, started, work, clock, forwarder }
     }
 
     /// Lets entries be written, once this boot has been sent the keys. Until then even idle ones would
@@ -127,26 +130,28 @@ impl Log {
         self.started.notified().await;
         let mut encoder = Encoder::default();
         let (mut batches, mut outputs) = (Vec::new(), Vec::new());
-        let mut in_flight = VecDeque::new();
+        let (mut in_flight, mut durable) =
+            (VecDeque::<(Position, Duration, Batch)>::new(), Vec::new());
         let mut timeout = std::pin::pin!(sleep(Duration::ZERO));
         loop {
             tokio::select! {
-                biased;
-                committed = writer.committed() => match committed {
-                    Ok(upto) => {
-                        self.commit.lock().handle_commit(upto);
-                        let now = self.clock.uptime();
-                        while let Some((_, since)) = in_flight.pop_front_if(|(at, _)| *at < upto) {
-                            meters.commit_us.add(now.saturating_sub(since).as_micros());
-                        }
-                        let rest = if in_flight.is_empty() { LOG_REFRESH } else { Duration::ZERO };
-                        *self.committed.lock() = Some((upto, now + rest));
-                    }
-                    Err(sealed) => return sealed,
-                },
-                () = self.work.notified() => {}
-                () = &mut timeout => {}
-            }
+                           biased;
+                           committed = writer.committed() => match committed {
+                               Ok(upto) => {
+                                   self.commit.lock().handle_commit(upto);
+                                   let now = self.clock.uptime();
+                                   while let Some(entry @ (_, since, _)) = in_flight.pop_front_if(|(at, ..)| *at < upto) {
+            durable.push(entry);
+                                       meters.commit_us.add(now.saturating_sub(since).as_micros());
+                                   }
+                                   let rest = if in_flight.is_empty() { LOG_REFRESH } else { Duration::ZERO };
+                                   *self.committed.lock() = Some((upto, now + rest));
+                               }
+                               Err(sealed) => return sealed,
+                           },
+                           () = self.work.notified() => {}
+                           () = &mut timeout => {}
+                       }
 
             let (now, poll_at) = {
                 let mut commit = self.commit.lock();
@@ -158,10 +163,13 @@ impl Log {
             };
             timeout.as_mut().reset(self.clock.instant(poll_at));
             outputs.drain(..).for_each(Output::release);
-            for batch in batches.drain(..) {
-                let entry = encoder.encode(batch, now, self.clock.format_level());
+            for (position, written_at, batch) in durable.drain(..) {
+                self.forwarder.handle_durable(position, written_at, batch.into_chunks());
+            }
+            for mut batch in batches.drain(..) {
+                let entry = encoder.encode(&mut batch, now, self.clock.format_level());
                 meters.journal_bytes.add(entry.len());
-                in_flight.push_back((writer.append(entry), now));
+                in_flight.push_back((writer.append(entry), now, batch));
                 if let Some((_, awaited_from)) = &mut *self.committed.lock() {
                     *awaited_from = now.min(*awaited_from);
                 }

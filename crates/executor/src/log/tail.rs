@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{self, Chunk};
+use super::forwarding::Received;
 use crate::scheduler::{Scheduler, Work};
 
 const SEGMENT_ENTRIES_MIN: u64 = 16;
@@ -57,8 +58,8 @@ pub struct Stretch {
     pub chunks: Vec<(Position, Chunk)>,
     /// The position after them.
     pub end: Position,
-    /// The writer's uptime at the last of those entries.
-    pub written_at: Duration,
+    /// The writer's uptime at the last of those entries, if they came from the journal.
+    pub written_at: Option<Duration>,
 }
 
 /// What consecutive entries hold for some incarnations.
@@ -125,13 +126,20 @@ pub struct Tails {
     scheduler: Scheduler,
     budget: Arc<Budget>,
     kept: Mutex<VecDeque<Kept>>,
+    pub forwarded: Arc<Received>,
 }
 
 impl Tails {
     /// For an executor with so much memory.
     pub fn new(journal: Journal, scheduler: Scheduler, capacity_bytes: u64) -> Self {
         let budget = Arc::new(Budget::new(capacity_bytes));
-        Self { journal, scheduler, budget, kept: Mutex::default() }
+        Self {
+            journal,
+            scheduler,
+            budget,
+            kept: Mutex::default(),
+            forwarded: Arc::new(Received::new(capacity_bytes)),
+        }
     }
 
     /// What `incarnation` wrote to `range` of `log`, all of which is durable.
@@ -150,6 +158,29 @@ impl Tails {
             Some(async move { Ok(segment.await?.stretch(incarnation, wanted)) })
         });
         stream::iter(segments).buffered(SEGMENTS_AHEAD)
+    }
+
+    /// The same, taking what it can from the chunks that were forwarded here. The last entry always comes
+    /// from the journal, since it says when the writer was last alive.
+    pub fn read_forwarded(
+        &self,
+        incarnation: Incarnation,
+        log: Boot,
+        range: Range<Position>,
+    ) -> impl Stream<Item = Result<Stretch, ReadError>> {
+        let all_but_last = range.start..Position(range.end.0.saturating_sub(1));
+        let excerpt = self.forwarded.excerpt(incarnation, log, all_but_last);
+        let covered = excerpt.as_ref().map_or(range.end..range.end, |it| it.range.clone());
+        let stretch =
+            excerpt.map(|it| Stretch { chunks: it.chunks, end: covered.end, written_at: None });
+        let rest = covered.end..range.end;
+        if !rest.is_empty() {
+            // This sets the read going, to overlap with the replay.
+            _ = self.segment_at(incarnation, log, &rest);
+        }
+        self.read(incarnation, log, range.start..covered.start)
+            .chain(stream::iter(stretch.map(Ok)))
+            .chain(self.read(incarnation, log, rest))
     }
 
     /// Forgets segments that have been kept long enough.
@@ -321,7 +352,7 @@ impl Segment {
         Stretch {
             chunks: chunks.cloned().collect(),
             end: range.end,
-            written_at: self.written_at[last],
+            written_at: Some(self.written_at[last]),
         }
     }
 }
@@ -362,7 +393,7 @@ mod tests {
             let mut noise = vec![0; noise_bytes];
             rand::fill(&mut noise[..]);
             batch.push(incarnation(3), sequence, &noise);
-            writer.append(encoder.encode(batch, Duration::ZERO, Default::default()));
+            writer.append(encoder.encode(&mut batch, Duration::ZERO, Default::default()));
         }
         while writer.committed().await.unwrap() < Position(END) {}
         journal

@@ -158,7 +158,7 @@ impl Restorer {
 
     async fn tail(&self, spec: &Spec, lineage: &Lineage) -> Result<Tail, Failed> {
         let (mut tail, mut stretches) =
-            (Tail::new(), pin!(self.read(spec, lineage, Default::default())));
+            (Tail::new(), pin!(self.read(spec, lineage, Default::default(), false)));
         while let Some((span, stretch)) = waiting_for(Wait::Journal, stretches.next()).await {
             tail.extend(
                 stretch?.chunks.into_iter().map(|(position, chunk)| (span, position, chunk)),

@@ -218,11 +218,12 @@ impl Restorer {
             (None, Some(parent)) => self.inherit(spec, parent).await?,
             (None, None) => self.begin(spec, lineage, |_| use_drafts).await?,
         };
-        let mut tail = pin!(self.read(spec, lineage, replica.cursor));
+        let mut tail = pin!(self.read(spec, lineage, replica.cursor, use_drafts));
         let mut stopwatch = Stopwatch::start();
         while let Some((span, stretch)) = waiting_for(Wait::Journal, tail.next()).await {
             let Stretch { mut chunks, end, written_at } = stretch?;
             replica.restored.recovery.read_us += stopwatch.lap_us();
+            replica.restored.has_forwarded_chunks |= written_at.is_none();
             // A checkpoint can fall between two chunks of one entry.
             chunks.retain(|(_, chunk)| chunk.sequence >= replica.restored_chunks());
             if !chunks.is_empty() {
@@ -235,9 +236,9 @@ impl Restorer {
             replica.restored.recovery.replay_us += stopwatch.lap_us();
             let shift = lineage.clock_shift.filter(|shift| shift.epoch == span.epoch);
             if span.epoch == replica.last_live {
-                replica.restored.stopped_at = Some(written_at);
+                replica.restored.stopped_at = written_at;
             } else if let Some(shift) = shift {
-                replica.restored.stopped_at = Some(shift.apply(written_at));
+                replica.restored.stopped_at = written_at.map(|it| shift.apply(it));
             }
             replica.cursor = (span.epoch, end);
         }
@@ -287,7 +288,7 @@ impl Restorer {
     ) -> Result<Replica, Failed> {
         let mut draft = self.holders.newest(spec.id, lineage, &is_wanted);
         // Looking at the likely tail sets its reads going, to overlap with the restore.
-        let mut tail = pin!(self.read(spec, lineage, cursor_after(draft)));
+        let mut tail = pin!(self.read(spec, lineage, cursor_after(draft), true));
         _ = futures::poll!(tail.next());
 
         let mut stopwatch = Stopwatch::start();
@@ -443,13 +444,18 @@ impl Restorer {
         spec: &Spec,
         lineage: &Lineage,
         cursor: (Epoch, Position),
+        use_forwarded: bool,
     ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
         let program = spec.id;
         stream::iter(lineage.spans.clone()).flat_map(move |span| {
             let to = span.to.filter(|_| span.epoch >= cursor.0).unwrap_or_default();
             let from = if span.epoch == cursor.0 { span.from.max(cursor.1) } else { span.from };
             let incarnation = Incarnation { program, epoch: span.epoch };
-            self.tails.read(incarnation, span.log, from..to).map(move |stretch| (span, stretch))
+            let stretches = match use_forwarded {
+                true => self.tails.read_forwarded(incarnation, span.log, from..to).left_stream(),
+                false => self.tails.read(incarnation, span.log, from..to).right_stream(),
+            };
+            stretches.map(move |stretch| (span, stretch))
         })
     }
 }

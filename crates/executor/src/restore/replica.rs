@@ -31,6 +31,8 @@ pub struct Restored {
     pub checkpoint: Checkpoint,
     /// The capture after that which was restored, if there was one.
     pub draft: Option<Point>,
+    /// Whether some of its tail came from its last owner, and not from the journal.
+    pub has_forwarded_chunks: bool,
     /// The sequence number of the next chunk.
     pub chunks: u64,
     /// What was replayed on top of the drafts.
@@ -93,8 +95,9 @@ impl Replica {
         pace.saturating_mul(count(chunks.saturating_sub(self.restored.chunks)))
     }
 
+    /// Whether it rests on anything but what is saved.
     pub(super) fn has_drafts(&self) -> bool {
-        self.restored.draft.is_some()
+        self.restored.draft.is_some() || self.restored.has_forwarded_chunks
     }
 }
 

@@ -47,11 +47,12 @@ impl Incarnation {
             recovery,
             sleeper,
             is_fresh_fork,
+            has_forwarded_chunks,
         } = match result {
             Ok(restored) => restored,
             Err(error) => return self.try_again(now, origin, error),
         };
-        let has_drafts = draft.is_some();
+        let has_drafts = draft.is_some() || has_forwarded_chunks;
         if let Origin::Assignment(_) = &origin {
             self.usage.chunks = chunks;
             let mut policy = Policy::new(self.limits, tail, now);
