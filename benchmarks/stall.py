@@ -164,7 +164,11 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     if not until(cluster.is_up, 120):
         sys.exit("error: the cluster did not come up")
     lab, programs = start_lab(cluster, checkout, args), Programs(cluster, args.programs)
-    if not until(programs.are_settled, 900):
+    for _ in range(10):
+        if until(programs.are_settled, 90):
+            break
+        say(f"not settled yet: {(cluster.ask('status') or {}).get('problems')}")
+    else:
         sys.exit("error: some program got no checkpoint or no ready standby")
     say("every program has a checkpoint and ready standbys")
 

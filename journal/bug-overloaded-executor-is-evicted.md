@@ -12,9 +12,19 @@ Several of the stalls began as a trim was due. No stack was taken, so that is th
 **What remains.** One more run had one such eviction, between two trims. Background threads take other locks that the I/O threads need: the scheduler's, and the allocator's
 whenever they allocate. And the probe of the journal runs on the I/O threads, so whatever holds those up for a second looks like a cut.
 
-[A test shows](../known-issues/overloaded_executor_is_evicted.py) a healthy executor being evicted, with 100 programs and 40 other processes on one core. There the reason is that
+[A test showed](../known-issues/fixed/overloaded_executor_is_evicted.py) a healthy executor being evicted, with 100 programs and 40 other processes on one core. There the reason is that
 it fell silent, or had stopped following orders. In a run like it, users then waited for 32 s. No small load has reproduced the eviction for not reaching the journal, so that has no test of its own.
 
 **Test.** `memory_is_trimmed_at_the_priority_of_the_threads_that_wait_for_that`. It checks the priority, and makes no overload.
 
 **Cost.** A trim goes ahead of guests. Not measured.
+
+## The second fix
+
+Priorities cannot help where the kernel shares a core among sessions or containers first: the whole executor waits. But heartbeats now say [how late they are](slow-executors.md).
+While most executors keep being paused, each of those has 20 s for every timeout, since its programs would be no better off elsewhere.
+
+The test evicted an executor of 67907d9 after 70 s, and none of the new build in 170 s (one run each, on a busy machine).
+
+**Cost.** An executor that really dies in such a cluster is waited for 20 s, unless its connection drops. **What remains.** Users of a cluster that is far short of CPU still wait for it.
+The eviction for not reaching the journal was never reproduced, and is covered only if heartbeats were late too.

@@ -1,15 +1,12 @@
-"""Under heavy overload, an executor that nothing is wrong with is evicted.
+"""Under heavy overload, no executor is evicted while nothing else is wrong with it.
 
-Its programs then fail over to an executor that is as overloaded, and their users can wait for longer
+Its programs would fail over to an executor that is as overloaded, and their users could wait for longer
 than the 30 s of promise 8.
 
 Steps: on one core, 80 programs compute without end, 20 more keep changing their heaps and answering
 their users, and 40 other processes compete with them. Make no fault, and wait.
 
-What shows: the controller evicts an executor. That is a race. The reason is mostly that it fell
-silent, and sometimes that it stopped following orders.
-
-Takes about 120 s.
+Takes about 230 s.
 """
 
 import re
