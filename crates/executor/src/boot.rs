@@ -111,7 +111,7 @@ impl Node {
             end = self.supervise(supervisor, &outbox, &vitals, orders, &followed, incoming) => end,
             never = forwarder.run(boot, network.clone(), self.executor.cluster) => match never {},
             never = holders.run() => match never {},
-            Some(never) = OptionFuture::from(self.calls.as_ref().map(|it| holders.answer(it, &forwarded))) => match never {},
+            Some(never) = OptionFuture::from(self.calls.as_ref().map(|it| holders.answer(it, forwarded))) => match never {},
             never = self.executor.cache.watch_disk() => match never {},
             never = self.executor.cache.renew_keys() => match never {},
             never = self.executor.journal.watch_metadata(boot) => match never {},

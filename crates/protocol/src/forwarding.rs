@@ -1,4 +1,4 @@
-//! How an owner keeps its programs' first standbys up to date with its log.
+//! How an owner keeps its programs' standbys up to date with its log.
 //!
 //! ```text
 //!   owner ── Call::Forward ── Run ── Run ── Run ──▶ standby
@@ -38,6 +38,6 @@ pub enum Item {
     Begin(Incarnation, Position),
     /// With its entry's position, its sequence number and its records.
     Chunk(Incarnation, Position, u64, Bytes),
-    /// It has ended, or has another first standby.
+    /// It has ended, or has other standbys now.
     End(Incarnation),
 }

@@ -50,7 +50,7 @@ impl Calls {
 }
 
 impl Holders {
-    pub async fn answer(&self, calls: &Calls, forwarded: &Arc<Received>) -> Infallible {
+    pub async fn answer(&self, calls: &Calls, forwarded: Arc<Received>) -> Infallible {
         let (mut calls, mut callers) = (calls.0.lock().await, JoinSet::new());
         loop {
             let (call, inbound, outbound) = calls.next().await.expect("it never ends");

@@ -210,7 +210,8 @@ impl Driver {
         if let Poll::Ready(Some(mut mail)) = self.mail.poll_recv(cx) {
             match &mut mail {
                 Mail::Feed(standbys) => {
-                    self.route.lead_to(standbys.addresses.first().and_then(Option::as_deref));
+                    let addresses = standbys.addresses.iter().filter_map(Option::as_deref);
+                    self.route.lead_to(&Vec::from_iter(addresses));
                     let _runtime = self.ports.jobs.enter();
                     self.ownership.set_standbys(std::mem::take(standbys), &self.ports.peers);
                 }

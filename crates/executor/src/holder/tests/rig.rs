@@ -199,7 +199,11 @@ impl Cluster {
         let (address, running) = (format!("127.0.0.1:{}", listener.port()), holders.clone());
         let run = async move {
             let calls = Calls::new(listener, Default::default());
-            tokio::join!(running.run(), running.answer(&calls), cache.watch_disk());
+            tokio::join!(
+                running.run(),
+                running.answer(&calls, Arc::new(crate::log::forwarding::Received::new(0))),
+                cache.watch_disk()
+            );
         };
         Node {
             holders,

@@ -1,4 +1,4 @@
-//! Sends durable chunks to first standbys, so that an heir reads only the last few entries of a sealed log.
+//! Sends durable chunks to standbys, so that an heir reads only the last few entries of a sealed log.
 //!
 //! See [`driftwood_protocol::forwarding`]. The connection is apart from that for drafts, behind whose
 //! megabytes the chunks would wait.
@@ -46,8 +46,8 @@ pub struct Forwarder {
 pub struct Route(Arc<Forwarder>, Incarnation);
 
 impl Route {
-    pub fn lead_to(&self, standby: Option<&str>) {
-        self.0.routes.lock().set_standby(self.1, standby);
+    pub fn lead_to(&self, standbys: &[&str]) {
+        self.0.routes.lock().set_standbys(self.1, standbys);
         self.0.has_news.notify_one();
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::log::batch::Chunk;
 
-/// By the owner's clock, which stops when it dies. That is several drafts' worth.
+/// By the owner's clock, which stops when it dies. A second standby's drafts are less far apart.
 pub const KEPT_FOR: Duration = Duration::from_secs(8);
 /// All owners together get one part in so many of the executor's memory.
 const MEMORY_PER_KEPT: u64 = 32;

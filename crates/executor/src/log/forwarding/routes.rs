@@ -27,7 +27,7 @@ pub struct Routes {
 struct Watched {
     /// It has no durable chunk here or later.
     quiet_from: Position,
-    standby: Option<Arc<str>>,
+    standbys: Vec<Arc<str>>,
 }
 
 #[derive(Default)]
@@ -50,30 +50,31 @@ impl Standby {
 
 impl Routes {
     pub fn add(&mut self, incarnation: Incarnation) {
-        self.incarnations.insert(incarnation, Watched { quiet_from: self.durable, standby: None });
+        self.incarnations
+            .insert(incarnation, Watched { quiet_from: self.durable, standbys: Vec::new() });
     }
 
     pub fn remove(&mut self, incarnation: Incarnation) {
-        self.set_standby(incarnation, None);
+        self.set_standbys(incarnation, &[]);
         self.incarnations.remove(&incarnation);
     }
 
-    pub fn set_standby(&mut self, incarnation: Incarnation, address: Option<&str>) {
-        let watched = self.incarnations.get_mut(&incarnation);
-        let Some(watched) = watched.filter(|it| it.standby.as_deref() != address) else { return };
-        if let Some(old) = std::mem::replace(&mut watched.standby, address.map(Arc::from))
-            && let Some(standby) = self.standbys.get_mut(&old)
-        {
+    pub fn set_standbys(&mut self, incarnation: Incarnation, addresses: &[&str]) {
+        let Some(watched) = self.incarnations.get_mut(&incarnation) else { return };
+        for old in watched.standbys.extract_if(.., |it| !addresses.contains(&&**it)) {
+            let standby = self.standbys.get_mut(&old).expect("it has an incarnation");
             standby.incarnations.remove(&incarnation);
             standby.push(0, || Item::End(incarnation));
             if standby.incarnations.is_empty() {
                 self.standbys.remove(&old);
             }
         }
-        if let Some(address) = watched.standby.clone() {
-            let standby = self.standbys.entry(address).or_default();
-            standby.incarnations.insert(incarnation);
-            standby.push(0, || Item::Begin(incarnation, watched.quiet_from));
+        for &address in addresses {
+            let standby = self.standbys.entry(address.into()).or_default();
+            if standby.incarnations.insert(incarnation) {
+                watched.standbys.push(address.into());
+                standby.push(0, || Item::Begin(incarnation, watched.quiet_from));
+            }
         }
     }
 
@@ -83,8 +84,8 @@ impl Routes {
         for Chunk { incarnation, sequence, records } in chunks {
             let Some(watched) = self.incarnations.get_mut(&incarnation) else { continue };
             watched.quiet_from = entry.next();
-            if let Some(standby) = watched.standby.as_ref().and_then(|it| self.standbys.get_mut(it))
-            {
+            for address in &watched.standbys {
+                let standby = self.standbys.get_mut(address).expect("it has an incarnation");
                 // A slice would keep the whole entry.
                 let copy =
                     || Item::Chunk(incarnation, entry, sequence, Bytes::copy_from_slice(&records));

@@ -54,7 +54,7 @@ fn a_sleeper_is_covered_from_its_last_chunk_on_however_late_its_standby_came() {
     [0, 1].into_iter().for_each(|it| pair.routes.add(id(it)));
     pair.write(&[0, 1], 10);
     pair.write(&[1], 10);
-    [0, 1].into_iter().for_each(|it| pair.routes.set_standby(id(it), Some("a")));
+    [0, 1].into_iter().for_each(|it| pair.routes.set_standbys(id(it), &["a"]));
     for _ in 0..100 {
         pair.now += KEPT_FOR / 4;
         pair.write(&[1], 10);
@@ -67,7 +67,7 @@ fn a_sleeper_is_covered_from_its_last_chunk_on_however_late_its_standby_came() {
 fn neither_side_keeps_more_than_its_limit() {
     let mut pair = Pair::default();
     pair.routes.add(id(0));
-    pair.routes.set_standby(id(0), Some("a"));
+    pair.routes.set_standbys(id(0), &["a"]);
     pair.send(true, u64::MAX);
     (0..3).for_each(|_| pair.write(&[0], PENDING_BYTES_MAX / 2));
     pair.send(false, u64::MAX);
@@ -89,8 +89,8 @@ proptest! {
                     pair.routes.remove(id(program));
                     pair.routes.add(id(program));
                 }
-                1 => pair.routes.set_standby(id(program), (other > 0).then_some("b")),
-                2..5 => pair.routes.set_standby(id(program), Some("a")),
+                1 => pair.routes.set_standbys(id(program), &["b", "a"][..usize::try_from(other).unwrap()]),
+                2..5 => pair.routes.set_standbys(id(program), &["a"]),
                 5..10 => pair.write(&[program, other], 100),
                 10 if program == other => pair.write(&[program], PENDING_BYTES_MAX),
                 11 => pair.now += KEPT_FOR / 2,
