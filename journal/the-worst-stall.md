@@ -1,0 +1,28 @@
+# Measuring the worst stall
+
+2027-01-08
+
+## The rig
+
+One machine hid the long stalls of separate machines, since its store is almost infinitely fast. `benchmarks/stall.py` gives each node a network namespace and a capped link, as an independent review first did.
+
+| Case | How it is made |
+|---|---|
+| All three holders, just before a checkpoint | It waits until all but a few programs have stored a new checkpoint. Those few are next, whatever the interval is. |
+| Requests to the store | Counted by a relay in front of a real S3 server, so that any build can be measured, and none reports on itself. |
+| A slow executor | A cgroup's quota, in periods of 100 ms. |
+| A zone | Nine executors and three of every other role. The leader goes too. Which metadata node goes is fixed, so it may or may not be theirs. |
+
+It adds no latency, throttles no disk, and has no TLS. With the store stopped, `status` takes 2 s, so the times for standbys are that coarse.
+
+## Where the time went
+
+One run each, of release builds. Times are in ms from the last heartbeat.
+
+| A rack is lost | Machine | Detected | The seal took | Reading the log | Worst stall |
+|---|---|---|---|---|---|
+| 67907d9 | ten cores of a busy one | 290 | 94, 111 | 72-193 | 0.50 s |
+| With holders, and [a seal in one write](a-seal-in-one-write.md) | another, quiet one | 250-299 | 90-150 | 150-260 | 0.64 s |
+
+The ranges of the second row are over all kinds of loss. **We guessed that the seal's writes were its time, and this does not show it.** The rig's files are in memory, so a write costs no sync.
+A later loss in the same cluster was sealed in 30 ms, so the first seal probably waits for cold JVMs, or for bookies and cores that the heirs' reads keep busy.
