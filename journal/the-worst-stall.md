@@ -26,3 +26,27 @@ One run each, of release builds. Times are in ms from the last heartbeat.
 
 The ranges of the second row are over all kinds of loss. **We guessed that the seal's writes were its time, and this does not show it.** The rig's files are in memory, so a write costs no sync.
 A later loss in the same cluster was sealed in 30 ms, so the first seal probably waits for cold JVMs, or for bookies and cores that the heirs' reads keep busy.
+
+## With forwarded chunks
+
+It was the reads. With [chunks forwarded](forwarding-chunks.md), the seal took 25 to 60 ms. Worst stalls in seconds, on the quiet machine, one run each.
+The later build also has other changes to seeding, and [the verdict on slow executors](slow-executors.md).
+
+| Case | Before | After | Aim |
+|---|---|---|---|
+| `one` | 0.56 | 0.43 | 0.5 |
+| `rack`; with five journal copies | 0.64 | 0.49; 0.45 | 0.5 |
+| `pair`; with the store stopped | 4.20; 0.74 | 0.45; 0.42 | 0.6 |
+| `second:2` | 3.85 | **2.16** | 0.6 |
+| `slow`; `slow:12` | | 0.60; **1.47** | 1 |
+| `zone` | 2.00 | 1.61 | 2 |
+| `holders` | **6.36** | not run | 5 |
+
+In `second:2`, one heir had no chain. A standby could then say that it was ready before it had been seeded, which has been fixed since; that probably explains the 4.20 too.
+
+## What is left
+
+- Detection takes 250 to 300 ms, since silence is counted in ticks of 50. That is most of the way to the floor of 0.28 s.
+- `slow:12` was not traced. Pauses of over 100 ms count for only that much, which would slow the verdict.
+- In `zone`, the verdict came after 0.9 s, and reading the last entries took 350 ms, with a journal node and a metadata node silent.
+- Once, on a debug build and a very busy machine, an executor was evicted for not reaching the journal, 13 s after 128 programs had started. Its capped link was probably full of first seedings and uploads. Not traced.

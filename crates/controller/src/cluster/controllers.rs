@@ -9,7 +9,7 @@ use driftwood_protocol::timeouts::{
 
 use super::consecutive_ticks;
 use super::fleet::{Executor, Fleet};
-use crate::view::Cause;
+use crate::view::{Cause, Ending};
 
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -66,7 +66,7 @@ impl Controllers {
         let (is_blocked, is_inherited) = if executors().any(|it| it.presence.is_responsive()) {
             self.has_heard_executor = true;
             let is_unsealed = executors().any(Executor::is_healthy) && evictions().next().is_some();
-            (is_unsealed, evictions().all(|cause| cause == Cause::Inherited))
+            (is_unsealed, evictions().all(|it| it == Ending::Lost(Cause::Inherited)))
         } else {
             (self.has_heard_executor || !fleet.programs().is_empty(), !self.has_heard_executor)
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::millis;
 
 use super::fleet::{Departure, Executor, Program};
-use crate::view::{Cause, Ending, Event, Failover, Recovered};
+use crate::view::{Ending, Event, Failover, Recovered};
 
 const EVENTS_MAX: usize = 2_048;
 const TEXT_BYTES_MAX: usize = 1_024;
@@ -54,7 +54,7 @@ impl Events {
     pub fn handle_eviction(
         &mut self,
         executor: &Executor,
-        cause: Cause,
+        ending: Ending,
         heard_at: Duration,
         now: Duration,
     ) -> u64 {
@@ -69,7 +69,11 @@ impl Events {
             programs: executor.owned().len(),
             recovered: Vec::new(),
         };
-        self.push(executor.name.clone(), format!("was evicted: {cause}"), Some(failover), now)
+        let text = match ending {
+            Ending::Lost(cause) => format!("was evicted: {cause}"),
+            _ => "was evicted: its machine gave it too little CPU time".into(),
+        };
+        self.push(executor.name.clone(), text, Some(failover), now)
     }
 
     /// The timeline in the event numbered `serial`, and how far into it we are.

@@ -123,7 +123,7 @@ impl Cluster {
             let boot = executor.boot;
             self.policies.slow_machines.handle_eviction(&executor.name, self.now);
             self.suspect(boot);
-            self.evict(boot, Cause::Slow);
+            self.evict_as(boot, Ending::Shed);
         }
     }
 }
@@ -153,18 +153,23 @@ impl Cluster {
     }
 
     pub(super) fn evict(&mut self, boot: Boot, cause: Cause) {
+        self.evict_as(boot, Ending::Lost(cause));
+    }
+
+    /// `ending` is what its programs' records will say.
+    fn evict_as(&mut self, boot: Boot, ending: Ending) {
         let Some(executor) = self.fleet.executor(boot) else { return };
         // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
         let event =
-            self.events.handle_eviction(executor, cause, self.detector.heard_at(boot), self.now);
+            self.events.handle_eviction(executor, ending, self.detector.heard_at(boot), self.now);
         for program in self.fleet.each(executor.owned()) {
             let was_asked_for = self.policies.wakes.was_asked_for(program.id());
             self.policies.victims.handle_eviction(program, was_asked_for);
         }
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);
-        self.fleet.handle_eviction(boot, cause, event);
+        self.fleet.handle_eviction(boot, ending, event);
         self.lose_standby(boot);
         self.relieve(boot);
         self.policies.rebalancer.restart_wait(self.now);
@@ -172,9 +177,8 @@ impl Cluster {
 
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
         let eviction = self.fleet.executor(boot).and_then(|it| it.eviction);
-        let (cause, event) = eviction.expect("only the evicted are sealed");
+        let (ending, event) = eviction.expect("only the evicted are sealed");
         self.events.handle_sealed(event, self.now);
-        let ending = if cause == Cause::Slow { Ending::Shed } else { Ending::Lost(cause) };
         for id in self.fleet.duties(boot, Executor::owned) {
             self.end_incarnation(id, kept.clone(), ending);
             match self.policies.victims.handle_sealed(id, self.now) {

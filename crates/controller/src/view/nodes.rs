@@ -24,8 +24,6 @@ pub enum Cause {
     Stuck,
     /// An earlier leader had decided it.
     Inherited,
-    /// Its machine kept pausing it. No record has this: its programs count as [shed](super::Ending::Shed).
-    Slow,
 }
 
 impl fmt::Display for Cause {
@@ -37,7 +35,6 @@ impl fmt::Display for Cause {
             Self::CutOff => "it could not reach the journal",
             Self::Stalled => "it could not write to the journal",
             Self::Stuck => "it had stopped following orders",
-            Self::Slow => "its machine gave it too little CPU time",
             Self::Inherited => "an earlier leader evicted it",
         })
     }

@@ -13,7 +13,7 @@ use super::reachability::Reachability;
 use super::site::Site;
 use super::strain::{FULL_PERCENT, Strain};
 use crate::cluster::presence::Presence;
-use crate::view::Cause;
+use crate::view::Ending;
 
 pub struct Executor {
     pub boot: Boot,
@@ -40,7 +40,7 @@ pub struct Executor {
     pub strain: Strain,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
-    pub eviction: Option<(Cause, u64)>,
+    pub eviction: Option<(Ending, u64)>,
     /// What the last attempt to seal its log ran into.
     pub why_unsealed: Option<String>,
 

@@ -38,7 +38,7 @@ pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
 pub use self::standbys::{Readiness, Standby};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
-use crate::view::Cause;
+use crate::view::Ending;
 
 pub struct Fleet {
     /// An evicted executor stays here until its log is sealed.
@@ -137,8 +137,8 @@ impl Fleet {
     }
 
     /// `event` tells of it. Its programs stay its own until its log is sealed.
-    pub fn handle_eviction(&mut self, boot: Boot, cause: Cause, event: u64) {
-        self.executors.entry(boot).and_modify(|it| it.eviction = Some((cause, event)));
+    pub fn handle_eviction(&mut self, boot: Boot, ending: Ending, event: u64) {
+        self.executors.entry(boot).and_modify(|it| it.eviction = Some((ending, event)));
         for id in self.duties(boot, Executor::owned) {
             self.change(id, |program| {
                 program.lose_owner();
