@@ -9,13 +9,12 @@ use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::feed::{Has, Label, Offer, Outline};
 use driftwood_protocol::holding::Moment;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chain::SETTLE_BYTES;
 use super::part::{Part, merged_label, total_bytes};
 use super::peer::{Answer, Peer};
-use super::{Backlog, HUSH, Holders};
+use super::{Backlog, HUSH, Holders, watch};
 use crate::layers::LayerError;
 use crate::scheduler::{Ticket, Work};
 

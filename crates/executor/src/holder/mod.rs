@@ -23,6 +23,7 @@ mod peer;
 mod reading;
 mod scrub;
 mod upkeep;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -35,7 +36,7 @@ use driftwood_protocol::feed::ToOwner;
 use driftwood_protocol::holding::{Holding, Supply};
 use driftwood_protocol::{History, Layer, ProgramId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::chain::IN_MEMORY_BYTES_MAX;

@@ -10,7 +10,6 @@ use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::feed::{Label, Outline};
 use driftwood_protocol::holding::{Moment, Standbys};
 use driftwood_protocol::{Boot, Layer, ProgramId, Tag};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -20,7 +19,7 @@ use super::feed::{Feed, Gauge, Gauges};
 use super::held::{Duty, Owner};
 use super::part::{Part, Place, total_bytes};
 use super::peer::Peers;
-use super::{Holders, REVIEW_EVERY};
+use super::{Holders, REVIEW_EVERY, watch};
 use crate::layers::LayerError;
 use crate::scheduler::{LARGE_BYTES, Work};
 

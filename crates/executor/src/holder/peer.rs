@@ -12,9 +12,11 @@ use driftwood_protocol::feed::{Call, Has, Offer, ToOwner, ToStandby};
 use driftwood_protocol::{ClusterId, FormatRange, ProgramId};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+
+use super::watch;
 
 /// Either end hangs up when it has heard nothing for this long.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);

@@ -124,7 +124,7 @@ impl Driver {
         let inputs = synced.0.clone();
         let watch = async move {
             while changes.changed().await.is_ok() {
-                _ = inputs.send(Input::Backlog(*changes.borrow_and_update()));
+                _ = inputs.send(Input::Backlog(*changes.borrow()));
             }
         };
         Self {

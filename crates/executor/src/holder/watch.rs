@@ -1,0 +1,61 @@
+//! Tokio's `watch`, except that tasks are woken in the order in which they began to wait. Tokio's order
+//! is random, and a simulation would not repeat itself.
+
+use std::sync::Arc;
+
+use tokio::sync::watch::error::RecvError;
+use tokio::sync::{Notify, watch};
+
+/// The channel closes before those who wait are woken.
+pub struct Sender<T>(watch::Sender<T>, WakeOnDrop);
+
+struct WakeOnDrop(Arc<Notify>);
+
+#[derive(Clone)]
+pub struct Receiver<T>(watch::Receiver<T>, Arc<Notify>);
+
+pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
+    let ((sender, receiver), waiters) = (watch::channel(value), Arc::<Notify>::default());
+    (Sender(sender, WakeOnDrop(waiters.clone())), Receiver(receiver, waiters))
+}
+
+impl<T> Sender<T> {
+    pub fn send_replace(&self, value: T) {
+        self.0.send_replace(value);
+        self.1.0.notify_waiters();
+    }
+}
+
+impl Drop for WakeOnDrop {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
+impl<T> Receiver<T> {
+    pub fn borrow(&self) -> watch::Ref<'_, T> {
+        self.0.borrow()
+    }
+
+    pub fn mark_unchanged(&mut self) {
+        self.0.mark_unchanged();
+    }
+
+    pub async fn changed(&mut self) -> Result<(), RecvError> {
+        loop {
+            let woken = self.1.notified();
+            if self.0.has_changed()? {
+                self.0.mark_unchanged();
+                return Ok(());
+            }
+            woken.await;
+        }
+    }
+
+    pub async fn wait_for(&mut self, is_awaited: impl Fn(&T) -> bool) -> Result<(), RecvError> {
+        while !is_awaited(&self.0.borrow_and_update()) {
+            self.changed().await?;
+        }
+        Ok(())
+    }
+}
