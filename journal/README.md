@@ -15,7 +15,7 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Where the boundary of record and replay lies](record-and-replay.md)
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
-- [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), and [their memory](interpreters-memory.md)
+- [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), [their memory](interpreters-memory.md) and [their CPU](cheaper-interpreters.md)
 - [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)
 - [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md)
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)
@@ -24,6 +24,8 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 **Connections**
 - [Holding output, not input](output-gate.md)
 - [The stream between a program and an anchor](stream-protocol.md)
+- [Attaching on demand](attach-on-demand.md), which overturns attaching to every anchor
+- [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), and [taking a model's answer up again](resuming-a-models-answer.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
 - [Naming an SDK's calls](naming-calls.md), and [holding a program's effects](held-programs.md)
 - [TLS under a plain rule](tls-under-a-plain-rule.md), and [ALPN under a `tls://` rule](alpn-for-raw-tls.md)
@@ -51,6 +53,8 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 **Checkpoints**
 - [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
 - [The layer format of level 2](layer-format-2.md)
+- [Holders](holders.md), which overturn much of drafts and of when to checkpoint; [two standbys](two-standbys.md); and [encrypting their files](encrypting-executors-files.md)
+- [Repair by a new checkpoint](repair-by-a-new-checkpoint.md), which overturns the audit's rounds
 - [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
 - [When to checkpoint](checkpoint-cadence.md)
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
@@ -68,6 +72,10 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Restoring lazily or eagerly](lazy-or-eager-restore.md)
 - [Restore storms](restore-storms.md)
 - [Drafts: keeping a standby within a second](drafts.md)
+- [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
+- [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bug-the-store-collapsed-under-eight-moves.md)
+- [Failing over a slow executor](slow-executors.md)
+- [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md) and [long sleepers](long-sleepers.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
