@@ -67,6 +67,8 @@ allocator's and not per program. A leak has not been ruled out. The aims are for
 
 - **A new key lost a long sleeper** (1 of 1,000 seeds). Its checkpoint was written again, read back once, and the old one deleted. The store then spoilt it. Other programs have holders to repair from.
   It is now read twice, like any copy that is about to be the only one. That narrows the window and cannot close it.
+- **It happened again, where a holder wrote the new base just as the program was put away.** The first fix covered only writers that hold nothing, and the owner took its reading of the old layers for one of
+  the new, since both are of one capture. Now every change of key is read twice, and a reading counts only for the very layers that were read.
 - **A revoked URL woke the program,** since the wake came before the check. Found by reading.
 - **A test that holders drop their files could not fail.** It looked in a folder, and the cache has flat names. It now sees the files first.
 - The simulation also damaged an object while the order to drop the last file was on its way (1 of 1,000). No design survives that, so it now spares such an object, as it does for executors without a cache.

@@ -157,8 +157,8 @@ impl Repairer {
         let base = holders.span(program, None, top.moment(), layers).await?;
         let layer = Layer { tag: top.tag.rewritten(random), bytes: base.size() as u64, ..top };
         self.restorer.layers.put(program, layer, &base.read_all().map_err(Corrupt::from)?).await;
-        // With no holder the old layers are the only other copy, and that goes only after a second reading.
-        if !holders.has(program, top.moment()) {
+        // Good old layers may be the only other copy by the time that they go, so that takes a second reading.
+        if readings.iter().all(|it| Condition::from(*it) == Condition::Sound) {
             self.auditor().read_stored(&Object::Layer(program, layer)).await?;
         }
         tracing::info!(key = layer.key(program), "wrote a checkpoint again");

@@ -60,7 +60,7 @@ pub enum Action {
     /// Put the chain that ends here on this disk, verify every byte, and answer with [`Input::Secured`].
     Secure(Moment),
     /// Check every byte that the store has of these, and answer with [`Input::ReadBack`].
-    ReadBack(Moment, Vec<Layer>),
+    ReadBack(Layer, Vec<Layer>),
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
     SaveConsole(Offset, Bytes),
     Tell(News),
@@ -123,8 +123,8 @@ pub enum Input {
     Stored(Moment, Result<Vec<Layer>, LayerError>),
     /// Holds the program as a sleeper, unless the capture caught it with something to do.
     Secured(Result<Option<Box<Sleeper>>, LayerError>),
-    /// Whether the store's copy of the checkpoint of this capture is sound.
-    ReadBack(Moment, bool),
+    /// Whether the store's copy of the checkpoint with this top layer is sound.
+    ReadBack(Layer, bool),
     ConsoleSaved,
     /// It has done its step. Nothing that is appended from now on lies before this position.
     Successor(Result<Position, NotUpgraded>),

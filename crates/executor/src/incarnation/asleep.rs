@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::permit::EncryptedAccess;
-use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Spec, StreamId};
+use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Layer, Spec, StreamId};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Anchors, LinkId};
 
@@ -22,7 +22,8 @@ pub enum Departure {
     Staying,
     Offered,
     ReadingBack,
-    ReadBackAt(Duration),
+    /// With the top layer of what was read. A repair stores the same capture under another name.
+    ReadBackAt(Duration, Layer),
 }
 
 pub struct Asleep {

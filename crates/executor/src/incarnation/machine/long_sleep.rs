@@ -45,11 +45,11 @@ impl Incarnation {
         now: Duration,
         Checkpoint { layers, chunks }: Checkpoint,
     ) {
-        let Some((asleep, top)) = self.storable() else { return };
+        let Some((asleep, tip)) = self.storable() else { return };
+        let Some(&top) = layers.last().filter(|top| top.moment() == tip) else { return };
         match asleep.departure {
-            _ if layers.last().map(Layer::moment) != Some(top) => {}
             Departure::Staying | Departure::ReadingBack => {}
-            Departure::ReadBackAt(at) if now < at + STEP_HOLDS_FOR => {
+            Departure::ReadBackAt(at, read) if read == top && now < at + STEP_HOLDS_FOR => {
                 let nanos = |time: Duration| u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
                 let resting = Resting {
                     chunks,
@@ -59,20 +59,19 @@ impl Incarnation {
                 };
                 self.begin_end(now, End::PutAway(resting));
             }
-            Departure::Offered | Departure::ReadBackAt(_) => {
+            Departure::Offered | Departure::ReadBackAt(..) => {
                 self.set_departure(Departure::ReadingBack);
                 self.actions.push_back(Action::ReadBack(top, layers));
             }
         }
     }
 
-    pub(super) fn handle_read_back(&mut self, now: Duration, top: Moment, is_sound: bool) {
-        if self
-            .storable()
-            .is_some_and(|(it, ours)| (it.departure, ours) == (Departure::ReadingBack, top))
-        {
+    pub(super) fn handle_read_back(&mut self, now: Duration, top: Layer, is_sound: bool) {
+        if self.storable().is_some_and(|(it, ours)| {
+            (it.departure, ours) == (Departure::ReadingBack, top.moment())
+        }) {
             self.set_departure(if is_sound {
-                Departure::ReadBackAt(now)
+                Departure::ReadBackAt(now, top)
             } else {
                 Departure::Staying
             });
