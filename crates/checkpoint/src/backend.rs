@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use driftwood_bookkeeper::{NamedLedgers, ZooKeeper, transport};
 use driftwood_tls::Credentials;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
-use crate::http::Client;
+use crate::http::Connector;
 use crate::ledgers::Ledgers;
 use crate::mount::Root;
 
@@ -126,7 +126,9 @@ fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {
     let tls = tls.filter(|_| url.query_pairs().any(|(name, _)| name == "endpoint"));
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(url.host_str().ok_or("it names no bucket")?)
-        .with_http_connector(Client::new(tls)?)
+        .with_http_connector(Connector::new(tls)?)
+        // `Store` gives a transfer up when it stops, however long it has taken.
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
         // Signing a payload hashes all of it, which would hold up an async thread for tens of
         // milliseconds.
         .with_unsigned_payload(true)

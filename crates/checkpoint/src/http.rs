@@ -7,12 +7,13 @@ use async_trait::async_trait;
 use driftwood_tls::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
-use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService,
+    HttpResponseBody, HttpService, ReqwestConnector,
 };
+use object_store::{ClientConfigKey as Key, ClientOptions};
 use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Certificate, Identity, NoProxy, Proxy};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -21,26 +22,72 @@ const PIECE_BYTES: usize = 64 << 10;
 /// After the last piece, the socket still has megabytes to send, and the server must sync them.
 const UPLOAD_SILENCE_MAX: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Debug)]
-pub(crate) struct Client(reqwest::Client);
+#[derive(Debug)]
+pub(crate) enum Connector {
+    /// For a server that may be a member of the cluster, and is shown that we are one.
+    Member(reqwest::Client),
+    /// For any other. It follows the options that `AWS_*` variables set.
+    Provider,
+}
 
-impl Client {
-    /// With `tls`, the server may be a member of the cluster, and is shown that we are one.
+#[derive(Debug)]
+struct Client {
+    for_uploads: reqwest::Client,
+    for_the_rest: HttpClient,
+}
+
+impl Connector {
     pub fn new(tls: Option<&Credentials>) -> reqwest::Result<Self> {
-        let mut builder = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).http1_only();
-        if let Some(tls) = tls {
-            builder = builder
-                .tls_certs_merge(reqwest::Certificate::from_pem_bundle(tls.authority_pem())?)
-                .identity(reqwest::Identity::from_pem(tls.identity_pem())?);
-        }
-        builder.build().map(Self)
+        let Some(tls) = tls else { return Ok(Self::Provider) };
+        reqwest::Client::builder()
+            .tls_certs_merge(Certificate::from_pem_bundle(tls.authority_pem())?)
+            .identity(Identity::from_pem(tls.identity_pem())?)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http1_only()
+            .build()
+            .map(Self::Member)
     }
 }
 
-impl HttpConnector for Client {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let (for_the_rest, for_uploads) = match self {
+            Self::Member(client) => (HttpClient::new(client.clone()), client.clone()),
+            Self::Provider => (
+                ReqwestConnector::default().connect(options)?,
+                uploader(options).map_err(|error| object_store::Error::Generic {
+                    store: "S3",
+                    source: error.into(),
+                })?,
+            ),
+        };
+        Ok(HttpClient::new(Client { for_uploads, for_the_rest }))
     }
+}
+
+/// Follows the options that say how a server is reached and trusted. An upload has its own limit on time.
+fn uploader(options: &ClientOptions) -> reqwest::Result<reqwest::Client> {
+    let value = |key| options.get_config_value(&key);
+    let is_set = |key| {
+        value(key)
+            .is_some_and(|it| matches!(&*it.to_lowercase(), "1" | "true" | "on" | "yes" | "y"))
+    };
+    let mut builder = reqwest::Client::builder()
+        .user_agent(value(Key::UserAgent).as_deref().unwrap_or("driftwood"))
+        .https_only(!is_set(Key::AllowHttp))
+        .tls_danger_accept_invalid_certs(is_set(Key::AllowInvalidCertificates));
+    if let Some(url) = value(Key::ProxyUrl) {
+        let excluded = value(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
+        builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
+        if let Some(pem) = value(Key::ProxyCaCertificate) {
+            builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
+        }
+    }
+    if is_set(Key::NoSystemCertificates) {
+        builder = builder.tls_certs_only([]);
+    }
+    if is_set(Key::Http2Only) { builder.http2_prior_knowledge() } else { builder.http1_only() }
+        .build()
 }
 
 #[async_trait]
@@ -48,7 +95,7 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let bytes = request.body().content_length();
         if bytes <= PIECE_BYTES {
-            return HttpService::call(&self.0, request).await;
+            return self.for_the_rest.execute(request).await;
         }
         let ((head, body), (taken, mut progress)) = (request.into_parts(), watch::channel(()));
         let pieces = body.into_data_stream().map_ok(|data| {
@@ -60,7 +107,7 @@ impl HttpService for Client {
         let body = reqwest::Body::wrap_stream(
             pieces.try_flatten().inspect(move |_| note.send_replace(())),
         );
-        let request = self.0.request(head.method, head.uri.to_string()).body(body);
+        let request = self.for_uploads.request(head.method, head.uri.to_string()).body(body);
         let mut headers = head.headers;
         headers.insert(CONTENT_LENGTH, bytes.into());
         let stopped =
