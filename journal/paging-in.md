@@ -31,7 +31,8 @@ So on store nodes and S3, a working set that is scattered over a small heap stil
 **From a holder, what is newer than the stored checkpoint comes whole.** Otherwise a lender's death would leave the new owner with a gap in its chain that the store cannot fill.
 
 **A trap.** A restore used to verify every byte. One that pages in could run on a base that is damaged where it has not looked, store a checkpoint on top, and so displace a
-good fallback. So an owner stores nothing on a layer whose download it has not finished and verified.
+good fallback. So an owner that does not hold the whole chain first reads to its end each stored layer that it paged in, or took from a holder instead.
+[At first it checked only downloads that were still open](review-of-paging.md).
 
 ## What is not known
 

@@ -17,6 +17,7 @@ mod misbehaviour;
 mod mistakes;
 mod mounts;
 mod moves;
+mod paging;
 mod partitions;
 mod replacements;
 mod restores;

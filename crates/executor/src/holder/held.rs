@@ -30,6 +30,8 @@ pub struct Held {
     pub lenders: Vec<String>,
     /// Cancelled once no parts are on their way from one of those.
     pub borrowing: Option<tokio_util::sync::CancellationToken>,
+    /// Stored layers that a restore has used, or done without, and that nobody here has read to the end.
+    pub unread: Vec<Layer>,
 }
 
 #[derive(Default)]

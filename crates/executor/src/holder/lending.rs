@@ -115,6 +115,9 @@ impl Holders {
         is_wanted: impl Fn(&Point) -> bool,
     ) -> Option<(Option<Point>, Opened)> {
         let (lender, top) = (Arc::new(lender), stored.last().map(Layer::moment));
+        for layer in stored {
+            self.set_unread(program, *layer, true);
+        }
         let open = async {
             let tops = std::iter::once(None).chain(lender.labels.iter().map(|it| Some(it.top)));
             let old = tops.into_iter().position(|it| it == top).ok_or(LayerError::NotHeld)?;

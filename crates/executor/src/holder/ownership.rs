@@ -219,6 +219,7 @@ impl Holders {
         // Its drafts must be able to leave memory while the store is out.
         let labels = Vec::from_iter(path.into_iter().map(|part| part.label));
         // A holder can write again whatever the store loses. Anyone else must find out while there is memory.
+        self.read_unread(program, if is_held { &[] } else { &layers }).await?;
         if !layers.is_empty() && !is_held {
             self.layers.check_listed(program, &layers).await?;
         }

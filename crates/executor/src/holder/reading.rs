@@ -258,10 +258,38 @@ impl Holders {
         parts: &[Part],
         urgency: Urgency,
     ) -> Result<Vec<image::Layer>, LayerError> {
-        match &Vec::from_iter(parts.iter().filter_map(Part::stored_layer))[..] {
-            [] => Ok(Vec::new()),
-            layers => self.layers.fetch(program, layers, urgency).await,
+        let layers = Vec::from_iter(parts.iter().filter_map(Part::stored_layer));
+        if layers.is_empty() {
+            return Ok(Vec::new());
         }
+        let fetched = self.layers.fetch(program, &layers, urgency).await?;
+        for (layer, opened) in layers.iter().zip(&fetched) {
+            self.set_unread(program, *layer, opened.source().fetcher().is_some());
+        }
+        Ok(fetched)
+    }
+
+    pub(super) fn set_unread(&self, program: ProgramId, layer: Layer, is_unread: bool) {
+        if let Some(entry) = self.shared.book.lock().entries.get_mut(&program) {
+            entry.held.unread.retain(|it| *it != layer);
+            entry.held.unread.extend(is_unread.then_some(layer));
+        }
+    }
+
+    /// A checkpoint displaces the fallback, so it must not build on `layers` whose pages nobody has read.
+    pub(super) async fn read_unread(
+        &self,
+        program: ProgramId,
+        layers: &[Layer],
+    ) -> Result<(), LayerError> {
+        let unread = self.look(program, |held| held.unread.clone());
+        for layer in unread {
+            if layers.contains(&layer) {
+                self.layers.fetch(program, &[layer], Urgency::Bulk).await?;
+            }
+            self.set_unread(program, layer, false);
+        }
+        Ok(())
     }
 
     /// Opens those of `parts` that are on disk. The chain forgets any that has gone, or has gone bad.

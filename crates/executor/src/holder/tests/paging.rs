@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_checkpoint::Error;
 use driftwood_image::{Corrupt, Image, Mode, Source, Tracker};
 use driftwood_net::Network;
 use driftwood_protocol::feed::{Label, Resume};
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::rig::{Cluster, MIB, MINUTE, Node, Owner, PROGRAM, until};
 use crate::holder::Opened;
+use crate::layers::LayerError;
 
 const HEAP_BYTES: usize = 8 * MIB;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -47,7 +49,7 @@ fn key(owner: &Owner) -> String {
     owner.history.latest.checkpoint.layers[0].key(PROGRAM)
 }
 
-async fn from_store(node: &Node, owner: &Owner) -> Result<Source, crate::layers::LayerError> {
+async fn from_store(node: &Node, owner: &Owner) -> Result<Source, LayerError> {
     let stored = &owner.history.latest.checkpoint.layers;
     node.holders.open(PROGRAM, owner.tip.unwrap(), stored).await.map(base)
 }
@@ -97,19 +99,53 @@ async fn a_page_waits_out_an_outage_of_the_store() {
     assert!(page.await.unwrap() == object[LATE]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_bad_page_in_the_store_is_never_served_nor_built_on_and_the_next_restore_calls_it_damage()
-{
-    let (cluster, owner, _, [_first, heir]) = stored_heap().await;
-    let path = key(&owner).into();
+async fn damage_a_late_page(cluster: &Cluster, owner: &Owner) {
+    let path = key(owner).into();
     let mut stored = cluster.objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
     stored[driftwood_encryption::ciphertext_bytes(LATE.start)] ^= 1;
     cluster.objects.put(&path, stored.into()).await.unwrap();
+}
 
+async fn assert_builds_nothing(heir: &Node, owner: &mut Owner) {
+    let tip = owner.tip;
+    drop(owner.fail_over(heir));
+    owner.capture(100);
+    let (top, below) = (owner.tip.unwrap(), owner.history.latest.checkpoint.layers.clone());
+    heir.holders.begin_upload(owner.id, top);
+    let stored = heir.holders.store(owner.id, below, top).await;
+    assert!(matches!(stored, Err(LayerError::Store(Error::Corrupt(_)))), "{stored:?}");
+    owner.tip = tip;
+}
+
+/// As when a program goes back to sleep before the rest has come.
+#[tokio::test(start_paused = true)]
+async fn a_bad_page_is_not_built_on_after_its_download_was_dropped() {
+    let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
+    damage_a_late_page(&cluster, &owner).await;
+    heir.holders.own(owner.id, &owner.history);
+    drop(from_store(&heir, &owner).await.unwrap());
+    assert_builds_nothing(&heir, &mut owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_page_is_not_built_on_after_a_lender_broke_off() {
+    let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
+    damage_a_late_page(&cluster, &owner).await;
+    heir.holders.own(owner.id, &owner.history);
+    heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
+    let _layer = from_holder(&cluster, &heir, &owner).await.unwrap();
+    cluster.wires.cut();
+    assert_builds_nothing(&heir, &mut owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_page_in_the_store_is_never_served_nor_built_on_and_the_next_restore_calls_it_damage()
+{
+    let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
+    damage_a_late_page(&cluster, &owner).await;
+    heir.holders.own(owner.id, &owner.history);
     let layer = from_store(&heir, &owner).await.unwrap();
-    let built_on =
-        heir.holders.layers.check_listed(PROGRAM, &owner.history.latest.checkpoint.layers);
-    assert!(built_on.await.is_err_and(|error| error.is_damage()));
+    assert_builds_nothing(&heir, &mut owner).await;
     assert!(touch(&layer).await.is_err());
     assert!(from_store(&heir, &owner).await.is_err_and(|error| error.is_damage()));
 }
