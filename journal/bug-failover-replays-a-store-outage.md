@@ -22,7 +22,7 @@ With memory to spare, drafts go on, but fall far behind if cores are short. Each
 lower priority than the guest's. On starved cores, a failover took 17 s with a heap of 0.8 GB, 27 s with 1.5 GB and 54 s with 1.9 GB.
 [A test shows it](../known-issues/fixed/drafts_keep_up_on_a_starved_core_in_a_store_outage.py) with 300 MiB, on one core that four other processes compete for. A run like it with three took 41 s, nearly all of it in replay.
 
-Two more were found by reading. [A refused draft is now sent again](bug-refused-draft-is-never-sent-again.md). [An upload that hangs still holds up other huge layers](bug-hung-upload-holds-up-huge-layers.md).
+Two more were found by reading. [A refused draft is now sent again](bug-refused-draft-is-never-sent-again.md). [An upload that hangs no longer holds up other huge layers](bug-hung-upload-holds-up-huge-layers.md).
 
 **Tests.** `a_standby_is_spared_the_replay_however_long_the_store_has_been_out`, `however_long_an_upload_takes_drafts_of_any_size_go_on_and_take_what_has_changed`,
 `an_upload_that_ends_during_a_merge_takes_only_its_own_drafts`, `a_merge_replaces_its_parts_and_a_large_one_needs_memory_to_spare`,

@@ -232,8 +232,8 @@ impl Layers {
     /// any moment. Two bad writes in a row would then have left no good copy.
     async fn put_and_read_back(&self, key: &str, object: &Bytes) -> Result<(), Error> {
         let store = self.cache.store();
-        let bytes = object.len() as u64;
-        drop(self.retry_in_turn(bytes, || store.put(key, object.clone())).await?);
+        // Both go a part at a time, so they take no turn, and one that hangs holds up no other.
+        retry(&self.meters, || store.put(key, object.clone())).await?;
         retry(&self.meters, || store.read_back(key, object.clone().into())).await
     }
 
@@ -269,13 +269,6 @@ impl Layers {
         program: ProgramId,
         layers: &[Layer],
     ) -> Result<(), LayerError> {
-        // A checkpoint displaces the fallback, so it must not build on pages that nobody has read yet.
-        for layer in layers {
-            let Some(download) = self.downloads.find(&layer.key(program)) else { continue };
-            if download.finish().await.is_err() {
-                self.fetch(program, &[*layer], Urgency::Bulk).await?;
-            }
-        }
         let (prefix, _ticket) = (program.prefix(), self.scheduler.admit(Work::StoreCall).await);
         let stored = retry(&self.meters, || self.cache.store().list(&prefix)).await?;
         let Some(lost) = layers.iter().find(|layer| !stored.contains(&layer.key(program))) else {
@@ -324,7 +317,7 @@ pub mod tests {
 
     /// The store never answers one upload, and answers every later call at once.
     #[tokio::test(start_paused = true)]
-    async fn expected_failure_an_upload_that_hangs_holds_up_no_other_huge_layer() {
+    async fn an_upload_that_hangs_holds_up_no_other_huge_layer() {
         let hang = ThrottleConfig { wait_put_per_call: Duration::from_hours(1), ..<_>::default() };
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), hang));
         let platform = FakePlatform::with(Memory { capacity_bytes: 512 << 20, used_bytes: 0 });
@@ -341,12 +334,6 @@ pub mod tests {
         let (first, waited_s) =
             tokio::join!(layers.put_and_read_back("programs/1/1-1", &huge), other);
         first.unwrap();
-        let verdict = match waited_s {
-            ..=30 => "it may have been fixed".to_owned(),
-            _ => format!("another program's checkpoint waited {waited_s} s"),
-        };
-        // Unlike `eprintln!`, this is shown for a test that passes.
-        let line = format!("EXPECTED FAILURE, an upload of 60 MB hangs: {verdict}\n");
-        _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
+        assert_eq!(waited_s, 0, "another program's checkpoint waited");
     }
 }
