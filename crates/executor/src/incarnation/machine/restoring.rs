@@ -101,7 +101,8 @@ impl Incarnation {
         let mut attempts = match (origin, &error) {
             (Origin::Assignment(attempts), _) => attempts,
             (Origin::Sleep(_, Some(attempts)), _) => {
-                self.usage.chunks = 0;
+                // An inherited draft that is being stored may be what is wrong.
+                (self.usage.chunks, self.checkpointer) = (0, None);
                 self.tell(News::Status(self.id, Status::Restoring));
                 attempts
             }
@@ -191,8 +192,16 @@ impl Incarnation {
 
     pub(super) fn handle_stored(&mut self, top: Moment, stored: Result<Vec<Layer>, LayerError>) {
         // The lineages that it was assigned name logs that may now be deleted.
-        if let (Ok(_), State::Asleep(asleep)) = (&stored, &mut self.state) {
-            asleep.attempts = None;
+        match &mut self.state {
+            _ if stored.is_err() => {}
+            State::Asleep(Asleep { attempts, .. })
+            | State::Restoring(Origin::Sleep(_, attempts)) => *attempts = None,
+            State::Agreeing(agreeing) => {
+                if let Origin::Sleep(_, attempts) = &mut agreeing.origin {
+                    *attempts = None;
+                }
+            }
+            _ => {}
         }
         self.keeping(|it, actions| it.handle_stored(top, stored, actions));
         self.tell_if_storable();
@@ -253,7 +262,11 @@ mod tests {
     use driftwood_runtime::{Engine, Files, Program, Step, module_hash, prepare};
     use driftwood_worker::{Anchor, Anchors, Event, LinkId, SystemWorld};
 
+    use driftwood_protocol::Tag;
+    use driftwood_protocol::feed::Resume;
+
     use super::*;
+    use crate::holder::Point;
     use crate::incarnation::CheckpointLimits;
     use crate::incarnation::action::Input;
     use crate::mail::Mail;
@@ -297,6 +310,33 @@ mod tests {
         assert!(!incarnation.actions.iter().any(tells));
         incarnation.wake();
         assert!(incarnation.actions.iter().any(tells));
+    }
+
+    #[test]
+    fn a_wake_that_fails_after_an_inherited_draft_was_stored_tries_no_lineage_from_before_that() {
+        let mut history = History::default();
+        history.open(Epoch(2), Boot(2), Default::default());
+        let (spec, permit) = Default::default();
+        let assignment = Assignment { spec, epoch: Epoch(2), history, permit };
+        let (limits, anchors) = Default::default();
+        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        let layer = super::Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: 1 };
+        let resume = Resume { chunks: 1, from: Default::default() };
+        let (draft, sleeper) =
+            (Some(Point { moment: layer.moment(), resume }), Some(sleeper_with_a_user()));
+        let restored = Restored { draft, sleeper, chunks: 1, ..Restored::default() };
+        let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
+        let now = Duration::ZERO;
+        incarnation.handle(now, Input::Mail(Mail::Anchors(Arc::new([(ANCHOR, anchor)].into()))));
+        incarnation.handle(now, Input::Restored(Box::new(Ok(restored))));
+        incarnation.handle_timeout(now);
+        incarnation.wake();
+        incarnation.handle(now, Input::Stored(layer.moment(), Ok(vec![layer])));
+        let tells = |it: Action| matches!(it, Action::Tell(News::Checkpointed(..)));
+        assert!(incarnation.actions.drain(..).any(tells));
+
+        incarnation.handle(now, Input::Restored(Box::new(Err(RestoreError::DraftLost))));
+        assert!(matches!(incarnation.state, State::Ending(End::GivenUp(_), _)));
     }
 
     #[test]
