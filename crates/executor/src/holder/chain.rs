@@ -38,8 +38,11 @@ pub struct Chain {
     pub outline: Outline,
     /// The top of the part that the owner sent last, on which its next will build.
     pub received: Option<Moment>,
-    /// Where transfers to standbys will end. Were those merged away, they would have to start again.
+    /// Where transfers to standbys will end, and where replicas began. Were those merged away, the work
+    /// would have to start again.
     pins: Vec<Weak<Moment>>,
+    /// Files that cannot be read just now, and that the owner is to send again. They may yet be good.
+    set_aside: Vec<Label>,
 }
 
 /// Something to do with some parts in a row.
@@ -135,11 +138,24 @@ impl Chain {
 
     /// Forgets the part whose file has the name that goes with `label`.
     pub fn remove_file(&mut self, label: &Label) {
-        self.parts
-            .retain(|it| !it.is_on_disk() || Label { bytes: label.bytes, ..it.label } != *label);
+        let is_other = |it: &Label| Label { bytes: label.bytes, ..*it } != *label;
+        self.parts.retain(|it| !it.is_on_disk() || is_other(&it.label));
+        self.set_aside.retain(is_other);
     }
 
-    /// Keeps merges from going across `moment` until the result is dropped.
+    /// Remembers a file that has been removed, and keeps all others, until the chain is whole without it.
+    pub fn set_aside(&mut self, label: Label) {
+        self.set_aside.push(label);
+    }
+
+    /// Counts on those files again.
+    pub fn put_back(&mut self) {
+        for label in std::mem::take(&mut self.set_aside) {
+            self.add(Part { label, place: Place::Disk });
+        }
+    }
+
+    /// Keeps the way to `moment`, and merges of files from going across it, until the result is dropped.
     pub fn pin(&mut self, moment: Moment) -> Arc<Moment> {
         let pin = Arc::new(moment);
         self.pins.retain(|pin| pin.strong_count() > 0);
@@ -165,7 +181,8 @@ impl Chain {
             .map(|is_fit| paths.moments().rfind(|it| !is_final && is_fit(paths, *it)));
         let tops = newest.into_iter().chain([self.outline.tip, self.received]).flatten();
         let mut needed = BTreeSet::new();
-        for top in tops.chain(self.outline.keep.iter().copied()) {
+        let pinned = self.pins.iter().filter_map(Weak::upgrade).map(|pin| *pin);
+        for top in tops.chain(self.outline.keep.iter().copied()).chain(pinned) {
             _ = paths.back_from(top).all(|part| needed.insert(part.label.top));
         }
         let is_needed = |part: &Part, needed: &mut BTreeSet<_>| {
@@ -174,8 +191,10 @@ impl Chain {
             });
             is_best && needed.remove(&part.label.top)
         };
-        let dropped = self.parts.extract_if(.., |part| !is_needed(part, &mut needed));
-        let files = dropped.filter(Part::is_on_disk).map(|part| part.label).collect();
+        let mut files = if is_final { std::mem::take(&mut self.set_aside) } else { Vec::new() };
+        let may_go = |part: &Part| !part.is_on_disk() || self.set_aside.is_empty();
+        let dropped = self.parts.extract_if(.., |it| !is_needed(it, &mut needed) && may_go(it));
+        files.extend(dropped.filter(Part::is_on_disk).map(|part| part.label));
         self.parts.shrink_to(2 * self.parts.len());
         files
     }

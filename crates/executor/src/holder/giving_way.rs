@@ -3,15 +3,16 @@
 //! Any copy may be the last good one, so a chain goes only as far as the store's has just been read and checked.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use driftwood_protocol::ProgramId;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::disk_room::Use;
+use driftwood_protocol::{Layer, ProgramId};
 use tokio::time::sleep;
 
-use super::held::Duty;
+use super::held::{Duty, Held, Standby, Supplier};
 use super::part::{self, total_bytes};
 use super::{Entry, Holders, REVIEW_EVERY};
 
@@ -39,6 +40,9 @@ impl Holders {
             loop {
                 sleep(SWEEP_EVERY).await;
                 self.report_leftovers();
+                for (program, entry) in &self.shared.book.lock().entries {
+                    self.drop_old_copies(*program, &entry.held.chain);
+                }
                 for program in self.least_needed_first(is_stale) {
                     self.give_way(program).await;
                 }
@@ -73,11 +77,12 @@ impl Holders {
 
     async fn give_way(&self, program: ProgramId) -> Option<()> {
         let (stored, files) = self.look(program, |held| {
+            let stored = stand_ins(held)?;
             let files = held.chain.parts().iter().filter(|part| part.is_on_disk());
             let files =
                 files.map(|part| part.label).filter(|it| Some(it.top) <= held.chain.stored_top());
-            (held.chain.outline.stored.clone(), Vec::from_iter(files))
-        });
+            Some((stored, Vec::from_iter(files)))
+        })?;
         let (cache, copies) = (&self.layers.cache, format!("{}layer-", program.prefix()));
         if stored.is_empty() || files.is_empty() && !cache.has_any(&copies) {
             return None;
@@ -94,6 +99,17 @@ impl Holders {
         }
         Some(())
     }
+}
+
+/// The layers that the store must have before files go. Nothing if it is not known which a fork needs.
+fn stand_ins(Held { chain, duty, .. }: &Held) -> Option<BTreeSet<Layer>> {
+    let mut layers = BTreeSet::from_iter(chain.outline.stored.iter().copied());
+    if let Duty::Standby(Standby { source: Supplier::Store(named, _), .. }) = duty {
+        layers.extend(named.iter().flatten());
+    }
+    let paths = chain.paths(&[]);
+    let mut forked = chain.outline.forked.iter().filter(|top| paths.contains(**top));
+    forked.all(|top| layers.iter().any(|it| it.moment() == *top)).then_some(layers)
 }
 
 /// Whether its files take the room that its chain needs, and are no part of that chain any more.

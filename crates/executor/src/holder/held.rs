@@ -98,6 +98,9 @@ pub struct Review {
 impl Held {
     /// Call it after every change. Nothing follows for a program to which the executor has no duty.
     pub fn review(&mut self, now: Instant, room: Room) -> Option<Review> {
+        if self.line().is_none() {
+            self.chain.put_back();
+        }
         let may_download = match &mut self.duty {
             Duty::None => return None,
             Duty::Owner(owner) => owner.outline(&mut self.chain),
@@ -169,6 +172,15 @@ impl Held {
         Some(line.clone())
     }
 
+    /// The same for a file that cannot be read. Only a standby that is being fed can have it replaced.
+    pub fn handle_unreadable(&mut self, label: Label) -> Option<Line> {
+        self.line()?;
+        let paths = self.chain.paths(&[]);
+        let path = paths.to(self.chain.received.or(self.chain.outline.tip)?)?;
+        path.iter().find(|part| part.is_on_disk() && part.label == label)?;
+        self.handle_lost(&label).inspect(|_| self.chain.set_aside(label))
+    }
+
     /// The connection of the owner that feeds it.
     pub fn line(&self) -> Option<&Line> {
         match &self.duty {
@@ -186,6 +198,7 @@ impl Owner {
         keep.sort_unstable();
         keep.dedup();
         chain.outline.keep = keep;
+        chain.outline.forked.clone_from(&self.forked);
         self.is_restored
     }
 }
@@ -240,8 +253,12 @@ impl Standby {
     fn outline(&mut self, now: Instant, chain: &mut Chain) -> bool {
         let Supplier::Store(named, from) = &self.source else { return false };
         let tops = named.iter().filter_map(|layers| Some(layers.last()?.moment()));
-        if !named.is_empty() {
-            chain.outline.keep = tops.collect();
+        if let Some(latest) = named.first() {
+            (chain.outline.keep, chain.outline.forked) = (tops.collect(), Vec::new());
+            // After a restart, files that build on the store's layers would seem to lead nowhere.
+            if chain.outline.stored.is_empty() {
+                chain.outline.stored.clone_from(latest);
+            }
         }
         if now < *from {
             return false;

@@ -180,7 +180,7 @@ impl Holders {
             });
             holders.adopt(program, try_join_all(Vec::from_iter(parts)).await.unwrap_or_default());
         });
-        Ok(Opened { layers, drafts: new as u64, fetched, is_unsettled: new > 0 })
+        Ok(Opened { layers, drafts: new as u64, fetched, is_unsettled: new > 0, pin: None })
     }
 
     pub(super) async fn lend(self, mut inbound: Inbound, mut outbound: Outbound) -> io::Result<()> {

@@ -106,6 +106,14 @@ impl Holders {
         if piece.as_ref().is_some_and(|(_, offset, _)| *offset >= BULK_FROM_BYTES) {
             self.until_unhushed().await;
         }
+        // What it has of a part that the owner has given up must not count against the next.
+        if piece.as_ref().is_some_and(|(it, offset, _)| *offset == 0 && !self.has_memory(it.bytes))
+        {
+            self.change(program, |entry| match &mut entry.held.duty {
+                Duty::Standby(standby) if standby.epoch <= epoch => standby.partial = None,
+                _ => {}
+            });
+        }
         let piece = piece.filter(|(label, offset, _)| {
             *offset > 0 || label.bytes <= PART_BYTES_MAX && self.has_memory(label.bytes)
         });

@@ -19,7 +19,7 @@ use super::feed::{Feed, Gauge, Gauges};
 use super::held::{Duty, Owner};
 use super::part::{Part, Place, total_bytes};
 use super::peer::Peers;
-use super::{Holders, REVIEW_EVERY, watch};
+use super::{Holders, Opened, REVIEW_EVERY, watch};
 use crate::layers::LayerError;
 use crate::scheduler::{LARGE_BYTES, Work};
 
@@ -61,6 +61,8 @@ pub struct Ownership {
     feeds: Vec<Feeding>,
     /// When the drafts that are in memory go to disk. Nothing until the program has been restored.
     settle_at: Option<Instant>,
+    /// The capture that it was restored from, until that is the chain's tip.
+    pin: Option<Arc<Moment>>,
 }
 
 struct Feeding {
@@ -84,8 +86,8 @@ impl Ownership {
                 entry.watchers = Some(watchers);
             }
         });
-        let (addresses, gauges, feeds, settle_at) = Default::default();
-        Self { holders, id, backlog, addresses, gauges, feeds, settle_at }
+        let (addresses, gauges, feeds, settle_at, pin) = Default::default();
+        Self { holders, id, backlog, addresses, gauges, feeds, settle_at, pin }
     }
 
     pub fn backlog(&self) -> Backlog {
@@ -107,6 +109,10 @@ impl Ownership {
         }
     }
 
+    pub fn handle_restored(&mut self, chain: Opened) {
+        self.pin = chain.pin.filter(|_| self.settle_at.is_none());
+    }
+
     /// The program has been rebuilt from the capture `tip`, which is the top of `stored` or comes after it.
     pub fn begin(&mut self, tip: Option<Moment>, stored: Vec<Layer>, peers: &Peers) {
         self.holders.as_owner(self.id, |owner, chain| {
@@ -118,7 +124,7 @@ impl Ownership {
             chain.outline = Outline { tip, settled, stored, ..chain.outline.clone() };
             chain.received = None;
         });
-        self.settle_at = Some(Instant::now() + SETTLE_AFTER);
+        (self.settle_at, self.pin) = (Some(Instant::now() + SETTLE_AFTER), None);
         self.connect(peers);
     }
 
@@ -190,7 +196,7 @@ impl Holders {
         };
         tokio::select! {
             biased;
-            stored = self.upload(id.program, layers, top) => stored,
+            stored = self.upload(id, layers, top) => stored,
             () = until_disk_hangs => Err(LayerError::Unreadable),
         }
     }
@@ -205,7 +211,7 @@ impl Holders {
 
     async fn upload(
         &self,
-        program: ProgramId,
+        Incarnation { program, epoch }: Incarnation,
         mut layers: Vec<Layer>,
         top: Moment,
     ) -> Result<Vec<Layer>, LayerError> {
@@ -250,9 +256,10 @@ impl Holders {
             }
             object => object,
         }?;
+        // An earlier incarnation's upload of this capture may yet land, even one that ran here.
         let tag = match self.layers.tag {
-            own if own.capturer() == top.capturer => own,
-            _ => Tag::of(Boot(top.capturer.into())).rewritten(self.layers.tag.0),
+            own if top.epoch == epoch => own,
+            own => Tag::of(Boot(top.capturer.into())).rewritten(own.0 ^ epoch.0 << 12),
         };
         let layer =
             Layer { epoch: top.epoch, serial: top.serial, tag, bytes: object.size() as u64 };

@@ -1,5 +1,6 @@
 //! Opens, merges and verifies the parts of a chain, wherever each is.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_checkpoint::{Trust, Urgency};
@@ -10,9 +11,9 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Layer, Lineage, ProgramId, Span};
 use tokio::time::sleep;
 
-use super::Holders;
 use super::chain::RUN_BYTES_MAX;
 use super::part::{self, Part, Place, Point, total_bytes};
+use super::{Entry, Holders};
 use crate::layers::LayerError;
 use crate::progress::{Wait, waiting_for};
 use crate::retry::{PAUSE_MAX, PAUSE_MIN};
@@ -34,6 +35,8 @@ pub struct Opened {
     pub fetched: Vec<Part>,
     /// Whether the last is a draft that was to stay in memory, which a sleeper's never is.
     pub is_unsettled: bool,
+    /// A move's source goes on capturing, and the replica's first capture will build on this one.
+    pub pin: Option<Arc<Moment>>,
 }
 
 impl Holders {
@@ -224,9 +227,12 @@ impl Holders {
         path: &[Part],
         stored: &[Layer],
     ) -> Result<Opened, LayerError> {
+        let top = &path[path.len() - 1];
+        let pin = |entry: &mut Box<Entry>| entry.held.chain.pin(top.label.top);
+        let pin = self.shared.book.lock().entries.get_mut(&program).map(pin);
         let mut files = self.open_files(program, path, crate::layers::open).await?.into_iter();
         let mut fetched = self.fetch(program, path, Urgency::User).await?.into_iter();
-        let mut opened = Opened::default();
+        let mut opened = Opened { pin, ..Opened::default() };
         for Part { label, place } in path {
             let layer = match place {
                 Place::Disk => files.next().expect("each was opened"),
@@ -245,8 +251,7 @@ impl Holders {
         opened
             .fetched
             .retain(|it| matches!(&it.place, Place::Memory(it) if it.in_memory().is_some()));
-        let (settled, top) =
-            (self.look(program, |it| it.chain.outline.settled), &path[path.len() - 1]);
+        let settled = self.look(program, |it| it.chain.outline.settled);
         opened.is_unsettled =
             opened.drafts > 0 && top.is_in_memory() && Some(top.label.top) > settled;
         Ok(opened)

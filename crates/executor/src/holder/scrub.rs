@@ -3,13 +3,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use driftwood_image::Layer;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::audit::OwnCopy;
+use driftwood_protocol::feed::ToOwner;
 use driftwood_protocol::holding::Moment;
 use tokio::time::sleep;
 
 use super::Holders;
-use super::part::total_bytes;
+use super::part::{self, total_bytes};
 
 const BETWEEN_PASSES: Duration = Duration::from_secs(60);
 const BYTES_PER_MS: u64 = 4 << 10;
@@ -23,9 +25,26 @@ impl Holders {
             sleep(BETWEEN_PASSES).await;
             let programs = Vec::from_iter(self.shared.book.lock().entries.keys().copied());
             for program in programs {
-                self.verify(program).await;
+                if !self.verify(program).await {
+                    self.replace_unreadable(program).await;
+                }
                 let bytes = self.look(program, |held| total_bytes(held.chain.parts()));
                 sleep(Duration::from_millis(bytes.max(PROGRAM_BYTES_MIN) / BYTES_PER_MS)).await;
+            }
+        }
+    }
+
+    async fn replace_unreadable(&self, program: ProgramId) {
+        let labels = self.look(program, |held| {
+            let files = held.chain.parts().iter().filter(|part| part.is_on_disk());
+            Vec::from_iter(files.map(|part| part.label))
+        });
+        for label in labels {
+            let key = [part::key(program, &label)];
+            if self.layers.cache.open_copies(&key, |it, _| Layer::open(it)).await[0].is_none()
+                && let Some(line) = self.change(program, |it| it.held.handle_unreadable(label))
+            {
+                _ = line.send(ToOwner::Changed(program));
             }
         }
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Trust;
 use driftwood_image::Source;
-use driftwood_protocol::ProgramId;
+use driftwood_protocol::holding::Moment;
+use driftwood_protocol::{Layer, ProgramId, Tag};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::chain::Job;
+use super::chain::{Chain, Job};
 use super::part::{self, Part, Place, merged_label, total_bytes};
 use super::{Holders, Upkeep};
 use crate::layers::LayerError;
@@ -51,12 +52,23 @@ impl Holders {
                     Upkeep::Failed(Instant::now() + RETRY_AFTER)
                 }
             };
-            // Version 0.3.0 kept copies of the store's objects, which `Layers::fetch` still reads.
-            let chain = &entry.held.chain;
-            if chain.stored_top().is_some_and(|top| chain.paths(&[]).is_on_disk(top)) {
-                self.layers.cache.retain(&format!("{}layer-", program.prefix()), |_| false);
-            }
+            self.drop_old_copies(program, &entry.held.chain);
         });
+    }
+
+    /// Version 0.3.0 kept copies of the store's objects, which `Layers::fetch` still reads. They go once
+    /// parts have replaced them for every checkpoint that is named.
+    pub(super) fn drop_old_copies(&self, program: ProgramId, chain: &Chain) {
+        let (cache, copies) = (&self.layers.cache, format!("{}layer-", program.prefix()));
+        let Some(latest) = chain.stored_top().filter(|_| cache.has_any(&copies)) else { return };
+        let paths = chain.paths(&[]);
+        let needs_copies = |&top: &Moment| {
+            let layer = Layer { epoch: top.epoch, serial: top.serial, tag: Tag::NONE, bytes: 0 };
+            !paths.is_on_disk(top) && cache.has_any(&layer.key(program))
+        };
+        if paths.is_on_disk(latest) && !chain.outline.keep.iter().any(needs_copies) {
+            cache.retain(&copies, |_| false);
+        }
     }
 
     /// Returns nothing if the disk does not take it.

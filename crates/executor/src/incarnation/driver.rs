@@ -300,7 +300,8 @@ impl Driver {
         // A bug that one program provokes must cost its neighbours nothing.
         let built = built.unwrap_or_else(|bug| Err(RestoreError::Host(bug.to_string())));
         Poll::Ready(Input::Restored(Box::new(built.map(|replica| {
-            let (restored, worker) = replica.into_parts();
+            let (restored, worker, chain) = replica.into_parts();
+            self.ownership.handle_restored(chain);
             self.worker = worker;
             restored
         }))))

@@ -77,8 +77,8 @@ impl Replica {
         }
     }
 
-    pub fn into_parts(self) -> (Restored, Option<Box<ScheduledWorker>>) {
-        (self.restored, self.worker)
+    pub fn into_parts(self) -> (Restored, Option<Box<ScheduledWorker>>, Opened) {
+        (self.restored, self.worker, self.chain)
     }
 
     /// How many chunks were before the moment that was restored.

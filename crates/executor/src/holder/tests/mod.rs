@@ -3,5 +3,7 @@
 mod chains;
 mod disks;
 mod feeding;
+mod last_copies;
 mod paging;
+mod races;
 mod rig;

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -88,6 +88,8 @@ impl Network for Wires {
 pub struct SharedDisk {
     pub files: Arc<Mutex<BTreeMap<String, Bytes>>>,
     pub hangs: Arc<AtomicBool>,
+    /// Files on bad sectors, until they are written again.
+    pub unreadable: Arc<Mutex<BTreeSet<String>>>,
     others_bytes: Arc<AtomicU64>,
 }
 
@@ -126,6 +128,9 @@ impl Disk for SharedDisk {
     }
 
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)> {
+        if self.unreadable.lock().contains(key) {
+            return Err(io::ErrorKind::Other.into());
+        }
         let file = self.files.lock().get(key).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok((file.into(), verified.map_or(Trust::Unknown, |_| Trust::Verified)))
     }
@@ -133,6 +138,7 @@ impl Disk for SharedDisk {
     fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>> {
         let mut file = Vec::new();
         fill(&mut file)?;
+        self.unreadable.lock().remove(key);
         self.files.lock().insert(key.into(), file.into());
         Ok(Some(Stamp(0)))
     }
@@ -263,6 +269,7 @@ pub struct Owner {
     holders: Holders,
     tracker: Tracker,
     state: Vec<u8>,
+    captures: u64,
 }
 
 impl Owner {
@@ -272,7 +279,7 @@ impl Owner {
         let (ownership, holders) = (begin(node, id, &history, None), node.holders.clone());
         // SAFETY: there is no memory, and none is reserved.
         let tracker = unsafe { Tracker::new(&mut [], 0, Mode::Portable) };
-        Self { id, history, tip: None, ownership, holders, tracker, state: Vec::new() }
+        Self { id, history, tip: None, ownership, holders, tracker, state: Vec::new(), captures: 0 }
     }
 
     /// Returns what is left on the old owner.
@@ -295,7 +302,8 @@ impl Owner {
         self.state.resize(bytes, 0);
         rand::fill(&mut self.state[..]);
         let object = self.tracker.capture(&[], self.state.clone()).finish().share().unwrap();
-        let serial = self.tip.map_or(0, |tip| tip.serial) + 1;
+        self.captures += 1;
+        let serial = self.captures;
         let top = Moment { epoch: self.id.epoch, serial, capturer: 1 };
         let resume = Some(Resume { chunks: serial, from: Position(0) });
         let label =

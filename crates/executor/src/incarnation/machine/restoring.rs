@@ -316,8 +316,8 @@ mod tests {
     fn a_wake_that_fails_after_an_inherited_draft_was_stored_tries_no_lineage_from_before_that() {
         let mut history = History::default();
         history.open(Epoch(2), Boot(2), Default::default());
-        let (spec, permit) = Default::default();
-        let assignment = Assignment { spec, epoch: Epoch(2), history, permit };
+        let (spec, permit, holders) = Default::default();
+        let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders };
         let (limits, anchors) = Default::default();
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
         let layer = super::Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: 1 };

@@ -1,0 +1,108 @@
+//! Files that are of no use to the latest chain just now, and may be the last good copy of something.
+
+use driftwood_checkpoint::Trust;
+use driftwood_protocol::Layer;
+use driftwood_protocol::holding::Standbys;
+use tokio::time::sleep;
+
+use super::rig::{Cluster, KIB, MIB, MINUTE, Node, Owner, PROGRAM, until};
+
+async fn store_base(owner: &mut Owner) -> Vec<Layer> {
+    owner.capture_base(KIB);
+    owner.store().await;
+    owner.history.latest.checkpoint.layers.clone()
+}
+
+async fn can_repair(node: &Node, layers: &[Layer]) -> bool {
+    node.holders.span(PROGRAM, None, layers.last().unwrap().moment(), layers).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_versions_copy_of_an_earlier_checkpoint_stays_for_as_long_as_that_is_named() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    let (earlier, latest) = (store_base(&mut owner).await, store_base(&mut owner).await);
+    for key in [earlier[0], latest[0]].map(|it| it.key(PROGRAM)) {
+        let object = cluster.store.get(&key).await.unwrap();
+        b.holders.layers.cache.insert(&key, object, Trust::Unknown).await;
+    }
+    cluster.store.delete(&earlier[0].key(PROGRAM)).await.unwrap();
+    owner.fail_over(&b);
+    sleep(MINUTE).await;
+    assert!(can_repair(&b, &earlier).await);
+
+    owner.history.fallback = None;
+    b.holders.own(owner.id, &owner.history);
+    until(|| b.disk.files.lock().len() == 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forks_checkpoint_does_not_give_way_because_its_parents_latest_is_sound() {
+    let cluster = Cluster::new();
+    let [a, fed, unfed] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&fed]);
+    let forked = store_base(&mut owner).await;
+    sleep(MINUTE).await;
+    let addresses = vec![Some(fed.address.clone())];
+    owner
+        .ownership
+        .set_standbys(Standbys { addresses, forked: vec![forked[0].moment()] }, &a.peers);
+    unfed.holders.hold(PROGRAM, vec![store_base(&mut owner).await, forked.clone()]);
+    sleep(MINUTE).await;
+    cluster.store.delete(&forked[0].key(PROGRAM)).await.unwrap();
+    for node in [&a, &fed, &unfed] {
+        node.disk.leave_free(0);
+        sleep(MINUTE).await;
+        assert!(can_repair(node, &forked).await);
+    }
+    owner.feed(&a, &[&fed]);
+    until(|| a.disk.used_bytes() + fed.disk.used_bytes() == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_restarts_without_its_base_keeps_what_builds_on_the_stores() {
+    let cluster = Cluster::new();
+    let [a] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    for bytes in [MIB, KIB] {
+        owner.capture(bytes);
+        owner.store().await;
+    }
+    sleep(MINUTE).await;
+    let (disk, layers) = (a.disk.clone(), owner.history.latest.checkpoint.layers.clone());
+    drop(a);
+    disk.files.lock().retain(|_, file| file.len() < MIB);
+    cluster.store.delete(&layers[1].key(PROGRAM)).await.unwrap();
+    let a = cluster.node(disk).await;
+    a.holders.hold(PROGRAM, vec![layers.clone()]);
+    sleep(MINUTE).await;
+    assert!(can_repair(&a, &layers).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standbys_unreadable_file_is_sent_again_and_is_kept_until_that_has_been_done() {
+    for has_owner_died in [false, true] {
+        let cluster = Cluster::new();
+        let [a, b] = cluster.nodes().await;
+        let mut owner = Owner::new(&a, PROGRAM);
+        owner.feed(&a, &[&b]);
+        for bytes in [4 * MIB, KIB] {
+            owner.capture(bytes);
+            sleep(MINUTE).await;
+        }
+        let files = b.disk.files.lock().clone();
+        let base = files.iter().find(|(_, file)| file.len() > MIB).unwrap().0;
+        b.disk.unreadable.lock().insert(base.clone());
+        let before = a.fed_bytes();
+        until(|| a.fed_bytes() > before).await;
+        if has_owner_died {
+            owner.feed(&a, &[]);
+            b.disk.unreadable.lock().clear();
+        }
+        sleep(MINUTE).await;
+        b.assert_restores(&owner).await;
+        assert_eq!(b.disk.files.lock().len(), files.len());
+    }
+}
