@@ -27,6 +27,7 @@ func main() {
 	http.HandleFunc("/", serve)
 	http.HandleFunc("/say", say)
 	http.HandleFunc("/show", show)
+	http.HandleFunc("/mirror", mirror)
 	http.HandleFunc("/obey", obeyParent)
 	http.HandleFunc("/.driftwood/state", serveState)
 	http.HandleFunc("/alias", serveState)

@@ -22,3 +22,10 @@ func show(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintln(w, r.Method, r.URL)
 	r.Header.Write(w)
 }
+
+// mirror answers with the request's body, once it has all of it.
+func mirror(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+	w.Write(body)
+}

@@ -99,6 +99,9 @@ fn opening(route: &Route, open: &Open) -> Result<Opening, Malformed> {
     if !(32..=128).contains(&secret.len()) {
         return Err(Malformed("`secret` must have 32 to 128 characters"));
     }
+    if request.websocket && request.method != "GET" {
+        return Err(Malformed("a WebSocket's `method` must be GET"));
+    }
     // With the framing in the name, no later socket can get more past its anchor than the first could.
     let named = format!("{} {} {secret}", request.websocket, request.body_bytes);
     let name = *digest(&SHA256, named.as_bytes()).as_ref().first_chunk().expect("it is longer");
@@ -152,11 +155,12 @@ fn merge(mut head: Request, request: &message::Request, own: &Headers) -> Reques
             headers.add("Content-Length", request.body_bytes.to_string());
         }
         headers.add("Connection", "close");
-        // A browser checks no CORS header on a WebSocket, so any page could read the answer.
-        if !is_same_origin(headers) {
-            headers.remove("cookie");
-            headers.remove("authorization");
-        }
+    }
+    // A browser checks no CORS header on a WebSocket, so any page could read the answer. That goes for
+    // a request to upgrade too, which most handlers answer like any other.
+    if !is_same_origin(headers) {
+        headers.remove("cookie");
+        headers.remove("authorization");
     }
     let taken = BTreeSet::from_iter(headers.iter().map(|(name, _)| name.to_ascii_lowercase()));
     let free = own.iter().filter(|(name, _)| !taken.contains(&name.to_ascii_lowercase()));
@@ -166,7 +170,35 @@ fn merge(mut head: Request, request: &message::Request, own: &Headers) -> Reques
 
 fn is_same_origin(headers: &Headers) -> bool {
     let host = headers.values("host").next().unwrap_or_default();
-    headers
-        .values("origin")
-        .all(|origin| origin.strip_suffix(host).is_some_and(|it| it.ends_with(b"://")))
+    // A balancer that the anchor does not know of may add TLS, but none takes it away.
+    let has_tls = headers.lists("x-forwarded-proto", "https");
+    headers.values("origin").all(|origin| match origin.strip_suffix(host) {
+        Some(b"https://") => true,
+        Some(b"http://") => !has_tls,
+        _ => false,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_page_of_the_same_origin_gets_the_browsers_credentials_passed_on() {
+        let others = ["https://b.example", "https://ba.example", "http://a.example", "null"];
+        for origin in others.into_iter().chain(["https://a.example"]) {
+            for websocket in [false, true] {
+                let text = format!(
+                    "GET / HTTP/1.1\r\nHost: a.example\r\nX-Forwarded-Proto: https\r\n\
+                     Origin: {origin}\r\nCookie: a=b\r\nAuthorization: Basic YTpi\r\n\r\n"
+                );
+                let (head, _) = Request::parse(text.as_bytes()).unwrap().unwrap();
+                let request = serde_json::json!({ "websocket": websocket });
+                let request = serde_json::from_value(request).unwrap();
+                let headers = merge(head, &request, &Headers::default()).headers;
+                let passed = ["cookie", "authorization"].map(|name| headers.contains(name));
+                assert_eq!(passed, [!others.contains(&origin); 2], "{origin} {websocket}");
+            }
+        }
+    }
 }

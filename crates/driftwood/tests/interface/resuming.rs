@@ -187,6 +187,53 @@ fn an_answer_outlives_its_close_until_its_end_is_confirmed_and_its_request_is_no
 }
 
 #[test]
+fn a_requests_body_arrives_once_and_whole_however_many_sockets_carry_it() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    for (length, step) in [(1_000, 333), (3_000_000, 199_999)] {
+        let body = Vec::from_iter((0..=250u8).cycle().take(length));
+        let (mut acknowledged, mut attempt, mut end) = (0, 0, 0);
+        let mut socket = loop {
+            (attempt, end) = (attempt + 1, length.min(end + step));
+            let url = format!("{}mirror", program.urls[&format!("anchor-{}", attempt % 2)]);
+            let open = json!({"method": "POST", "body_bytes": length, "attempt": attempt, "sent": acknowledged});
+            let mut socket = Socket::open(&url, open)?;
+            body[acknowledged..end].chunks(30_000).try_for_each(|bytes| socket.write(bytes))?;
+            socket.expect("accepted")?;
+            if end == length {
+                break socket;
+            }
+            while end - acknowledged > 50_000 {
+                acknowledged = serde_json::from_value(socket.expect("ack")?["sent"].take())?;
+            }
+        };
+        let mut answer = Vec::new();
+        while answer.len() < length {
+            if let Message::Binary(bytes) = socket.0.0.read()? {
+                answer.extend(bytes);
+                socket.say(&json!({"type": "confirm", "received": answer.len()}))?;
+            }
+        }
+        assert!(answer == body, "a body of {length} bytes has changed");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_url_that_was_rotated_in_its_users_absence_takes_nothing_up_at_any_anchor() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    Socket::obeyed(&program, "anchor-0", json!({}))?.head()?;
+    await_absence(&cluster)?;
+    cluster.cli(&["rotate-url", "a"])?;
+    for anchor in ["anchor-1", "anchor-0"] {
+        let claim = json!({"attempt": 2, "is_new": false});
+        assert_eq!(Socket::obeyed(&program, anchor, claim)?.refusal()?, 404);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_resuming_user_gets_no_more_past_an_anchor_than_any_other() -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;
@@ -215,6 +262,7 @@ fn a_resuming_user_gets_no_more_past_an_anchor_than_any_other() -> Result<()> {
     assert_eq!(open("alias", "b", json!({}))?.refusal()?, 502);
     assert_eq!(open("", "c", json!({"method": "GET /alias HTTP/1.1\r\nA: b"}))?.refusal()?, 400);
     assert_eq!(open("", "d", json!({"headers": [["A", "b\r\nOrigin: c"]]}))?.refusal()?, 400);
+    assert_eq!(open("", "f", json!({"websocket": true, "method": "DELETE"}))?.refusal()?, 400);
     assert_eq!(open("", "", json!({}))?.refusal()?, 400);
     for websocket in [false, true] {
         let mut smuggler = open("show", "e", json!({"websocket": websocket}))?;
