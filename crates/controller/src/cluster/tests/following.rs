@@ -32,7 +32,14 @@ impl Following {
         metadata: &BTreeMap<String, Bytes>,
         now: Duration,
     ) {
-        for key in BTreeSet::from_iter(paths.map(|path| Key::of_path(path).unwrap())) {
+        let mut keys = BTreeSet::new();
+        for path in paths {
+            match Key::of_path(path) {
+                Some(key) => _ = keys.insert(key),
+                None => self.follower.handle_stray(path.clone(), metadata.contains_key(path)),
+            }
+        }
+        for key in keys {
             for path in key.paths() {
                 self.seen.remove(&path);
                 self.seen.extend(metadata.get(&path).map(|value| (path, value.clone())));

@@ -357,6 +357,19 @@ fn a_module_cannot_be_reserved_while_its_machine_code_is_being_deleted() {
 }
 
 #[test]
+fn a_stray_path_or_a_damaged_record_of_any_kind_is_named_and_stops_all_deleting() {
+    for path in ["boots/x", "programs/x", "boots/99", "apps/a", "specs/1"] {
+        let mut world = World::with_programs(1, 1, 2);
+        world.metadata.insert(path.into(), "{garbage".into());
+        world.elect();
+        world.jobs.clear();
+        world.pass(secs(60));
+        let record = path.replace("specs/", "programs/");
+        assert!(world.has_problem(&format!("`{record}`")) && world.jobs.is_empty(), "{path}");
+    }
+}
+
+#[test]
 fn an_unreadable_record_is_reported_and_stops_all_deleting() {
     let mut world = World::with_programs(1, 1, 2);
     world.metadata.insert("programs/1".into(), "{garbage".into());
