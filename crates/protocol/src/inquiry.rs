@@ -20,6 +20,8 @@ pub struct Inquiry {
     pub url_generation: u32,
     /// Whether anybody waits. If not, the anchor only has a record of what the program has done there.
     pub has_peers: bool,
+    /// The serial of the last user who has come for it.
+    pub last_user: u64,
 }
 
 /// What the metadata store holds of a program. Each stays true, so it may arrive however late.
@@ -32,7 +34,12 @@ pub enum Fate {
     /// This incarnation left it in the store alone, with no streams.
     Stored(Epoch),
     /// This incarnation failed or diverged. It may be retried, with the streams that it had.
-    Failed(Epoch),
+    Failed {
+        /// The incarnation.
+        epoch: Epoch,
+        /// The [inquiry's](Inquiry::last_user), or 0 if there was none. Later users may have come after a retry.
+        last_user: u64,
+    },
     /// It will never run again.
     Gone,
 }

@@ -8,7 +8,7 @@ use driftwood_protocol::control::LIST_ITEMS_MAX;
 use driftwood_protocol::inquiry::{Fate, Inquiry};
 use driftwood_protocol::link::FromAnchor;
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::{Epoch, ProgramId};
+use driftwood_protocol::{Epoch, ProgramId, Serial};
 
 use super::Switchboard;
 use super::program::{Program, Standing};
@@ -97,8 +97,23 @@ impl Switchboard {
                 self.search.hurry(id);
             }
             Fate::Stored(epoch) => _ = self.fence(id, epoch, Standing::Stored),
-            Fate::Failed(epoch) => self.end(id, epoch, Standing::Ended),
+            Fate::Failed { epoch, last_user } => self.handle_failure(id, epoch, last_user),
             Fate::Gone => self.end(id, Epoch(u64::MAX), Standing::Gone),
+        }
+    }
+
+    /// Those who have been waiting only since after `last_user` get a question of their own.
+    fn handle_failure(&mut self, id: ProgramId, epoch: Epoch, last_user: u64) {
+        if !self.fence(id, epoch, Standing::Ended) {
+            return;
+        }
+        for (serial, slot) in self.programs[&id].streams.clone() {
+            let is_later = matches!(serial, Serial::Ingress(number) if number > last_user);
+            if is_later && !self.streams[slot.0].is_announced() {
+                self.search.hurry(id);
+            } else {
+                self.with(slot, |stream| stream.orphan());
+            }
         }
     }
 
@@ -193,8 +208,9 @@ impl Switchboard {
 
     fn inquiries(&self, programs: &[ProgramId]) -> Vec<Inquiry> {
         let inquiry = |&program: &ProgramId| {
-            let Program { url_generation, ref streams, .. } = self.programs[&program];
-            Inquiry { program, url_generation, has_peers: !streams.is_empty() }
+            let Program { url_generation, last_ingress: last_user, ref streams, .. } =
+                self.programs[&program];
+            Inquiry { program, url_generation, has_peers: !streams.is_empty(), last_user }
         };
         programs.iter().map(inquiry).collect()
     }

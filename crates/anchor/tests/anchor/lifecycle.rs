@@ -77,7 +77,7 @@ async fn links_are_only_for_unsealed_executors_that_mean_this_boot() {
 async fn a_user_of_a_removed_program_is_told_once_the_controller_has_been_asked() {
     let mut rig = Rig::on_sockets().await;
     let mut user = rig.get().await;
-    let inquiry = Inquiry { program: PROGRAM, url_generation: 0, has_peers: true };
+    let inquiry = Inquiry { program: PROGRAM, url_generation: 0, has_peers: true, last_user: 1 };
     rig.until_reported(AnchorReport::Inquire(vec![inquiry])).await;
     rig.order(AnchorOrder::Fates(vec![(PROGRAM, Fate::Gone)]));
     assert!(user.read_head().await.starts_with("HTTP/1.1 410"));

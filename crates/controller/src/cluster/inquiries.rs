@@ -31,6 +31,7 @@ impl Cluster {
             let generation = self.accesses.saved_version(id).url_generation;
             let fate = match self.fate(id) {
                 _ if inquiry.url_generation < generation => Fate::Rotated(generation),
+                Fate::Failed { epoch, .. } => Fate::Failed { epoch, last_user: inquiry.last_user },
                 fate => fate,
             };
             if let Fate::Live | Fate::Stored(_) = fate {
@@ -75,7 +76,7 @@ impl Cluster {
         for id in ended {
             let (fate, anchors) = (self.fate(id), self.anchors.all());
             let told = match fate {
-                Fate::Failed(_) => anchors.keys().copied().collect(),
+                Fate::Failed { .. } => anchors.keys().copied().collect(),
                 _ => self.askers.of(id),
             };
             for session in told.iter().filter_map(|it| anchors.get(it)?.presence.session) {
@@ -95,7 +96,9 @@ impl Cluster {
         match saved.outcome {
             None if saved.long_sleep.is_some() => Fate::Stored(saved.epoch),
             None => Fate::Live,
-            Some(Outcome::Failed(_) | Outcome::Diverged(_)) => Fate::Failed(saved.epoch),
+            Some(Outcome::Failed(_) | Outcome::Diverged(_)) => {
+                Fate::Failed { epoch: saved.epoch, last_user: 0 }
+            }
             Some(Outcome::Exited(_) | Outcome::Stopped) => Fate::Gone,
         }
     }

@@ -99,7 +99,8 @@ async fn an_anchor_that_leaves_its_answers_unread_is_not_listened_to() {
     let _controller = rig.controller("c0", "").await;
     let anchor = join_as_anchor(&rig, ["a0", "rack", "a0:1", "ws://a0"]).await;
     let (_unread, mut outbound) = anchor.unwrap();
-    let inquiry = Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true };
+    let inquiry =
+        Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true, last_user: 1 };
     let question = Up::Message(AnchorReport::Inquire(vec![inquiry; LIST_ITEMS_MAX]));
     let mut taken = 0;
     while let Ok(Ok(())) = timeout(Duration::from_secs(1), outbound.send(&question)).await {

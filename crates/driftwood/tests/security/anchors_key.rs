@@ -138,8 +138,9 @@ fn its_questions_are_read_at_no_more_than_10_mb_a_second() -> Result<()> {
     let cluster = cluster().tls(true).executors(1).up()?;
     let thief = Thief::of(&cluster)?;
     // Each has 0.8 MB.
-    let inquiry = Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true };
-    let question = Up::Message(AnchorReport::Inquire(vec![inquiry; 16_000]));
+    let inquiry =
+        Inquiry { program: ProgramId(0), url_generation: 0, has_peers: true, last_user: 1 };
+    let question = Up::Message(AnchorReport::Inquire(vec![inquiry; 12_500]));
     block_on(async {
         let (mut inbound, mut outbound) =
             thief.call_as("own", "stolen.invalid:1").await.context("no answer")?;

@@ -146,7 +146,7 @@ fn a_long_sleeper_is_forgotten_once_every_link_has_echoed_and_its_users_serials_
 #[test]
 fn a_failed_program_is_kept_and_without_a_leader_its_users_are_still_turned_away() {
     let mut board = with_past_user();
-    board.handle_leaders_answer(PROGRAM, Fate::Failed(Epoch(1)));
+    board.handle_leaders_answer(PROGRAM, Fate::Failed { epoch: Epoch(1), last_user: 0 });
     (0..100).for_each(|_| _ = round(&mut board, &[A, B]));
     let user = board.admit(PROGRAM).unwrap();
     assert_eq!(drain(&mut board, user).1, None, "it may have been retried");
@@ -201,6 +201,27 @@ fn few_links_at_a_time_relay_questions_and_only_those_whose_executors_have_a_lea
 }
 
 #[test]
+fn a_relay_carries_each_question_once_a_round_in_lists_of_bounded_length() {
+    use driftwood_protocol::control::LIST_ITEMS_MAX;
+    let mut board = Switchboard::new(REQUEST_BYTES_DEFAULT, 1 << 20);
+    board.allow(&[Boot(1)]);
+    assert!(board.open_link(A, Boot(1)));
+    let programs = Vec::from_iter((0..=LIST_ITEMS_MAX as u64).map(ProgramId));
+    programs.iter().for_each(|id| _ = board.admit(*id).unwrap());
+    (0..2).for_each(|_| _ = round(&mut board, &[A]));
+    received(&mut board, A);
+    round(&mut board, &[A]);
+    let mut named = Vec::new();
+    for message in received(&mut board, A) {
+        if let FromAnchor::Inquire(some) = message {
+            assert!(some.len() <= LIST_ITEMS_MAX);
+            named.extend(some.iter().map(|it| it.program));
+        }
+    }
+    assert_eq!(named, programs);
+}
+
+#[test]
 fn users_who_come_before_their_programs_app_is_known_count_against_it_afterwards() {
     const DESCRIPTORS: usize = 1600;
     let mut board = Switchboard::new(1 << 30, DESCRIPTORS);
@@ -217,4 +238,26 @@ fn users_who_come_before_their_programs_app_is_known_count_against_it_afterwards
     let served = (1..DESCRIPTORS).filter(|id| is_served(*id, "crowd")).count();
     assert!((DESCRIPTORS / 2..DESCRIPTORS * 2 / 3).contains(&served), "{served}");
     assert!(is_served(0, "quiet"));
+}
+
+#[test]
+fn a_failure_turns_away_only_the_users_who_came_before_the_question() {
+    for is_retried in [false, true] {
+        let mut board = with_past_user();
+        let failed = |last_user| Fate::Failed { epoch: Epoch(1), last_user };
+        board.handle_leaders_answer(PROGRAM, failed(0));
+        let earlier = round(&mut board, &[A, B])[0];
+        let user = board.admit(PROGRAM).unwrap();
+        let own = board.poll_inquiries(Waker::noop())[0];
+        board.handle_leaders_answer(PROGRAM, failed(earlier.last_user));
+        board.handle_message(B, ToAnchor::Fates(vec![(PROGRAM, failed(earlier.last_user))]));
+        assert_eq!(drain(&mut board, user).1, None);
+        if is_retried {
+            attach(&mut board, B, 2, Holdings { accepted: 1, streams: vec![] });
+            assert!(received(&mut board, B).contains(&on(Serial::Ingress(2), open())));
+        } else {
+            board.handle_leaders_answer(PROGRAM, failed(own.last_user));
+            assert!(drain(&mut board, user).1.is_some());
+        }
+    }
 }

@@ -336,7 +336,7 @@ fn a_retired_program_turns_users_away_until_a_higher_epoch_attaches() {
     board.end(PROGRAM, Epoch(1), Standing::Ended);
     attach(&mut board, A, 1, Holdings::default());
     let late = board.admit(PROGRAM).unwrap();
-    board.handle_leaders_answer(PROGRAM, Fate::Failed(Epoch(1)));
+    board.handle_leaders_answer(PROGRAM, Fate::Failed { epoch: Epoch(1), last_user: 2 });
     assert_eq!(drain(&mut board, late).1, Some(Ending::Broken(Failure::Aborted)));
     assert_eq!(received(&mut board, A), []);
     attach(&mut board, B, 2, Holdings { accepted: 1, streams: vec![] });

@@ -369,7 +369,7 @@ impl World {
                 has_heir
             }
             Step::Event(Event::Fail) => running.is_some(),
-            Step::Event(Event::Retry) => matches!(self.fate, Fate::Failed(_)),
+            Step::Event(Event::Retry) => matches!(self.fate, Fate::Failed { .. }),
             Step::AnchorReads(at) => !self.executors[at].in_flight.is_empty(),
             Step::Redial(_) => self.left.redials > 0,
             Step::Round => self.left.rounds > 0 && self.board.known_programs() > 0,
@@ -458,7 +458,8 @@ impl World {
                         ToAnchor::Retire(Retirement { program: PROGRAM, epoch: self.epoch }),
                     );
                 }
-                (self.fate, self.has_failed) = (Fate::Failed(self.epoch), true);
+                (self.fate, self.has_failed) =
+                    (Fate::Failed { epoch: self.epoch, last_user: u64::MAX }, true);
             }
             Event::Retry => self.assign(owner),
         }

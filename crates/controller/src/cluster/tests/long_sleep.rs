@@ -42,7 +42,7 @@ impl World {
 
     fn ask_for(&mut self, name: &str) {
         let (session, id) = (self.node("a0").session.unwrap(), self.incarnation(name).program);
-        let inquiry = Inquiry { program: id, url_generation: 0, has_peers: true };
+        let inquiry = Inquiry { program: id, url_generation: 0, has_peers: true, last_user: 1 };
         self.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![inquiry])));
     }
 
