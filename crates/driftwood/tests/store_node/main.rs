@@ -223,7 +223,7 @@ fn copies_that_had_to_share_a_rack_are_reported_and_then_moved_apart() -> Result
     wait::until("every one of them to be reported", || {
         let marked = rig.runtime.block_on(rig.ledgers.catalog().count_marked(Mark::Crowded));
         let marked = marked.unwrap_or(0) as usize;
-        let problem = format!("objects have two copies in one rack: {marked};");
+        let problem = format!("objects have two copies in one rack or zone: {marked};");
         Ok(marked >= OBJECTS && rig.problems()?.iter().any(|it| it.starts_with(&problem)))
     })?;
 

@@ -66,21 +66,29 @@ fn a_node_that_hangs_on_one_file_is_reported() -> Result<()> {
 #[test]
 fn a_layer_whose_last_copy_is_on_a_node_that_never_returns_is_put_back_by_an_executor() -> Result<()>
 {
-    let rig = Rig::up(builder().set("DRIFTWOOD_SLEEP_AFTER_MS", "2000"), "")?;
+    let rig = Rig::up(
+        builder()
+            .set("DRIFTWOOD_SLEEP_AFTER_MS", "2000")
+            .set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "5000"),
+        "",
+    )?;
     let silent = Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(1) };
     let load = Load::start(&rig.cluster, silent)?;
     let name = load.program(0);
     wait::until("the program to sleep", || Ok(rig.cluster.program(&name)?.state == "sleeping"))?;
+    wait::until("a checkpoint", || Ok(!layers(&rig, &name)?.is_empty()))?;
     rig.await_green()?;
     let layer = *layers(&rig, &name)?.last().context("no checkpoint")?;
-    let key = layer.key(ProgramId(1));
-    let has_it = |node: &&str| rig.file_of(node, &key).is_ok_and(|file| file.exists());
-    let holders: Vec<_> = NODES.into_iter().filter(has_it).collect();
+    let has =
+        |node, it: &Layer| rig.file_of(node, &it.key(ProgramId(1))).is_ok_and(|file| file.exists());
+    let holders: Vec<_> = NODES.into_iter().filter(|node| has(node, &layer)).collect();
 
     rig.cluster.kill(holders[0])?;
     rig.replace_disk(holders[1])?;
-    wait::until("the layer to be put back", || {
-        Ok(NODES.into_iter().filter(|node| *node != holders[0]).all(|node| has_it(&node)))
+    wait::until("the whole checkpoint to be on both of the other nodes", || {
+        let (layers, mut others) =
+            (layers(&rig, &name)?, NODES.into_iter().filter(|it| *it != holders[0]));
+        Ok(!layers.is_empty() && others.all(|node| layers.iter().all(|layer| has(node, layer))))
     })?;
     rig.cluster.restart(holders[0])?;
     rig.await_green()?;
