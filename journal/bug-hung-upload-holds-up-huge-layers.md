@@ -14,6 +14,6 @@ until the upload times out, after 5 s and one more for each MB. Programs go on r
 - An upload in parts would show progress. That is the right fix, but every backend would need it, and the parts of abandoned uploads would have to be collected. It is too large a change to how checkpoints are written to make just before a release.
 
 **The fix.** Uploads now [go in parts, and end when they stop moving](bug-the-store-collapsed-under-eight-moves.md), so they take no turn. To store nodes, an upload holds a few entries of ciphertext.
-To S3 or files it holds up to 128 MiB, and an executor's two uploads of heaps may now do so at once.
+To S3 it holds up to 128 MiB, and an executor's two uploads of heaps may now do so at once. Files had such parts too, and saving a heap of 128 MiB then took 406 MiB, over the 384 that its test allows. Theirs are now 8 MiB.
 
 **Test.** `an_upload_that_hangs_holds_up_no_other_huge_layer`. Its second layer used to wait 64 s behind one of 60 MB.

@@ -22,7 +22,7 @@ use crate::backend::Kind;
 use crate::refusal::Action;
 use crate::{Ciphertext, Urgency, ciphertext};
 
-/// A larger object goes in parts of this size. It is more than most heaps take, since requests cost money.
+/// A larger object goes to S3 in parts of this size. It is more than most heaps take, since requests cost money.
 pub(crate) const UPLOAD_PART_BYTES: usize = 128 << 20;
 
 impl Store {
@@ -94,7 +94,10 @@ impl Store {
         if let Kind::StoreNodes(ledgers) = &self.kind {
             return ledgers.0.write_from(key, contents).await.map_err(io::Error::other);
         }
-        if size <= UPLOAD_PART_BYTES {
+        // Each part is a copy in memory, and those of a file cost nothing.
+        let part_bytes =
+            if matches!(self.kind, Kind::Files(_)) { PART_BYTES } else { UPLOAD_PART_BYTES };
+        if size <= part_bytes {
             return Ok(self
                 .objects
                 .put(&path, contents.part(0..size).await?.into())
@@ -103,8 +106,8 @@ impl Store {
         }
         let mut upload = self.objects.put_multipart(&path).await?;
         let send_parts = async {
-            for start in (0..size).step_by(UPLOAD_PART_BYTES) {
-                let part = contents.part(start..size.min(start + UPLOAD_PART_BYTES)).await?;
+            for start in (0..size).step_by(part_bytes) {
+                let part = contents.part(start..size.min(start + part_bytes)).await?;
                 upload.put_part(part.into()).await?;
             }
             Ok(upload.complete().await.map(drop)?)
