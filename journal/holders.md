@@ -88,4 +88,4 @@ as soon as the outline says so, which is before the last draft has come, so that
 
 The code was meant to shrink. These files had 2,060 lines without their tests, and have 3,727. Seeding, resuming, merging on every holder and sleeping without the store are all new, and outweigh what went.
 
-The simulation also stopped repeating itself. Tokio's `watch` wakes several waiters in a random order, so `holder/watch.rs` wakes them through a `Notify`.
+The simulation also stopped repeating itself. Tokio's `watch` wakes several waiters in a random order, so `driftwood_net::watch` wakes them through a `Notify`.

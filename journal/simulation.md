@@ -46,6 +46,10 @@ so the simulation closes a dead process's sockets itself, and the order in which
 several waiters, so the anchor no longer uses one for its settings. A test plays 40 seeds twice and
 compares a digest of every byte sent.
 
+That test later caught `watch` twice more: among holders, and where a node's calls to all controllers wait for it to
+lose its leader. Seed 1017 took two courses in six runs, whose logs parted just after such a loss, since the calls
+dialled again in a random order. Both now use `driftwood_net::watch`, which wakes in the order of waiting.
+
 A seed covers about 20 s, and takes about 85 ms in a release build on a shared 32-core VM. We had
 expected the release build to be twice as quick as the test build, which took 95 to 115 ms. The profile is flat.
 

@@ -53,7 +53,8 @@ impl Standing {
 pub struct Caller<'a> {
     pub network: &'a dyn Network,
     pub hello: &'a Hello,
-    pub standing: watch::Sender<Standing>,
+    /// The calls to all controllers wait on it, and dial in the order in which it wakes them.
+    pub standing: crate::watch::Sender<Standing>,
     pub recipients: watch::Sender<Recipients>,
     pub found: mpsc::Sender<Result<Leader, UnsupportedFormat>>,
 }

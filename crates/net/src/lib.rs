@@ -18,6 +18,7 @@ mod shared_key;
 pub mod socket_owner;
 mod tls;
 mod uplink;
+pub mod watch;
 
 pub use channel::{Encoding, Inbound, Outbound, channel};
 pub use datagram::{DatagramReceiver, DatagramSender};

@@ -78,7 +78,7 @@ impl Uplink {
             send_heartbeats(self.hello.boot, started_at, log_progress, latest).await
         };
         let (found, leaders) = mpsc::channel(1);
-        let standing = watch::Sender::new(Standing {
+        let (standing, _) = crate::watch::channel(Standing {
             cluster: self.hello.cluster,
             highest: Term::default(),
             has_leader: false,

@@ -23,13 +23,13 @@ mod peer;
 mod reading;
 mod scrub;
 mod upkeep;
-mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_net::watch;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, LIST_ITEMS_MAX, Report};
 use driftwood_protocol::feed::ToOwner;
