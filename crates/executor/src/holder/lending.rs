@@ -32,6 +32,7 @@ use crate::scheduler::Work;
 const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A user may be waiting, and there are other sources.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const ANSWER_BYTES_MAX: usize = Stride::NEAR.unit_bytes;
 
 /// A holder that has answered with its chain.
 pub struct Lender {
@@ -145,11 +146,10 @@ impl Holders {
         old: usize,
         new: usize,
     ) -> Result<Opened, LayerError> {
-        let unit_bytes = Stride::NEAR.unit_bytes.min(self.layers.cache.store().stride().unit_bytes);
+        let stride = lent_stride(self.layers.cache.store().stride());
         let open = |index: usize| async move {
             let (label, source) = (lender.labels[index], lender.source.clone());
-            let (origin, stride) =
-                (Arc::new(Lent(lender.clone(), index)), Stride { unit_bytes, ..Stride::NEAR });
+            let origin = Arc::new(Lent(lender.clone(), index));
             let remote = Remote {
                 source,
                 key: part::key(program, &label),
@@ -203,7 +203,7 @@ impl Holders {
         outbound.send(&labels).await?;
         loop {
             let (index, range): Question = timeout(IDLE_MAX, inbound.recv()).await??;
-            let part = parts.get(index).filter(|_| range.len() <= Stride::NEAR.unit_bytes);
+            let part = parts.get(index).filter(|_| range.len() <= ANSWER_BYTES_MAX);
             let (part, asked) = (part.cloned().ok_or(io::ErrorKind::InvalidInput)?, range.clone());
             let bytes = self.layers.scheduler.run(Work::Restore, move || part.read(asked)).await;
             if bytes.is_err() {
@@ -214,6 +214,13 @@ impl Holders {
             timeout(IDLE_MAX, outbound.send(&((index, range), bytes?))).await??;
         }
     }
+}
+
+/// Units are no larger than the store's. A lender is asked one question in a round trip, so each takes as
+/// many of the wanted units as fit in an answer.
+fn lent_stride(store: Stride) -> Stride {
+    let unit_bytes = store.unit_bytes.min(ANSWER_BYTES_MAX);
+    Stride { unit_bytes, units: ANSWER_BYTES_MAX / unit_bytes, at_once: 1 }
 }
 
 /// The number of a part, and a range of its ciphertext.
@@ -245,5 +252,20 @@ impl Origin for Lent {
         }
         *line = None;
         Ok(Err(io::ErrorKind::ConnectionAborted.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_question_fills_an_answer_whatever_the_stores_unit() {
+        for unit_bytes in [256, 1_000, ANSWER_BYTES_MAX, 2 << 20] {
+            let stride = lent_stride(Stride { unit_bytes, ..Stride::NEAR });
+            let asked = stride.unit_bytes * stride.units;
+            assert!(stride.unit_bytes <= unit_bytes);
+            assert!(asked <= ANSWER_BYTES_MAX && asked + stride.unit_bytes > ANSWER_BYTES_MAX);
+        }
     }
 }
