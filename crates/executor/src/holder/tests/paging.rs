@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_checkpoint::Error;
+use driftwood_checkpoint::{Error, Stride};
 use driftwood_image::{Corrupt, Image, Mode, Source, Tracker};
 use driftwood_net::Network;
 use driftwood_protocol::feed::{Label, Resume};
@@ -178,4 +178,27 @@ async fn a_holder_that_breaks_off_is_not_asked_again_and_the_store_takes_its_pla
     assert!(from_holder(&cluster, &heir, &owner).await.is_none());
     owner.fail_over(&heir);
     until(|| heir.has(&owner)).await;
+}
+
+/// Each request takes a millisecond of the paused clock.
+#[tokio::test(start_paused = true)]
+async fn a_draft_is_borrowed_in_few_round_trips_however_small_the_stores_units_are() {
+    let mut cluster = Cluster::new();
+    cluster.store = cluster.store.with_stride(Stride { unit_bytes: 256, ..Stride::NEAR });
+    let [first, heir] = cluster.nodes().await;
+    let mut owner = Owner::new(&first, PROGRAM);
+    owner.capture(100);
+    owner.store().await;
+    owner.capture(MIB);
+    owner.fail_over(&first);
+    heir.holders.own(owner.id, &owner.history);
+    heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
+
+    let network = (cluster.wires.clone() as Arc<dyn Network>, Default::default());
+    let (lineage, asking) = (&owner.history.latest, CancellationToken::new().drop_guard());
+    let lender = heir.holders.find_lender(&network, PROGRAM, lineage, asking);
+    let (lender, began) = (timeout(MINUTE, lender).await.unwrap(), Instant::now());
+    let lent = heir.holders.borrow(PROGRAM, lender, &lineage.checkpoint.layers, |_| true).await;
+    assert_eq!(lent.unwrap().1.layers.last().unwrap().state().unwrap().len(), MIB);
+    assert!(began.elapsed() < Duration::from_millis(100), "{:?}", began.elapsed());
 }
