@@ -23,3 +23,9 @@ which leaves faults less time to strike while it is paged in.
 |---|---|
 | Larger units in the simulation | Small layers would not be paged in. |
 | Several questions under way at once | A larger change. Without it, a lender gives 256 KiB in a round trip: 260 MB/s at 1 ms, and 26 MB/s at 10 ms. |
+
+## A second scenario
+
+Seed 14 of `RandomDuringSustained(CutFromMetadata)` stalled in 2 of 32 runs at the same commit. The metadata store and resuming users were wrong guesses.
+Both programs had lost their owner, had a layer of 771 or 939 kB, and never went live or reported a stall. A neighbour's fetch took 16.8 s.
+`a_draft_is_borrowed_in_few_round_trips_however_small_the_stores_units_are` borrows 1 MiB at a millisecond a request: 4.1 s without the fix, and under 0.1 s with it.
