@@ -50,6 +50,10 @@ That test later caught `watch` twice more: among holders, and where a node's cal
 lose its leader. Seed 1017 took two courses in six runs, whose logs parted just after such a loss, since the calls
 dialled again in a random order. Both now use `driftwood_net::watch`, which wakes in the order of waiting.
 
+Seed 1006 still had another digest in 8 runs of 31, with the same log. A dump of every byte sent showed `paused_ms`
+2 ms apart. Reading an executor's vitals counts its pauses, and another simulated process did so by its own runtime's
+clock, which starts at the real time. A machine's uptime now comes from its own runtime, whoever asks.
+
 A seed covers about 20 s, and takes about 85 ms in a release build on a shared 32-core VM. We had
 expected the release build to be twice as quick as the test build, which took 95 to 115 ms. The profile is flat.
 

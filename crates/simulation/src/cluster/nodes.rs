@@ -14,6 +14,7 @@ use driftwood_runtime::World;
 use driftwood_worker::InProcess;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -54,7 +55,8 @@ impl Cluster {
         self.on(host, |computer| computer.executor = Some(monitor.clone()));
         // Each boot of a machine counts its uptime from somewhere else.
         let (started, uptime_then) = (Instant::now(), chance::millis(0..1_000_000));
-        let platform = Arc::new(Hardware { cluster: self.clone(), host, started, uptime_then });
+        let (cluster, runtime) = (self.clone(), Handle::current());
+        let platform = Arc::new(Hardware { cluster, host, runtime, started, uptime_then });
         let workers = InProcess {
             engine: guest::engine(),
             world: platform.clone(),
@@ -157,12 +159,15 @@ async fn draft_listener(host: Host) -> Option<DraftListener> {
 struct Hardware {
     cluster: Arc<Cluster>,
     host: Host,
+    runtime: Handle,
     started: Instant,
     uptime_then: Duration,
 }
 
 impl World for Hardware {
     fn uptime(&self) -> Duration {
+        // Other processes ask too, through the monitor. Each runtime's clock starts at the real time.
+        let _own_clock = self.runtime.enter();
         self.uptime_then + self.started.elapsed()
     }
 
