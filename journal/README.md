@@ -75,7 +75,7 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
 - [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bug-the-store-collapsed-under-eight-moves.md)
 - [Failing over a slow executor](slow-executors.md)
-- [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md) and [long sleepers](long-sleepers.md)
+- [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
@@ -102,5 +102,6 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [A quick and steady CI](a-quick-and-steady-ci.md), and [whether any test got weaker](review-of-the-tests.md)
 - Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
   [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
-- [The promise check at format level 2](promise-check-at-level-2.md)
+- [The promise check at format level 2](promise-check-at-level-2.md), and [with holders](promise-check-with-holders.md)
+- Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - [Every bug found](bugs.md)
