@@ -15,7 +15,7 @@ macro_rules! file {
 
 pub const EVERY_TEMPLATE: Tree = &[
     file!("templates", "driftwood.toml"),
-    file!("templates", "index.html"),
+    file!("templates/go", "index.html"),
     file!("templates", "README.md"),
     file!("templates", "gitignore" => ".gitignore"),
 ];
