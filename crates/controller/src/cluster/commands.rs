@@ -331,6 +331,13 @@ impl Cluster {
         if program.record.outcome.is_none() || !program.needs_module() || program.removed {
             return Err(Conflict.because(format!("`{name}` has neither failed nor diverged")));
         }
+        // It could not run, and its users, who are now turned away, would wait for it.
+        if self.audit.has_lost(program, &self.audit_facts()) {
+            let why = format!("no good copy can be found of any checkpoint of `{name}`");
+            return Err(Conflict
+                .because(why)
+                .help("`driftwood status` says how to bring one back"));
+        }
         self.fleet.change(id, |program| program.record.outcome = None);
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));

@@ -76,6 +76,14 @@ impl Audit {
             .collect()
     }
 
+    /// Whether each of its checkpoints is damaged, and all who may have had a copy have looked in vain.
+    pub fn has_lost(&self, program: &Program, facts: &Facts) -> bool {
+        let (id, mut lineages) = (program.id(), program.record.history.lineages());
+        let subject = Subject::Program(id);
+        self.cases.get(&subject).is_some_and(|case| case.is_lost(&subject, facts))
+            && lineages.all(|it| self.is_damaged(id, &it.checkpoint))
+    }
+
     /// The executors that have not said what their disks hold, above all those that are down. Any of
     /// them may have a last good copy.
     fn unsearched_disks<'a>(&self, nodes: &'a [NodeView]) -> impl Iterator<Item = &'a String> {
