@@ -20,7 +20,7 @@ needs encryption, a budget and a watch for a disk that hangs. That was not built
 
 With memory to spare, drafts go on, but fall far behind if cores are short. Each is most of a heap that is constantly rewritten, and is compressed and merged at a
 lower priority than the guest's. On starved cores, a failover took 17 s with a heap of 0.8 GB, 27 s with 1.5 GB and 54 s with 1.9 GB.
-[A test shows it](../known-issues/fixed/drafts_keep_up_on_a_starved_core_in_a_store_outage.py) with 300 MiB, on one core that four other processes compete for. A run like it with three took 41 s, nearly all of it in replay.
+[A test shows it](../known-issues/drafts_fall_behind_on_a_starved_core_in_a_store_outage.py) with 300 MiB, on one core that four other processes compete for. A run like it with three took 41 s, nearly all of it in replay.
 
 Two more were found by reading. [A refused draft is now sent again](bug-refused-draft-is-never-sent-again.md). [An upload that hangs no longer holds up other huge layers](bug-hung-upload-holds-up-huge-layers.md).
 
@@ -29,3 +29,6 @@ Two more were found by reading. [A refused draft is now sent again](bug-refused-
 `drafts_are_kept_for_as_long_as_their_owner_offers_them`, `heaps_that_wait_for_the_store_keep_no_other_from_being_captured`.
 
 **Cost.** During an outage, a busy program is captured, merged and sent every 4 to 10 s, and executors may fill to half their memory with drafts. No format changed.
+
+**The starved core is open again.** With holders its test held twice, and was made an ordinary one. In the first whole run of CI, where other tests shared its core too, the program did not answer
+within 10 s even before the kill. That was not traced, so the fix is not shown, and the test is back among the known issues, unchanged.

@@ -1,11 +1,17 @@
-"""While the store takes no writes, the drafts of a large, changing heap keep up even if cores are
-short, so a failover stalls for under 30 s. Each draft is most of the heap.
+"""While the store takes no writes, the drafts of a large, changing heap fall far behind if cores are
+short, so a failover stalls for over 30 s though memory is to spare.
+
+Guarantee 8 holds out 30 s if "one of the program's last two checkpoints" is on the successor's
+disk, as it is here. Each draft is most of the heap, and is compressed and merged at a lower priority
+than the guest's.
 
 Steps: on one core, make the store read-only, and have a program keep changing a heap of 300 MiB. After
 20 s, let four other processes compete for the core. After 80 s more, kill the program's executor, and
 send a request.
 
-Takes about 120 s.
+What shows: the successor has drafts, but old ones, and the answer takes over 30 s.
+
+Takes about 170 s.
 """
 
 import subprocess
