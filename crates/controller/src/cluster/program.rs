@@ -149,7 +149,10 @@ impl Cluster {
         match status {
             Status::Restoring | Status::SlowReplay(_) => self.note_restoring(id, None),
             Status::Stalled(waits_for) => self.note_restoring(id, Some(waits_for)),
-            Status::Running(_) => self.went_live(owner, id, Activity::Running),
+            Status::Running(_) => {
+                self.policies.wakes.handle_running(id);
+                self.went_live(owner, id, Activity::Running);
+            }
             Status::Sleeping => self.went_live(owner, id, Activity::Sleeping),
             Status::Released(at) => self.handle_released(owner, id, at),
             Status::PutAway(at, resting) => self.handle_put_away(owner, id, at, resting),

@@ -170,14 +170,18 @@ fn kill_at(points: &[StopPoint], victim: impl Fn(&Cluster) -> Result<String>) ->
     for (count, &point) in (1..).zip(points) {
         assert_eq!(user.ask("count")?, count.to_string());
         let victim = victim(&cluster)?;
-        let stop = cluster.stop_at(&victim, point)?;
-        drop(user);
         let is_of_wake =
             matches!(point, StopPoint::Waking | StopPoint::Assigned | StopPoint::Replayed);
-        let stop = if is_of_wake { Some(stop) } else { stop.wait().map(|_| None)? };
-        if is_of_wake {
+        let stop = if is_of_wake {
+            // The user's leaving wakes the program too, if that has fallen asleep by then.
+            drop(user);
             await_long_sleep(&cluster, "a")?;
-        }
+            Some(cluster.stop_at(&victim, point)?)
+        } else {
+            let stop = cluster.stop_at(&victim, point)?;
+            drop(user);
+            stop.wait().map(|_| None)?
+        };
         user = thread::scope(|scope| {
             let user = scope.spawn(|| User::connect(&program, "anchor-1"));
             stop.map(|stop| stop.wait()).transpose()?;

@@ -33,6 +33,11 @@ impl Wakes {
         }
     }
 
+    /// It runs, so whoever asked for it has been heard, or will ask again.
+    pub fn handle_running(&mut self, id: ProgramId) {
+        self.lately.iter_mut().for_each(|period| _ = period.remove(&id));
+    }
+
     pub fn was_asked_for(&self, id: ProgramId) -> bool {
         self.lately.iter().any(|period| period.contains(&id))
     }

@@ -104,6 +104,16 @@ fn a_user_whose_anchor_asks_just_before_the_program_is_put_away_need_not_ask_aga
 }
 
 #[test]
+fn a_user_who_has_been_served_does_not_wake_it_again() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.fall_asleep("p0");
+    world.ask_for("p0");
+    let running = Report::Status(world.incarnation("p0"), Status::Running(Default::default()));
+    world.report(&world.owner("p0"), running);
+    world.put_away("p0", None);
+}
+
+#[test]
 fn a_timer_wakes_it_on_time_and_its_clock_gains_nothing_from_a_leader_whose_date_is_wrong() {
     let mut world = World::with_programs(2, 2, 1);
     world.pass(secs(50));
