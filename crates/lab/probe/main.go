@@ -19,6 +19,7 @@ func main() {
 		behaviours[behaviour]()
 	}
 	openNotes()
+	setFirstAlarm()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		log.Fatal(err)
@@ -26,6 +27,7 @@ func main() {
 	fmt.Println(listener.Addr())
 	http.HandleFunc("/", serve)
 	http.HandleFunc("/say", say)
+	http.HandleFunc("/ring", ring)
 	http.HandleFunc("/show", show)
 	http.HandleFunc("/mirror", mirror)
 	http.HandleFunc("/obey", obeyParent)

@@ -9,6 +9,8 @@ use crate::{EgressRule, Retry, Scheme, Target};
 /// No real name ends so. `http://APP.app.driftwood` leads to a program's children of that app.
 const OWN_DOMAIN: &str = ".driftwood";
 const APP_DOMAIN: &str = ".app.driftwood";
+/// Where a program sets its alarms. It needs no rule, and no request to it leaves the program.
+const OWN_HOST: &str = "self.driftwood";
 const HOST_BYTES_MAX: usize = 253;
 const TAG_DIGITS: usize = 16;
 
@@ -60,6 +62,16 @@ impl EgressRule {
 }
 
 impl Target {
+    /// `http://self.driftwood`
+    pub fn own_host() -> Self {
+        Self { scheme: Scheme::Http, host: OWN_HOST.into(), port: 80 }
+    }
+
+    /// Whether it is [that](Self::own_host).
+    pub fn is_own_host(&self) -> bool {
+        self.host == OWN_HOST
+    }
+
     /// Whether its host is `*` or `*.DOMAIN`, or is a failed attempt at either.
     pub fn is_wildcard(&self) -> bool {
         self.host.contains('*')

@@ -26,8 +26,10 @@ pub struct Resting {
     pub chunks: u64,
     /// When it was put away.
     pub uptime_ns: u64,
-    /// When its next timer is due.
+    /// When its next timer or alarm is due.
     pub timer_ns: Option<u64>,
+    /// When its next alarm is due, in milliseconds since 1970. Unlike a timer, no outage puts that off.
+    pub alarm_ms: Option<u64>,
     /// How much it has written to stdout and stderr.
     pub console_end: Offset,
 }

@@ -7,7 +7,7 @@ use driftwood_protocol::{Boot, Offset};
 
 use crate::format::stored::Record as Stored;
 use crate::format::{Convert, Malformed};
-use crate::host::{Arrival, Key, Seed};
+use crate::host::{Arrival, Key, Seed, SocketId};
 
 /// One change to host state that the guest did not cause.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +47,20 @@ pub(crate) enum Record<'a> {
     Egress(&'a [u8]),
     /// The same, as level 1 encoded them.
     EgressWithoutResume(&'a [u8]),
+    /// What `http://self.driftwood` says to the request that waits on this socket.
+    OwnAnswer {
+        socket: SocketId,
+        bytes: &'a [u8],
+    },
+    SetAlarm {
+        id: &'a str,
+        due_ms: u64,
+        path: &'a str,
+        cron: Option<&'a str>,
+    },
+    RemoveAlarm {
+        id: &'a str,
+    },
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
     /// A piece of the old code's `/tmp`, encoded. New code gets them all before it first runs.
@@ -87,6 +101,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::Hold(is_held) => Stored::Hold { is_held },
                 Arrival::Refuse(Key(stream)) => Stored::Refuse { stream },
                 Arrival::Call => Stored::Call,
+                Arrival::Alarm(request) => Stored::AlarmCall(request),
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
                 Arrival::Inherit { call, carried } => {
                     Stored::Inherit { call: call.store(), carried }
@@ -103,6 +118,13 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::Egress(rules) => Stored::Rules(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
+            Self::OwnAnswer { socket, bytes } => {
+                Stored::OwnAnswer { socket: socket.store(), bytes }
+            }
+            Self::SetAlarm { id, due_ms, path, cron } => {
+                Stored::SetAlarm { id, due_ms, path, cron }
+            }
+            Self::RemoveAlarm { id } => Stored::RemoveAlarm { id },
             Self::Predecessor(bytes) => Stored::Predecessor(bytes),
             Self::Files { piece, more } => Stored::Files { piece, more },
         }
@@ -137,6 +159,14 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Hold { is_held } => Arrival::Hold(is_held),
             Stored::Refuse { stream } => Arrival::Refuse(Key(stream)),
             Stored::Call => Arrival::Call,
+            Stored::AlarmCall(request) => Arrival::Alarm(request),
+            Stored::OwnAnswer { socket, bytes } => {
+                return Ok(Self::OwnAnswer { socket: Convert::load(socket)?, bytes });
+            }
+            Stored::SetAlarm { id, due_ms, path, cron } => {
+                return Ok(Self::SetAlarm { id, due_ms, path, cron });
+            }
+            Stored::RemoveAlarm { id } => return Ok(Self::RemoveAlarm { id }),
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),

@@ -19,6 +19,7 @@ use crate::host::{RestingConsole, RestingStreams};
 pub struct Sleeper {
     uptime: Duration,
     timer: Option<Duration>,
+    alarm: Option<Duration>,
     streams: RestingStreams,
     movable_answers: Vec<Boot>,
     console: RestingConsole,
@@ -33,6 +34,7 @@ impl Sleeper {
         Ok(Some(Self {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
+            alarm: host.next_alarm().map(|(_, alarm)| Duration::from_millis(alarm.due_ms)),
             movable_answers: host.net.movable_answers().map(|(anchor, _)| anchor).collect(),
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
@@ -44,7 +46,12 @@ impl Sleeper {
         self.uptime
     }
 
-    /// When its next timer is due.
+    /// When its next alarm is due, as a time since 1970.
+    pub fn alarm(&self) -> Option<Duration> {
+        self.alarm
+    }
+
+    /// When its next timer is due, or its next alarm if no time is lost in an outage.
     pub fn timer(&self) -> Option<Duration> {
         self.timer
     }

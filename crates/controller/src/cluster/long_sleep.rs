@@ -67,7 +67,7 @@ impl Cluster {
             return self.reassign(id, None);
         }
         self.settings.save_clock(self.now, &mut self.unsaved);
-        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now));
+        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now);
         self.fleet.change(id, |program| program.begin_long_sleep(long_sleep));
         self.review_standbys(id);
     }

@@ -6,17 +6,25 @@ use driftwood_protocol::control::millis;
 use driftwood_protocol::long_sleep::Resting;
 use serde::{Deserialize, Serialize};
 
+/// Time enough to wake 100,000 programs.
+const ALARM_LEAD_MS_MAX: u64 = 120_000;
+
 /// Times are by the [cluster's clock](super::Settings::clock_ms), which never gains on real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LongSleep {
     pub resting: Resting,
     /// No earlier than the moment at which its executor read `resting.uptime_ns`.
     pub since_ms: u64,
+    /// When to wake it for its next alarm, in milliseconds since 1970.
+    pub alarm_wake_ms: Option<u64>,
 }
 
 impl LongSleep {
-    pub fn new(resting: Resting, clock: Duration) -> Self {
-        Self { resting, since_ms: millis(clock).saturating_add(1) }
+    /// Many alarms are set for the same round time, so their programs get an executor ahead of it.
+    pub fn new(resting: Resting, clock: Duration, wall: Duration) -> Self {
+        let lead_ms = |at_ms: u64| (at_ms.saturating_sub(millis(wall)) / 16).min(ALARM_LEAD_MS_MAX);
+        let alarm_wake_ms = resting.alarm_ms.map(|at_ms| at_ms - lead_ms(at_ms));
+        Self { resting, since_ms: millis(clock).saturating_add(1), alarm_wake_ms }
     }
 
     /// When its next timer is due.

@@ -52,9 +52,10 @@ impl Asleep {
         }
     }
 
-    /// When its next timer is due.
-    pub fn deadline(&self) -> Option<Duration> {
-        self.sleeper.timer().map(|timer| self.shift.reverse(timer))
+    /// When its next timer or alarm is due, if our uptime was zero at `booted_at` by the wall clock.
+    pub fn deadline(&self, booted_at: Duration) -> Option<Duration> {
+        let alarm = self.sleeper.alarm().map(|at| at.saturating_sub(booted_at));
+        self.sleeper.timer().map(|timer| self.shift.reverse(timer)).into_iter().chain(alarm).min()
     }
 
     pub fn want(&mut self, anchor: Boot) {

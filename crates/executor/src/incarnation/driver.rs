@@ -189,6 +189,7 @@ impl Driver {
             self.set_alarm(now);
             let input = poll_fn(|cx| self.poll_input(cx)).await;
             now = self.ports.clock.uptime();
+            self.incarnation.set_wall(now, self.ports.platform.wall());
             input.into_iter().for_each(|input| self.incarnation.handle(now, input));
         }
         self.act();

@@ -4,6 +4,7 @@
 //! a clock, a socket or a file, so nothing in here, or in an adapter over it, can make two runs of
 //! the same records differ. It knows nothing of any WASI version either.
 
+mod alarms;
 mod clock;
 mod console;
 mod entropy;
@@ -22,6 +23,8 @@ use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::alarms::Alarm;
+use self::alarms::Alarms;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;
@@ -57,6 +60,7 @@ pub(crate) struct Host {
     pub fs: FileSystem,
     pub net: Net,
     pub grants: Grants,
+    pub alarms: Alarms,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
     exit_code: Option<i32>,
@@ -77,6 +81,7 @@ impl Host {
             fs,
             net,
             grants: Grants::default(),
+            alarms: Alarms::default(),
             wait,
             memory_limit: MemoryLimit::default(),
             exit_code: None,
@@ -123,6 +128,12 @@ impl Host {
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
             Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
+            Record::OwnAnswer { socket, bytes } => self.net.answer_own_request(socket, bytes)?,
+            Record::SetAlarm { id, due_ms, path, cron } => {
+                self.alarms
+                    .set(id, Alarm { due_ms, path: path.into(), cron: cron.map(Into::into) });
+            }
+            Record::RemoveAlarm { id } => self.alarms.remove(id),
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
@@ -254,5 +265,5 @@ impl Host {
 }
 
 convert!(struct Host as stored::Host {
-    clock, entropy, console, fs, net, grants, wait, memory_limit, exit_code, digest,
+    clock, entropy, console, fs, net, grants, alarms, wait, memory_limit, exit_code, digest,
 } without { spec, interface });

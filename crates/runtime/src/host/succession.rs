@@ -1,16 +1,17 @@
 //! How the host changes when its program gets new egress rules or new code, or becomes a fork.
 
-use driftwood_protocol::{EgressRule, Offset, Spec};
+use driftwood_protocol::{EgressRule, Offset, Spec, Target};
 use serde::de::DeserializeOwned;
 
 use super::{Host, InvalidArrival};
 use crate::format::{self, Convert, Malformed, stored};
 
 impl Host {
-    /// The record that gives the guest its spec's egress rules, unless it has them.
+    /// The record that gives the guest its spec's egress rules and its own host, unless it has them.
     pub fn new_egress(&self) -> Option<Vec<u8>> {
-        let encode = || format::encode::<Vec<stored::EgressRule>>(&self.spec.egress.store());
-        (self.grants.rules != self.spec.egress).then(encode)
+        let rules = [&self.spec.egress[..], &[EgressRule::new(Target::own_host())]].concat();
+        let encode = || format::encode::<Vec<stored::EgressRule>>(&rules.store());
+        (self.grants.rules != rules).then(encode)
     }
 
     pub(super) fn grant<Stored: DeserializeOwned>(
@@ -43,9 +44,9 @@ impl Host {
         Ok(())
     }
 
-    /// Becomes the host of `child`, which has none of this program's connections or effects.
+    /// Becomes the host of `child`, which has none of this program's connections, effects or alarms.
     pub fn fork(&mut self, child: &Spec) {
-        self.spec = child.clone();
+        (self.spec, self.alarms) = (child.clone(), Default::default());
         self.net.fork(&child.uid);
     }
 }

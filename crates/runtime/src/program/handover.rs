@@ -32,6 +32,7 @@ pub(super) struct Legacy {
     pub state: Bytes,
     pub streams: Vec<Carried>,
     pub parents_calls: Bytes,
+    pub alarms: Bytes,
     pub predecessor: Bytes,
 }
 
@@ -176,10 +177,9 @@ impl Handover {
         }
         let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
         let parents_calls = host.net.streams.carry_parents_calls().into();
-        Ok(Some(
-            format::encode(&Legacy { state: state.into(), streams, parents_calls, predecessor })
-                .into(),
-        ))
+        let (state, alarms) = (state.into(), recorder.carry_alarms().into());
+        let legacy = Legacy { state, streams, parents_calls, alarms, predecessor };
+        Ok(Some(format::encode(&legacy).into()))
     }
 
     fn ask_later(

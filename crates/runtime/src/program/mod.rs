@@ -314,7 +314,7 @@ fn owner(code: &Code, spec: &Spec) -> Owner {
 /// How a slice ends when the guest has nothing to do.
 fn idle(recorder: &Recorder) -> Step {
     match recorder.state.host.exit_code() {
-        _ if !recorder.inbox.is_empty() => Step::Yielded,
+        _ if !recorder.inbox.is_empty() || recorder.has_own_work() => Step::Yielded,
         Some(code) => Step::Exited(code),
         None => Step::Blocked { until: recorder.wake_at() },
     }

@@ -28,10 +28,22 @@ pub struct Takeover {
 }
 
 impl Takeover {
+    /// Call it before new code first runs. That fires no alarm until it goes live again.
+    pub fn prepare(program: &mut Program) {
+        program.recorder.lock().await_old_alarms();
+    }
+
+    /// Whether new code has asked its own host something that only the old code's alarms can answer.
+    pub fn is_awaited_by(program: &Program) -> bool {
+        let recorder = program.recorder.lock();
+        recorder.awaits_old_alarms() && recorder.state.host.net.own_request().is_some()
+    }
+
     /// Begins by sending the guest the state.
     pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
-        let Legacy { state, streams, parents_calls, predecessor } =
+        let Legacy { state, streams, parents_calls, alarms, predecessor } =
             format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
+        program.recorder.lock().inherit_alarms(&alarms).map_err(|_| UNUSABLE)?;
         admit(
             &mut program.recorder.lock(),
             Record::Network(Arrival::ParentsCalls(&parents_calls)),
@@ -54,7 +66,7 @@ impl Takeover {
     pub fn advance(&mut self, program: &mut Program) -> Result<(), String> {
         let recorder = &mut *program.recorder.lock();
         self.put_state(recorder)?;
-        if self.put.is_some() {
+        if self.put.is_some() || recorder.is_inheriting_alarms() {
             return Ok(());
         }
         self.read_handshakes(recorder)?;

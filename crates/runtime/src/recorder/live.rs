@@ -18,7 +18,7 @@ use crate::{Input, World};
 const STALE_NS: u64 = 100_000;
 
 /// A smaller difference between the two real clocks is taken for noise.
-const WALL_JUMP_NS: u64 = 1_000_000;
+pub(super) const WALL_JUMP_NS: u64 = 1_000_000;
 
 impl Recorder {
     pub fn is_live(&self) -> bool {
@@ -48,6 +48,7 @@ impl Recorder {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
+            trial: None,
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
@@ -121,6 +122,7 @@ impl Recorder {
                 self.admit_own(Record::Network(reset));
             }
         }
+        self.serve_own_host();
         // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
         // guest could read a time from before these inputs, and set a timer that fires early.
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
@@ -172,14 +174,21 @@ impl Recorder {
         // The clock catches up in whole microseconds.
         let parked = host.net.streams.parked_deadline(host.clock.now());
         let absent = host.net.streams.absence_deadline(host.clock.now());
-        (host.wait.deadline().into_iter().chain(parked).chain(absent).min())
-            .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
+        (host
+            .wait
+            .deadline()
+            .into_iter()
+            .chain(parked)
+            .chain(absent)
+            .chain(self.alarm_deadline())
+            .min())
+        .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
     }
 
     /// Whether the guest, as the journal has it, will do nothing until new input or a timer.
     pub fn idle(&self) -> Option<Idle> {
         let host = &self.state.host;
-        let is_idle = !host.is_runnable() && host.exit_code().is_none();
+        let is_idle = !host.is_runnable() && host.exit_code().is_none() && !self.has_own_work();
         is_idle.then(|| Idle { timer_ns: self.wake_at().map(nanos) })
     }
 

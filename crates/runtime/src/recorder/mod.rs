@@ -6,6 +6,7 @@
 //! anything to reach the host; in replay the same records reach it after the same calls.
 
 mod live;
+mod own_host;
 mod replay;
 
 use std::collections::VecDeque;
@@ -127,6 +128,7 @@ struct Live {
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
+    trial: Option<own_host::Trial>,
 }
 
 impl Recorder {

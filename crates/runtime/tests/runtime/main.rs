@@ -1,5 +1,6 @@
 //! The runtime, driven from outside as an executor drives it.
 
+mod alarms;
 mod clocks;
 mod components;
 mod effects;

@@ -54,7 +54,8 @@ impl Trial {
             Step::Yielded => {}
             Step::Blocked { until } => {
                 self.resting = Some(Activity::Blocked { until });
-                if !self.is_listening && program.take_demands().users {
+                let is_ready = program.take_demands().users || Takeover::is_awaited_by(program);
+                if is_ready && !self.is_listening {
                     self.is_listening = true;
                     outbox.events.push_back(Event::Listening);
                 }

@@ -28,6 +28,7 @@ pub struct Links {
     has_old_spans: bool,
     is_waking: bool,
     wake_at: Option<Duration>,
+    alarm_wake_ms: Option<u64>,
 }
 
 impl Links {
@@ -52,6 +53,7 @@ impl Links {
             is_unassigned: program.needs_owner_at.is_some(),
             is_waking: program.is_waking(),
             wake_at: program.long_sleep().and_then(|it| it.wake_at()),
+            alarm_wake_ms: program.long_sleep().and_then(|it| it.alarm_wake_ms),
         }
     }
 }
@@ -131,6 +133,7 @@ pub struct Indexes {
     /// All programs' holders, added up.
     pub holdings: usize,
     pub timers: BTreeSet<(Duration, ProgramId)>,
+    pub alarms: BTreeSet<(Duration, ProgramId)>,
     /// Long sleepers that have been changed. It may name others too.
     pub to_pack: BTreeSet<ProgramId>,
     pub zone_loads: BTreeMap<Option<String>, usize>,
@@ -197,10 +200,13 @@ impl Indexes {
         if let Some(short) = self.short_of_standbys.get_mut(holders) {
             edit.mark(short, links.lacks_standby);
         }
-        match (edit, links.wake_at) {
-            (Edit::Add(id), Some(at)) => _ = self.timers.insert((at, id)),
-            (Edit::Remove(id), Some(at)) => _ = self.timers.remove(&(at, id)),
-            (_, None) => {}
+        let alarm = links.alarm_wake_ms.map(Duration::from_millis);
+        for (queue, at) in [(&mut self.timers, links.wake_at), (&mut self.alarms, alarm)] {
+            match (edit, at) {
+                (Edit::Add(id), Some(at)) => _ = queue.insert((at, id)),
+                (Edit::Remove(id), Some(at)) => _ = queue.remove(&(at, id)),
+                (_, None) => {}
+            }
         }
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
             edit.count(&mut self.zone_loads, &owner.site.zone);

@@ -199,6 +199,11 @@ impl Fleet {
         self.indexes.timers.iter()
     }
 
+    /// The same for their alarms, by the wall clock.
+    pub fn alarms(&self) -> impl Iterator<Item = &(Duration, ProgramId)> {
+        self.indexes.alarms.iter()
+    }
+
     /// Packs the long sleepers whose changes have been saved.
     pub fn pack(&mut self) {
         self.packed.forget_decoded();

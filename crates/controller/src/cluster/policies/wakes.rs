@@ -1,4 +1,4 @@
-//! Long sleepers that need an executor: first those whose peers wait, and then those whose timers are due.
+//! Long sleepers that need an executor: first those whose peers wait, and then those whose timers or alarms are due.
 //!
 //! Nothing here is saved. Anchors ask again, and timers are in the records.
 
@@ -58,7 +58,11 @@ impl Wakes {
     ) -> Option<(&'a Program, Duration)> {
         let asked = self.queue.iter().map(|&(since, id)| (id, now.saturating_sub(since)));
         let due = fleet.timers().map_while(|&(at, id)| Some((id, clock.checked_sub(at)?)));
-        asked.chain(due).find_map(|(id, waited)| Some((fleet.long_sleeper(id)?, waited)))
+        let alarms = fleet.alarms().map_while(|&(at, id)| Some((id, now.checked_sub(at)?)));
+        asked
+            .chain(due)
+            .chain(alarms)
+            .find_map(|(id, waited)| Some((fleet.long_sleeper(id)?, waited)))
     }
 
     /// Drops from the front of the queue those that have been woken or stopped.

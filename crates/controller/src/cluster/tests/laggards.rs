@@ -37,7 +37,8 @@ fn put_away(world: &mut World, name: &str, rng: &mut StdRng) -> Option<()> {
     let incarnation = world.incarnation(name);
     world.checkpoint(name, &[world.now.as_secs()]);
     let timer_ns = rng.random_bool(0.3).then(|| rng.random_range(0..5_000_000_000));
-    let resting = Resting { chunks: 1, uptime_ns: 0, timer_ns, console_end: Offset(1) };
+    let resting =
+        Resting { chunks: 1, uptime_ns: 0, timer_ns, alarm_ms: None, console_end: Offset(1) };
     let report = world.node(&owner).conclude(incarnation, Status::PutAway(at, resting)).pop()?;
     world.report(&owner, report);
     Some(())

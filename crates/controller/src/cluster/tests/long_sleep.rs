@@ -10,8 +10,13 @@ use crate::cluster::{Answer, Command, Input, Job, Layers};
 use crate::view::{Drain, Fork, ProgramState, RefusalKind, Upgrade};
 
 const SECOND_NS: u64 = 1_000_000_000;
-const RESTING: Resting =
-    Resting { chunks: 1, uptime_ns: 100 * SECOND_NS, timer_ns: None, console_end: Offset(2) };
+const RESTING: Resting = Resting {
+    chunks: 1,
+    uptime_ns: 100 * SECOND_NS,
+    timer_ns: None,
+    alarm_ms: None,
+    console_end: Offset(2),
+};
 
 impl World {
     fn fall_asleep(&mut self, name: &str) {
@@ -127,6 +132,24 @@ fn a_timer_wakes_it_on_time_and_its_clock_gains_nothing_from_a_leader_whose_date
     assert_eq!(world.state("p0"), ProgramState::Running);
     let slept_until_ns = world.inspect("p0").history.latest.slept_until_ns.unwrap();
     assert!((160 * SECOND_NS..161 * SECOND_NS).contains(&slept_until_ns));
+}
+
+#[test]
+fn an_alarm_wakes_it_ahead_of_time_or_else_as_soon_as_an_outage_ends() {
+    let mut world = World::with_programs(2, 2, 2);
+    for (name, after_s) in [("p0", 160), ("p1", 50_000)] {
+        world.fall_asleep(name);
+        let alarm_ms = Some(driftwood_protocol::control::millis(world.now + secs(after_s)));
+        world.conclude_sleep(name, Resting { alarm_ms, ..RESTING });
+    }
+    world.pass(secs(149));
+    assert!(world.is_away("p0"));
+    world.pass(secs(2));
+    assert!(!world.is_away("p0") && world.is_away("p1"));
+    world.now += secs(86_400);
+    world.elect();
+    world.pass(secs(1));
+    assert!(!world.is_away("p1"));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::control::millis;
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::long_sleep::{Resting, STEP_HOLDS_FOR};
 use driftwood_protocol::stop_point::StopPoint;
@@ -19,7 +20,7 @@ impl Incarnation {
     /// Call it as the program falls asleep.
     pub(super) fn tell_if_idle(&mut self) {
         if let Some(asleep) = self.idle() {
-            self.tell(News::Idle(self.id, asleep.deadline()));
+            self.tell(News::Idle(self.id, asleep.deadline(self.booted_at)));
         }
     }
 
@@ -55,6 +56,7 @@ impl Incarnation {
                     chunks,
                     uptime_ns: nanos(asleep.shift.apply(now)),
                     timer_ns: asleep.sleeper.timer().map(nanos),
+                    alarm_ms: asleep.sleeper.alarm().map(millis),
                     console_end: asleep.sleeper.console(Offset(u64::MAX)).0,
                 };
                 self.begin_end(now, End::PutAway(resting));

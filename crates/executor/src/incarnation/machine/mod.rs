@@ -115,6 +115,8 @@ pub struct Incarnation {
     first_seen: BTreeMap<Boot, Vec<Seen>>,
     format_level: FormatLevel,
     around: Conditions,
+    /// What the wall clock read at an uptime of zero, as it is set now.
+    booted_at: Duration,
     /// Its own, as it was assigned.
     span: Span,
     /// There is one from the first restore on.
@@ -157,6 +159,7 @@ impl Incarnation {
             first_seen: BTreeMap::new(),
             format_level: level,
             around: Conditions::default(),
+            booted_at: Duration::ZERO,
             span,
             checkpointer: None,
             lost_layer: None,
@@ -198,6 +201,11 @@ impl Incarnation {
         (self.around.standing, self.around.memory) = (standing, memory);
     }
 
+    /// Says what the wall clock reads, for a sleeper's alarm.
+    pub fn set_wall(&mut self, now: Duration, wall: Duration) {
+        self.booted_at = wall.saturating_sub(now);
+    }
+
     /// When to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> Option<Duration> {
         match &self.state {
@@ -218,7 +226,7 @@ impl Incarnation {
                     .checkpointer
                     .as_ref()
                     .and_then(|it| it.deadline(&self.around, Guest::Asleep));
-                asleep.deadline().into_iter().chain(store_at).min()
+                asleep.deadline(self.booted_at).into_iter().chain(store_at).min()
             }
             State::Ending(_, Step::ReadingConsole { until }) => *until,
             State::Restoring(_) | State::Ending(..) | State::Ended => None,
@@ -230,7 +238,9 @@ impl Incarnation {
         let live = match &mut self.state {
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),
-            State::Asleep(asleep) if asleep.deadline().is_some_and(|at| at <= now) => {
+            State::Asleep(asleep)
+                if asleep.deadline(self.booted_at).is_some_and(|at| at <= now) =>
+            {
                 return self.wake();
             }
             State::Asleep(_) => {

@@ -172,7 +172,7 @@ impl Incarnation {
         }
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
         let is_needed = self.is_needed(&asleep)
-            || asleep.deadline().is_some_and(|at| at <= now)
+            || asleep.deadline(self.booted_at).is_some_and(|at| at <= now)
             || self.checkpointer.as_ref().is_some_and(|it| it.needs_worker())
             || self.upgrade.is_some();
         self.arrive();

@@ -13,6 +13,7 @@ pub(crate) enum Answer {
     Local(Bytes),
     Broken,
     Resumable(ResumableAnswer),
+    Asked(Bytes),
 }
 
 impl From<v1::Answer> for Answer {

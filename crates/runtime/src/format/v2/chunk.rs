@@ -108,4 +108,19 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         request: &'a [u8],
     },
+    OwnAnswer {
+        socket: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    SetAlarm {
+        id: &'a str,
+        due_ms: u64,
+        path: &'a str,
+        cron: Option<&'a str>,
+    },
+    RemoveAlarm {
+        id: &'a str,
+    },
+    AlarmCall(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -107,6 +107,7 @@ pub(crate) enum Place {
     Local,
     Parked,
     Absent,
+    Alarm,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,12 +4,13 @@ mod dialogue;
 mod gathering;
 mod http;
 mod keys;
+mod own_requests;
 mod repeats;
 mod request;
 mod stream;
 mod streams;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
@@ -37,6 +38,7 @@ pub(crate) struct SocketId(u64);
 pub(crate) struct Net {
     pub streams: Streams,
     sockets: BTreeMap<SocketId, Socket>,
+    to_own_host: BTreeSet<SocketId>,
     last_socket: SocketId,
     keys: EffectKeys,
 }
@@ -48,8 +50,8 @@ enum Socket {
 
 impl Net {
     pub(super) fn new(uid: &str, interface: FormatLevel) -> Self {
-        let (streams, sockets, last_socket) = Default::default();
-        Self { streams, sockets, last_socket, keys: EffectKeys::new(uid, interface) }
+        let (streams, sockets, to_own_host, last_socket) = Default::default();
+        Self { streams, sockets, to_own_host, last_socket, keys: EffectKeys::new(uid, interface) }
     }
 
     pub(super) fn set_interface(&mut self, interface: FormatLevel) {
@@ -66,11 +68,13 @@ impl Net {
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
-        self.insert(|streams| match rule.to.scheme.carries_effects() {
+        let socket = self.insert(|streams| match rule.to.scheme.carries_effects() {
             true => Ok(Socket::Http(Box::new(Connection::new(rule.clone())))),
             false if streams.is_full() => Err(Error::TooManyOpen),
             false => Ok(Socket::Stream(streams.open(Opening::Raw(rule.clone()), None))),
-        })
+        })?;
+        self.to_own_host.extend(rule.to.is_own_host().then_some(socket));
+        Ok(socket)
     }
 
     pub(super) fn accept(&mut self) -> Result<SocketId, Error> {
@@ -160,6 +164,7 @@ impl Net {
     }
 
     pub fn close(&mut self, socket: SocketId) {
+        self.to_own_host.remove(&socket);
         match self.sockets.remove(&socket) {
             Some(Socket::Stream(key)) => self.streams.close(key),
             Some(Socket::Http(mut connection)) => {
@@ -323,10 +328,13 @@ impl Net {
 
 convert!(struct SocketId(u64));
 convert!(enum Socket as stored::Socket { Stream(key), Http(connection) });
-convert!(struct Net as stored::Net { streams, sockets, last_socket, keys } then Self::checked);
+convert!(struct Net as stored::Net { streams, sockets, last_socket, keys } without {
+    to_own_host
+} then Self::checked);
 
 impl Net {
-    fn checked(self) -> Result<Self, Malformed> {
+    fn checked(mut self) -> Result<Self, Malformed> {
+        self.find_own_connections();
         self.streams.check_holders(self.sockets.values().filter_map(|socket| match socket {
             Socket::Stream(key) => Some(*key),
             Socket::Http(connection) => connection.stream(),

@@ -48,6 +48,8 @@ pub(super) enum Place {
     Parked,
     /// A user who can resume has lost its socket or its anchor. The guest sees only a pause.
     Absent,
+    /// It brings an alarm's request. Nobody reads the answer.
+    Alarm,
 }
 
 impl Stream {
@@ -65,7 +67,8 @@ impl Stream {
             | Place::At(_)
             | Place::Local
             | Place::Parked
-            | Place::Absent => self.receiver.ending(),
+            | Place::Absent
+            | Place::Alarm => self.receiver.ending(),
         }
     }
 
@@ -73,7 +76,11 @@ impl Stream {
     pub fn anchor(&self) -> Option<Boot> {
         match self.place {
             Place::At(StreamId { anchor, .. }) | Place::Dead { anchor, .. } => Some(anchor),
-            Place::Unrouted { .. } | Place::Local | Place::Parked | Place::Absent => None,
+            Place::Unrouted { .. }
+            | Place::Local
+            | Place::Parked
+            | Place::Absent
+            | Place::Alarm => None,
         }
     }
 
@@ -132,7 +139,7 @@ impl Stream {
         let sender = &self.sender;
         let pending =
             if sender.is_open() { sender.kept_bytes() > 0 } else { !sender.is_finished() };
-        pending && !matches!(self.place, Place::Dead { .. } | Place::Parked)
+        pending && !matches!(self.place, Place::Dead { .. } | Place::Parked | Place::Alarm)
     }
 
     /// Whether the guest may be holding output that there was no room for. A guest writes again only
@@ -180,5 +187,5 @@ convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
 } without { announced });
 convert!(enum Place as stored::Place {
-    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent,
+    Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent, Alarm,
 });

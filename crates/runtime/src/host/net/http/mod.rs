@@ -59,6 +59,8 @@ enum Answer {
     /// The last one broke off.
     Broken,
     Resumable(Resumable),
+    /// The program's own host has yet to answer this request.
+    Asked(Bytes),
 }
 
 struct Effect {
@@ -101,7 +103,16 @@ impl Connection {
     /// The size of the requests that it holds.
     pub fn held_bytes(&self) -> usize {
         let in_flight = self.unanswered_effect().map_or(0, |it| it.request.bytes.len());
-        self.splitter.buffered_bytes() + self.waiting_bytes + in_flight
+        let asked = self.own_request().map_or(0, Bytes::len);
+        self.splitter.buffered_bytes() + self.waiting_bytes + in_flight + asked
+    }
+
+    pub fn own_request(&self) -> Option<&Bytes> {
+        if let Answer::Asked(request) = &self.answer { Some(request) } else { None }
+    }
+
+    pub fn answer_own_request(&mut self, answer: &[u8]) {
+        self.answer = Answer::Local(Bytes::copy_from_slice(answer));
     }
 
     /// Takes all of `bytes`, unless the program has `room` for fewer, which ends the connection.
@@ -221,7 +232,7 @@ impl Connection {
     pub fn readable<'a>(&'a self, streams: &'a Streams) -> Result<&'a [u8], Error> {
         match &self.answer {
             Answer::Idle if self.closing => Ok(&[]),
-            Answer::Idle | Answer::Awaited(_) => Err(Error::WouldBlock),
+            Answer::Idle | Answer::Awaited(_) | Answer::Asked(_) => Err(Error::WouldBlock),
             Answer::Streaming(_) if !self.gathered.is_empty() => Ok(&self.gathered),
             Answer::Streaming(stream) => streams.get(*stream).readable(),
             Answer::Local(bytes) => Ok(bytes),
@@ -252,7 +263,7 @@ impl Connection {
             Answer::Streaming(stream) => streams.touch(*stream).receiver.consume(count),
             Answer::Local(bytes) => bytes.advance(count),
             Answer::Resumable(answer) => answer.consume(count),
-            Answer::Idle | Answer::Awaited(_) | Answer::Broken => {}
+            Answer::Idle | Answer::Awaited(_) | Answer::Asked(_) | Answer::Broken => {}
         }
         self.top_up(streams);
     }
@@ -286,7 +297,7 @@ impl Connection {
                 }
                 answer.abandon(&self.rule, keys.interface, streams);
             }
-            Answer::Idle | Answer::Local(_) | Answer::Broken => {}
+            Answer::Idle | Answer::Local(_) | Answer::Asked(_) | Answer::Broken => {}
         }
         self.settle(fate, keys);
         self.drop_unsent();
@@ -388,7 +399,7 @@ impl Connection {
                     let whole = streams.get(stream).ending() == Some(Ending::Clean);
                     self.finish(stream, whole, streams, keys)
                 }
-                Answer::Local(_) | Answer::Broken => Answer::Idle,
+                Answer::Local(_) | Answer::Asked(_) | Answer::Broken => Answer::Idle,
                 Answer::Idle => match self.next_answer(streams, keys) {
                     Some(answer) => answer,
                     None => return,
@@ -451,7 +462,7 @@ impl Connection {
                 !is_read || stream.ending().is_none()
             }
             Answer::Local(bytes) => !bytes.is_empty(),
-            Answer::Broken => true,
+            Answer::Asked(_) | Answer::Broken => true,
             Answer::Resumable(answer) => answer.next(streams).is_none(),
         }
     }
@@ -482,6 +493,9 @@ impl Connection {
             return self.refusal.take().or(proceed).map(Answer::Local);
         };
         self.waiting_bytes -= request.bytes.len() + REQUEST_OVERHEAD_BYTES;
+        if self.rule.to.is_own_host() {
+            return Some(Answer::Asked(request.bytes));
+        }
         self.sdk_try = Try::of(&request.bytes, &self.rule, keys.interface);
         match self.sdk_try.as_mut().and_then(|it| keys.repeats.take_earlier(it)) {
             None | Some(Fate::Declined) => {}
@@ -623,6 +637,7 @@ convert!(struct Connection as stored::HttpConnection {
 } without { waiting_bytes } then Self::recounted);
 convert!(enum Answer as stored::Answer {
     Idle, Awaited(effect), Streaming(stream), Local(bytes), Broken, Resumable(answer),
+    Asked(request),
 });
 convert!(struct Effect as stored::Effect { request, key, stream, sends });
 
@@ -632,7 +647,7 @@ impl Connection {
         match self.answer {
             Answer::Awaited(Effect { stream, .. }) | Answer::Streaming(stream) => Some(stream),
             Answer::Resumable(ref answer) => Some(answer.effect.stream),
-            Answer::Idle | Answer::Local(_) | Answer::Broken => None,
+            Answer::Idle | Answer::Local(_) | Answer::Asked(_) | Answer::Broken => None,
         }
     }
 

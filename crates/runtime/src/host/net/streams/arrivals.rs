@@ -179,6 +179,7 @@ impl Streams {
                 self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
             }
             Arrival::Call => self.admit_call(),
+            Arrival::Alarm(request) => self.admit_alarm(request)?,
             Arrival::HangUp(key) => self.hang_up(key)?,
             Arrival::Inherit { call, carried } => self.inherit(call, carried)?,
         }

@@ -4,6 +4,7 @@
 //! been sent on the current links is tracked separately, is not saved, and may differ from run to
 //! run.
 
+mod alarm_calls;
 mod arrivals;
 mod handover;
 mod holding;
@@ -70,6 +71,8 @@ pub(crate) enum Arrival<'a> {
     Refuse(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.
     Call,
+    /// An alarm's whole request, on a connection of its own.
+    Alarm(&'a [u8]),
     /// The host is done with its call.
     HangUp(Key),
     /// One of the old code's streams, encoded. It takes the place of the call that repeated its
@@ -177,6 +180,9 @@ impl Streams {
 
     pub(super) fn write(&mut self, key: Key, bytes: &[u8]) {
         let stream = self.touch(key);
+        if matches!(stream.place, Place::Alarm) {
+            return;
+        }
         let (is_local, is_first) = (stream.is_local(), stream.sender.kept_bytes() == 0);
         stream.sender.write(bytes);
         if let Some(dialogue) = &mut stream.dialogue {

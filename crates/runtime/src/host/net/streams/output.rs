@@ -39,7 +39,9 @@ impl Streams {
             true => Summary { is_held: true, request: stream.request_line(), ..stream.summary() },
             false => stream.summary(),
         };
-        self.all.values().filter(|stream| !stream.is_local()).map(summary).collect()
+        let with_peers =
+            self.all.values().filter(|it| !matches!(it.place, Place::Local | Place::Alarm));
+        with_peers.map(summary).collect()
     }
 
     /// The next anchor, in order, that holds a stream.

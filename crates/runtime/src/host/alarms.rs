@@ -1,0 +1,76 @@
+//! A program's alarms. Only records change them, so no replay depends on how a date or a cron
+//! pattern is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::Host;
+use crate::format::{Malformed, convert, stored};
+
+#[derive(Clone)]
+pub(crate) struct Alarm {
+    /// Milliseconds since 1970.
+    pub due_ms: u64,
+    pub path: String,
+    /// When it is due again after that.
+    pub cron: Option<String>,
+}
+
+impl Alarm {
+    /// What it counts for against the limit on all of a program's alarms.
+    pub fn bytes(&self, id: &str) -> usize {
+        32 + id.len() + self.path.len() + self.cron.as_ref().map_or(0, String::len)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Alarms {
+    all: BTreeMap<String, Alarm>,
+    by_time: BTreeSet<(u64, String)>,
+    bytes: usize,
+}
+
+impl Alarms {
+    pub fn get(&self, id: &str) -> Option<&Alarm> {
+        self.all.get(id)
+    }
+
+    /// In the order of their ids. No id is empty.
+    pub fn after(&self, id: &str) -> impl Iterator<Item = (&String, &Alarm)> {
+        self.all.range::<str, _>((Excluded(id), Unbounded))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn set(&mut self, id: &str, alarm: Alarm) {
+        self.remove(id);
+        self.bytes += alarm.bytes(id);
+        self.by_time.insert((alarm.due_ms, id.to_owned()));
+        self.all.insert(id.to_owned(), alarm);
+    }
+
+    pub(super) fn remove(&mut self, id: &str) {
+        if let Some((id, alarm)) = self.all.remove_entry(id) {
+            self.bytes -= alarm.bytes(&id);
+            self.by_time.remove(&(alarm.due_ms, id));
+        }
+    }
+
+    fn indexed(mut self) -> Result<Self, Malformed> {
+        std::mem::take(&mut self.all).into_iter().for_each(|(id, alarm)| self.set(&id, alarm));
+        Ok(self)
+    }
+}
+
+impl Host {
+    /// The earliest alarm, unless the guest has no room for another's request.
+    pub fn next_alarm(&self) -> Option<(&String, &Alarm)> {
+        let (_, id) = self.alarms.by_time.first().filter(|_| self.net.streams.takes_alarm())?;
+        self.alarms.all.get_key_value(id)
+    }
+}
+
+convert!(struct Alarm as stored::Alarm { due_ms, path, cron });
+convert!(struct Alarms as stored::Alarms { all } without { by_time, bytes } then Self::indexed);

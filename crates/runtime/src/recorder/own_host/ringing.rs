@@ -1,0 +1,112 @@
+//! Firing alarms, and passing them from old code to new.
+//!
+//! An alarm's request and its removal are in one chunk, so every lineage has both or neither.
+
+use std::collections::VecDeque;
+
+use super::alarm_routes::next_time;
+use crate::format::{self, Convert, Malformed, stored};
+use crate::host::{Alarm, Arrival, Instant};
+use crate::record::Record;
+use crate::recorder::live::WALL_JUMP_NS;
+use crate::recorder::{Mode, Recorder, nanos};
+
+/// New code fires no alarm. Its requests wait until it has all of the old code's, so it finds them set.
+pub(in crate::recorder) enum Trial {
+    AwaitingAlarms,
+    /// With those that it has no record of yet.
+    Inheriting(VecDeque<(String, Alarm)>),
+}
+
+impl Recorder {
+    /// When to look at the next alarm. The guest's wall clock may be a little ahead of the real one.
+    pub(in crate::recorder) fn alarm_deadline(&self) -> Option<Instant> {
+        let (_, Alarm { due_ms, .. }) = self.next_alarm()?;
+        let wall_ns = due_ms.saturating_mul(1_000_000).saturating_add(WALL_JUMP_NS);
+        Some(self.state.host.clock.instant_of_wall(wall_ns))
+    }
+
+    pub(super) fn fire_alarms(&mut self) {
+        if self.next_alarm().is_none_or(|(_, alarm)| alarm.due_ms > self.wall_ms()) {
+            return;
+        }
+        self.refresh_clock(true);
+        let now_ms = self.wall_ms().min(self.state.host.clock.wall() / 1_000_000);
+        while let Some((id, alarm)) = self.next_alarm().filter(|(_, it)| it.due_ms <= now_ms)
+            && self.has_room()
+        {
+            let (id, alarm) = (&id.clone(), alarm.clone());
+            let request = format!(
+                "POST {} HTTP/1.1\r\nHost: localhost\r\nDriftwood-Alarm: {id}\r\n\
+                 Content-Length: 0\r\nConnection: close\r\n\r\n",
+                alarm.path
+            );
+            self.admit_own(Record::Network(Arrival::Alarm(request.as_bytes())));
+            match alarm.cron.as_ref().and_then(|cron| next_time(cron, now_ms).ok()) {
+                Some(due_ms) => self.set_alarm(id, &Alarm { due_ms, ..alarm }),
+                None => self.admit_own(Record::RemoveAlarm { id }),
+            }
+        }
+    }
+
+    /// Old code that is giving its state fires none, since that state would not know of it.
+    fn next_alarm(&self) -> Option<(&String, &Alarm)> {
+        let host = &self.state.host;
+        host.next_alarm()
+            .filter(|_| self.trial().is_none() && host.net.streams.open_calls().is_empty())
+    }
+
+    pub(super) fn set_alarm(&mut self, id: &str, Alarm { due_ms, path, cron }: &Alarm) {
+        self.admit_own(Record::SetAlarm { id, due_ms: *due_ms, path, cron: cron.as_deref() });
+    }
+
+    pub(super) fn wall_ms(&self) -> u64 {
+        let Mode::Live(live) = &self.mode else { unreachable!("a replay has no clock") };
+        nanos(live.world.wall()) / 1_000_000
+    }
+}
+
+/// Upgrades.
+impl Recorder {
+    pub fn carry_alarms(&self) -> Vec<u8> {
+        format::encode::<stored::Alarms>(&self.state.host.alarms.store())
+    }
+
+    pub fn await_old_alarms(&mut self) {
+        self.set_trial(Trial::AwaitingAlarms);
+    }
+
+    pub fn inherit_alarms(&mut self, carried: &[u8]) -> Result<(), Malformed> {
+        let stored::Alarms { all } = format::decode_whole(carried)?;
+        self.set_trial(Trial::Inheriting(Convert::load(Vec::from_iter(all))?));
+        Ok(())
+    }
+
+    pub fn awaits_old_alarms(&self) -> bool {
+        matches!(self.trial(), Some(Trial::AwaitingAlarms))
+    }
+
+    pub fn is_inheriting_alarms(&self) -> bool {
+        matches!(self.trial(), Some(Trial::Inheriting(rest)) if !rest.is_empty())
+    }
+
+    /// Afterwards none is left, or else the chunk is full.
+    pub(super) fn admit_old_alarms(&mut self) {
+        while self.has_room()
+            && let Mode::Live(live) = &mut self.mode
+            && let Some(Trial::Inheriting(rest)) = &mut live.trial
+            && let Some((id, alarm)) = rest.pop_front()
+        {
+            self.set_alarm(&id, &alarm);
+        }
+    }
+
+    fn trial(&self) -> Option<&Trial> {
+        if let Mode::Live(live) = &self.mode { live.trial.as_ref() } else { None }
+    }
+
+    fn set_trial(&mut self, trial: Trial) {
+        let Mode::Live(live) = &mut self.mode else { unreachable!("a trial is live") };
+        live.trial = Some(trial);
+    }
+}

@@ -1,0 +1,184 @@
+//! Alarms, and the host at which a program sets them. The rig's day begins at 2027-01-15T08:00:00Z.
+
+use std::time::Duration;
+
+use driftwood_runtime::{Handover, Step, Takeover, World};
+use serde_json::{Value, json};
+
+use crate::scripted::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const NINE: &str = r#"{"at": "2027-01-15T10:00:00+01:00", "path": "/wake?x=1"}"#;
+
+fn send(guest: &mut ScriptedGuest, line: &str, body: &str) -> u64 {
+    let fd = guest.connect("self.driftwood:80").unwrap();
+    let head = format!("{line} HTTP/1.1\r\nConnection: close\r\nContent-Length: {}", body.len());
+    for piece in format!("{head}\r\n\r\n{body}").as_bytes().chunks(800) {
+        guest.write(fd, str::from_utf8(piece).unwrap()).unwrap();
+    }
+    fd
+}
+
+/// The head and the body.
+fn receive(guest: &mut ScriptedGuest, fd: u64) -> (String, Value) {
+    let pieces = std::iter::from_fn(|| Some(guest.read(fd).unwrap()).filter(|it| !it.is_empty()));
+    let answer = String::from_iter(pieces);
+    guest.close(fd);
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    (head["HTTP/1.1 ".len()..].to_owned(), serde_json::from_str(body).unwrap_or_default())
+}
+
+fn ask(guest: &mut ScriptedGuest, line: &str, body: &str) -> (String, Value) {
+    let fd = send(guest, line, body);
+    receive(guest, fd)
+}
+
+fn set(guest: &mut ScriptedGuest, id: &str, setting: &str) {
+    let (head, body) = ask(guest, &format!("PUT /alarms/{id}"), setting);
+    assert!(head.starts_with("200"), "{body}");
+}
+
+/// Accepts every connection that waits, and returns each with its request.
+fn calls(guest: &mut ScriptedGuest) -> Vec<(u64, String)> {
+    let listener = guest.get("listen", &[], b"").unwrap();
+    guest.call("fd_fdstat_set_flags", &[listener, 4], b"").unwrap();
+    let calls = Vec::from_iter(std::iter::from_fn(|| {
+        let fd = guest.get("sock_accept", &[listener, 0], b"").ok()?;
+        Some((fd, guest.read(fd).unwrap()))
+    }));
+    guest.close(listener);
+    calls
+}
+
+/// The ids of the alarms that have fired.
+fn rings(guest: &mut ScriptedGuest) -> Vec<String> {
+    let ids = calls(guest).into_iter().map(|(fd, request)| {
+        guest.write(fd, "HTTP/1.1 500 \r\n\r\n").unwrap();
+        guest.close(fd);
+        request.lines().find_map(|it| it.strip_prefix("Driftwood-Alarm: ")).unwrap().to_owned()
+    });
+    ids.collect()
+}
+
+#[test]
+fn an_alarm_fires_once_and_not_early() {
+    under_every_disruption(|guest| {
+        ["a", "b", "c"].into_iter().for_each(|id| set(guest, id, NINE));
+        set(guest, "b", r#"{"at": "2027-01-15T11:00:00.0001Z", "path": "/"}"#);
+        assert!(ask(guest, "DELETE /alarms/c", "").0.starts_with("204"));
+        guest.world.advance(30 * MINUTE);
+        assert_eq!(calls(guest), []);
+        guest.world.advance(30 * MINUTE);
+        let [(fd, request)] = &calls(guest)[..] else { panic!("one is due") };
+        assert!(request.starts_with("POST /wake?x=1 HTTP/1.1\r\n"), "{request}");
+        assert!(request.contains("\r\nDriftwood-Alarm: a\r\n"), "{request}");
+        guest.close(*fd);
+        assert_eq!(calls(guest), []);
+        let left = json!([{"id": "b", "at": "2027-01-15T11:00:00.001Z", "path": "/"}]);
+        assert_eq!(ask(guest, "GET /alarms", "").1, left);
+    });
+}
+
+#[test]
+fn an_alarm_waits_for_a_clock_that_was_set_back() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "a", NINE);
+    guest.world.set_wall_back(MINUTE);
+    for fired in [0, 1] {
+        let Step::Blocked { until: Some(at) } = guest.run_until_idle() else { panic!("no timer") };
+        guest.world.advance(at - guest.world.uptime());
+        guest.run_until_idle();
+        assert_eq!(rings(guest).len(), fired);
+    }
+    assert_eq!(guest.world.wall().as_secs(), 1_800_003_600);
+    assert_eq!(guest.run_until_idle(), Step::Blocked { until: None });
+}
+
+#[test]
+fn the_times_that_a_schedule_missed_in_an_outage_fire_once() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "daily", r#"{"cron": "30 9 * * MON-FRI", "path": "/"}"#);
+    assert_eq!(guest.sleeper().unwrap().alarm(), Some(guest.world.wall() + 90 * MINUTE));
+    guest.crash(8 * 24 * 60 * MINUTE);
+    assert_eq!([rings(guest), rings(guest)], [vec!["daily"], vec![]]);
+    assert_eq!(ask(guest, "GET /alarms/daily", "").1["at"], "2027-01-25T09:30:00Z");
+}
+
+#[test]
+fn a_crowd_of_alarms_leaves_room_for_users_and_is_listed_in_pages() {
+    let guest = &mut ScriptedGuest::new();
+    let ids = Vec::from_iter((100..300).map(|id| id.to_string()));
+    ids.iter().for_each(|id| set(guest, id, &NINE.replace("x=1", &"x".repeat(700))));
+    let (head, first) = ask(guest, "GET /alarms", "");
+    let next = head.split(['<', '>']).nth(1).unwrap();
+    let pages = [first, ask(guest, &format!("GET {next}"), "").1];
+    let listed = pages.iter().flat_map(|it| it.as_array().unwrap()).map(|it| &it["id"]);
+    assert!(listed.eq(&ids));
+
+    guest.world.advance(61 * MINUTE);
+    assert_eq!(guest.run_until_idle(), Step::Blocked { until: None }, "it must not spin");
+    let user = guest.connect_user();
+    guest.peer(user).sender.write(b"Driftwood-Alarm: user");
+    let mut all = Vec::from_iter((0..5).flat_map(|_| rings(guest)));
+    assert_eq!(all.remove(64), "user");
+    assert_eq!(all, ids);
+}
+
+#[test]
+fn a_bad_setting_is_refused_with_its_cause_and_changes_nothing() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "a", NINE);
+    let before = ask(guest, "GET /alarms", "");
+    for (line, body, cause) in [
+        ("PUT /alarms/a", "", "not like"),
+        ("PUT /alarms/a", r#"{"path": "/"}"#, "either"),
+        ("PUT /alarms/a", r#"{"path": "/", "at": "", "cron": ""}"#, "either"),
+        ("PUT /alarms/a", r#"{"path": "/", "when": 1}"#, "unknown field `when`"),
+        ("PUT /alarms/a", r#"{"path": "/", "at": "2030-01-01T00:00:00"}"#, "a zone"),
+        ("PUT /alarms/a", r#"{"path": "/", "cron": "61 * * * *"}"#, "`cron` is not"),
+        ("PUT /alarms/a", r#"{"path": "/", "cron": "0 0 30 2 *"}"#, "no time"),
+        ("PUT /alarms/a", &NINE.replace("x=1", r"\r\nX: y"), "`path`"),
+        ("PUT /alarms/a", &" ".repeat(70_000), "64 KiB"),
+        ("PUT /alarms/", NINE, "id has"),
+        ("GET /alarms?id=a", "", "only parameter"),
+        ("POST /alarm", "", "has no `POST /alarm`"),
+    ] {
+        let (head, answer) = ask(guest, line, body);
+        let message = answer["error"]["message"].as_str().unwrap();
+        assert!(head.starts_with('4') && message.contains(cause), "{head} {message}");
+    }
+    assert_eq!(ask(guest, "GET /alarms", ""), before);
+}
+
+#[test]
+fn an_alarm_that_comes_due_in_an_upgrade_fires_in_whichever_code_goes_on() {
+    const HOURLY: &str = r#"{"cron": "@hourly", "path": "/"}"#;
+    const ACCEPTED: &str = "HTTP/1.1 200 OK\r\nDriftwood-State: 1\r\nContent-Length: 0\r\n\r\n";
+    let (old, new) = (&mut ScriptedGuest::new(), &mut ScriptedGuest::new());
+    let answer_only_call = |guest: &mut ScriptedGuest| {
+        let [(fd, _)] = calls(guest)[..] else { panic!("an alarm has fired") };
+        guest.write(fd, ACCEPTED).unwrap();
+        guest.close(fd);
+    };
+    set(old, "a", NINE);
+    set(old, "hourly", HOURLY);
+    Takeover::prepare(&mut new.program);
+    let early = send(new, "PUT /alarms/hourly", HOURLY);
+    assert!(Takeover::is_awaited_by(&new.program));
+
+    let mut handover = Handover::new(MINUTE);
+    handover.advance(&mut old.program, true, Duration::ZERO).unwrap();
+    [&old, &new].iter().for_each(|guest| guest.world.advance(61 * MINUTE));
+    answer_only_call(old);
+    let legacy = handover.advance(&mut old.program, true, Duration::ZERO).unwrap().unwrap();
+    let mut takeover = Takeover::begin(&mut new.program, &legacy).unwrap();
+    assert_eq!(receive(new, early).1["at"], "2027-01-15T09:00:00Z");
+    answer_only_call(new);
+    takeover.advance(&mut new.program).unwrap();
+    assert!(takeover.is_done() && calls(new).is_empty());
+
+    new.crash(Duration::ZERO);
+    assert_eq!(rings(new), ["a", "hourly"]);
+    handover.call_off(&mut old.program);
+    assert_eq!(rings(old), ["a", "hourly"]);
+}
