@@ -120,6 +120,11 @@ impl Cluster {
         if let Some(executor) =
             slow.find(|it| slowness::is_worth_a_failover(it, &self.fleet, self.now))
         {
+            // Without a commit its programs could go nowhere, and slow is better than stopped.
+            if self.since(self.unsaved.committed_at()) >= slowness::COMMIT_COUNTS_FOR {
+                self.unsaved.confirm_leadership();
+                return;
+            }
             let boot = executor.boot;
             self.policies.slow_machines.handle_eviction(&executor.name, self.now);
             self.suspect(boot);

@@ -119,6 +119,7 @@ impl Detector {
     }
 
     pub fn handle_tick(&mut self) {
+        let since_last = self.now.saturating_sub(self.last_tick_at);
         self.last_tick_at = self.now;
         // Hearing nobody says nothing about any one of them.
         if !self.hears_nobody() {
@@ -129,14 +130,14 @@ impl Detector {
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
         self.watch_logs();
-        self.watch_pauses();
+        self.watch_pauses(since_last);
     }
 
-    fn watch_pauses(&mut self) {
+    fn watch_pauses(&mut self, since_last_tick: Duration) {
         let (mut executors, mut starved) = (0, 0);
         for node in self.nodes.values_mut().filter(|it| it.rack().is_some()) {
             if node.is_heard() {
-                node.pauses.handle_tick(self.evict_after);
+                node.pauses.handle_tick(since_last_tick, self.evict_after);
             }
             executors += 1;
             starved += usize::from(node.pauses.are_frequent());

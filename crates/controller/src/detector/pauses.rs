@@ -32,8 +32,10 @@ impl Pauses {
     }
 
     /// Call it only while the executor is heard, since it may be in another pause otherwise.
-    pub fn handle_tick(&mut self, limit: Duration) {
-        self.latest = std::mem::take(&mut self.uncounted);
+    pub fn handle_tick(&mut self, since_last: Duration, limit: Duration) {
+        // A leader that is late hears of several ticks' pauses at once.
+        let ticks = u32::try_from(millis(since_last) / millis(TICK)).unwrap_or(u32::MAX);
+        self.latest = std::mem::take(&mut self.uncounted) / ticks.max(1);
         let debt = (self.debt + self.latest).saturating_sub(FORGIVEN_PER_TICK);
         self.debt = debt.min(limit.saturating_mul(DEBT_PER_LIMIT_MAX));
         self.average_per_tick =

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
-use driftwood_protocol::control::Memory;
+use driftwood_protocol::control::{Memory, millis};
 
 use super::world::*;
+use crate::cluster::{Command, TICK};
+use crate::view::Drain;
 
 const SOON: Duration = Duration::from_millis(700);
 
@@ -95,4 +97,48 @@ fn while_all_are_starved_a_silent_executor_is_given_long_but_not_for_ever() {
     assert_eq!(evictions(&world), 0);
     world.pass(secs(2));
     assert_eq!(evictions(&world), 1);
+}
+
+#[test]
+fn a_leader_whose_own_ticks_are_late_does_not_take_a_tenth_of_the_time_for_most_of_it() {
+    let mut world = World::with_programs(4, 4, 20);
+    for _ in 0..100 {
+        world.now += 7 * TICK;
+        world.node("e0").vitals.paused_ms += millis(8 * TICK) / 10;
+        world.pass(TICK);
+    }
+    assert_eq!(evictions(&world), 0);
+    assert!(!world.has_problem("losing CPU time"));
+}
+
+/// Its programs could be given to nobody, so they would go from slow to stopped.
+#[test]
+fn a_slow_executor_keeps_its_programs_while_the_metadata_store_is_down() {
+    let mut world = World::with_programs(4, 4, 20);
+    world.is_metadata_down = true;
+    world.pass(secs(1));
+    world.node("e0").paused_percent = 75;
+    world.pass(secs(10));
+    assert_eq!((evictions(&world), world.load("e0")), (0, 5));
+    world.is_metadata_down = false;
+    world.pass(SOON);
+    assert_eq!(evictions(&world), 1);
+}
+
+#[test]
+fn a_machine_that_was_slow_still_takes_programs_that_have_nowhere_else_to_go() {
+    for is_drained in [true, false] {
+        let mut world = World::with_programs(2, 2, 4);
+        world.node("e0").paused_percent = 75;
+        world.pass(SOON);
+        world.boot("e0", "r0");
+        world.pass(secs(5));
+        assert_eq!((world.load("e0"), world.cluster.status().problems), (0, Vec::new()));
+        if is_drained {
+            world.command(Command::Drain("e1".into(), Drain::default())).unwrap();
+        } else {
+            world.kill(&["e1"]);
+        }
+        assert_eq!(world.load("e0"), 4);
+    }
 }
