@@ -47,9 +47,16 @@ enum State {
 }
 
 impl Priority {
+    /// For a worker that begins to restore its guest.
+    pub fn new(now: Duration) -> Self {
+        Self { paid_off_at: now, ..Self::default() }
+    }
+
     /// The guest has gone live, or is taking too long to get there. It has input to catch up on.
     pub fn handle_restored(&mut self, now: Duration) {
         if let State::Restoring = self.state {
+            // Nothing else says how long its first capture will take.
+            self.capture.1 = now.saturating_sub(self.paid_off_at);
             (self.state, self.paid_off_at) = (State::Favoured(now), now);
         }
     }
@@ -114,6 +121,16 @@ mod tests {
         assert_eq!(priority.handle_capturing(at(10)), USUAL_NICENESS);
         priority.handle_captured(at(10));
         assert_eq!(priority.handle_capturing(at(11)), JOB_NICENESS);
+    }
+
+    #[test]
+    fn after_a_slow_restore_that_holds_for_the_first_capture_too() {
+        let at = Duration::from_millis;
+        for (took_ms, niceness) in [(100, JOB_NICENESS), (5_000, USUAL_NICENESS)] {
+            let mut priority = Priority::new(at(60_000));
+            priority.handle_restored(at(60_000 + took_ms));
+            assert_eq!(priority.handle_capturing(at(70_000)), niceness);
+        }
     }
 
     #[test]

@@ -85,7 +85,7 @@ fn work(
     })?;
 
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
-    let mut priority = Priority::default();
+    let mut priority = Priority::new(SystemWorld.uptime());
     loop {
         read_commands(channel, &mut runner)?;
         for outcome in jobs.finished.try_iter() {
