@@ -228,8 +228,16 @@ fn latest_layers(world: &World, name: &str) -> [Object; 2] {
     [0, latest.len() - 1].map(|index| Object::Layer(id, latest[index]))
 }
 
+/// Where the only files of a checkpoint's layers are at first.
+#[derive(Clone, Copy, PartialEq)]
+enum Files {
+    OnOneDisk,
+    /// Two disks cannot repair a checkpoint together, but both must keep what they have.
+    Scattered,
+}
+
 /// Audits take up to a minute, and in every other run one executor answers none.
-fn run_with_slow_audits(seed: u64) {
+fn run_with_slow_audits(seed: u64, files: Files) {
     const EXECUTORS: [&str; 4] = ["e0", "e1", "e2", "e3"];
     const PROGRAMS: [&str; 4] = ["p0", "p1", "p2", "p3"];
     let mut rng = StdRng::seed_from_u64(seed);
@@ -237,7 +245,9 @@ fn run_with_slow_audits(seed: u64) {
     let mut layers = BTreeMap::new();
     for name in PROGRAMS {
         layers.insert(name, [&[1][..], &[1, 2]].map(|it| checkpoint(&mut world, name, it)));
-        world.node(EXECUTORS.choose(&mut rng).unwrap()).copies.extend(layers[name].clone());
+        for together in layers[name].chunks(if files == Files::Scattered { 1 } else { 2 }) {
+            world.node(EXECUTORS.choose(&mut rng).unwrap()).copies.extend(together.to_vec());
+        }
     }
     world.is_damage_silent = rng.random();
     let hung = rng.random_bool(0.5).then(|| *EXECUTORS.choose(&mut rng).unwrap());
@@ -292,6 +302,15 @@ fn run_with_slow_audits(seed: u64) {
         let programs = PROGRAMS.map(|name| world.incarnation(name).program);
         world.report(executor, Report::Leftovers(programs.into()));
     }
+    // With one layer back from a backup, the disk that has the other is enough.
+    for layers in layers.values().filter(|_| files == Files::Scattered) {
+        if !EXECUTORS.iter().any(|&it| layers.iter().all(|layer| world.nodes[it].has_copy(layer))) {
+            let [base, top] = layers;
+            if world.damaged.contains(top) {
+                world.damaged.remove(base);
+            }
+        }
+    }
     for layer in world.damaged.clone() {
         world.report("e0", Report::Damaged(layer));
     }
@@ -314,7 +333,12 @@ fn run_with_slow_audits(seed: u64) {
 
 #[test]
 fn slow_audits_lose_no_copy_and_give_no_program_up() {
-    (0..50).for_each(run_with_slow_audits);
+    (0..50).for_each(|seed| run_with_slow_audits(seed, Files::OnOneDisk));
+}
+
+#[test]
+fn slow_audits_lose_no_file_of_a_chain_that_is_scattered_over_disks() {
+    (0..50).for_each(|seed| run_with_slow_audits(seed, Files::Scattered));
 }
 
 #[test]
