@@ -90,15 +90,19 @@ pub mod tests {
 
     use super::*;
 
+    type Job = Box<dyn FnOnce() + Send>;
+
     /// A machine whose memory is as a test says, and whose jobs take no time.
     #[derive(Default)]
     pub struct FakePlatform {
         pub memory: Mutex<Memory>,
+        /// While there is this queue, jobs wait in it.
+        pub held_jobs: Mutex<Option<Vec<Job>>>,
     }
 
     impl FakePlatform {
         pub fn with(memory: Memory) -> Arc<Self> {
-            Arc::new(Self { memory: memory.into() })
+            Arc::new(Self { memory: memory.into(), ..Self::default() })
         }
     }
 
@@ -129,7 +133,10 @@ pub mod tests {
             *self.memory.lock()
         }
 
-        fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
+        fn spawn_blocking(&self, _: bool, job: Job) {
+            if let Some(held) = &mut *self.held_jobs.lock() {
+                return held.push(job);
+            }
             job();
         }
     }

@@ -252,3 +252,23 @@ async fn a_standby_does_not_call_itself_current_while_a_heap_waits_for_its_turn(
         until(|| b.supply() == Some(Supply::Seeding(Epoch(1)))).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_draft_is_verified_where_it_holds_up_no_task_and_only_then_kept() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    *b.platform.held_jobs.lock() = Some(Vec::new());
+    let [small, large] = [(1, KIB), (2, 2 * MIB)].map(|(program, bytes)| {
+        let mut owner = Owner::new(&a, ProgramId(program));
+        owner.feed(&a, &[&b]);
+        owner.capture(bytes);
+        owner
+    });
+    sleep(4 * SECOND).await;
+    assert!(a.fed_bytes() > 2 * MIB && b.has(&small) && !b.has(&large));
+
+    let jobs = b.platform.held_jobs.lock().take();
+    jobs.into_iter().flatten().for_each(|job| job());
+    sleep(SECOND / 100).await;
+    assert!(b.has(&large));
+}
