@@ -186,6 +186,38 @@ mod tests {
         }
     }
 
+    /// Otherwise repair would move copies for ever, or `status` would wait for a writer that stays.
+    #[test]
+    fn placing_repair_and_writers_agree_on_what_is_crowded_in_any_layout() {
+        for seed in 0..20_000_u64 {
+            let draw = |n: u64, limit| xxh3_64_with_seed(&n.to_le_bytes(), seed) % limit;
+            let (id, copies) = (LedgerId::new(seed), if seed % 2 == 0 { 3 } else { 5 });
+            let mut bookies = bookies(&"-".repeat(copies + usize::try_from(draw(0, 9)).unwrap()));
+            for (n, bookie) in (3..).zip(&mut bookies) {
+                let zone = Some(draw(n, 1 + draw(1, 5))).filter(|it| *it != 0 || seed % 3 != 0);
+                let name = draw(100 + n, 1 + draw(2, 4)).to_string();
+                bookie.rack = Rack { zone: zone.map(|it| it.to_string()), name };
+            }
+            let moves = |members: &[&Bookie]| {
+                crowded(id, &Vec::from_iter(members.iter().map(|it| it.address.clone())), &bookies)
+            };
+            let mut new = Vec::from_iter(rank(id, &[], &bookies).take(copies));
+            deny_majorities(id, &mut new, copies / 2 + 1, &bookies);
+            assert_eq!(moves(&new), [], "seed {seed}: {new:?}");
+
+            let mut old = Vec::from_iter(&bookies[..copies]);
+            assert!(
+                moves(&old).is_empty() || spread(&new) > spread(&old),
+                "seed {seed}: {old:#?} {new:#?}"
+            );
+            for _ in 0..copies {
+                moves(&old).into_iter().for_each(|(member, to)| old[member] = to);
+            }
+            assert_eq!(moves(&old), [], "seed {seed}");
+            assert_eq!(most_in_a_zone(&old), most_in_a_zone(&new), "seed {seed}");
+        }
+    }
+
     #[test]
     fn copies_move_until_the_zones_are_even_and_then_stay() {
         let (bookies, id) = (in_zones("aaaabbcc"), LedgerId::new(1));
