@@ -31,23 +31,6 @@ struct Copies {
     sound: Vec<u8>,
 }
 
-/// An object that the cluster has written again, or replaced, since it was damaged. The store has only a new
-/// ciphertext of it, so whether that is right takes the cluster's keys to tell.
-#[derive(Debug)]
-pub struct Rewritten {
-    /// The store's key for it.
-    pub key: String,
-    /// The ciphertext that the store had before the damage.
-    before: Vec<u8>,
-}
-
-impl Rewritten {
-    /// Puts that ciphertext back, so that the cluster can be asked what it holds.
-    pub fn undo(&self, cluster: &Cluster) -> Result<()> {
-        Objects::of(cluster)?.write(&self.key, &self.before)
-    }
-}
-
 impl Copies {
     /// Nothing if the store lacks it.
     fn find(store: &Objects, key: &str, files: &[PathBuf]) -> Option<Self> {
@@ -62,21 +45,21 @@ impl Copies {
         (cluster, store): (&Cluster, &Objects),
         damaged: Option<&[u8]>,
         until: Instant,
-    ) -> Result<Option<Rewritten>> {
+    ) -> Result<Option<String>> {
         let is_lost = damaged.is_none();
         for round in 1.. {
             let is_over =
                 wait::sleep_until(Instant::now() + WATCH_EVERY).is_err() || Instant::now() > until;
             let is_back = || round % ROUNDS_PER_READ == 0 && store.read(&self.key).is_some();
             if (is_over || round % ROUNDS_PER_INSPECTION == 0) && cluster.is_replaced(&self.key) {
-                return Ok(Some(Rewritten { key: self.key, before: self.sound }));
+                return Ok(Some(self.key));
             }
             if is_over || !self.cached.iter().any(|file| file.exists()) || (is_lost && is_back()) {
                 break;
             }
         }
         if store.read(&self.key).is_some_and(|stored| Some(&*stored) != damaged) {
-            return Ok(Some(Rewritten { key: self.key, before: self.sound }));
+            return Ok(Some(self.key));
         }
         store.write(&self.key, &self.sound).map(|()| None)
     }
@@ -87,8 +70,8 @@ impl Cluster {
     ///
     /// An executor may be about to drop a copy, having just had the store's verified, and the copy that
     /// the verifier keeps is not watched. So an object is put back if its last copy goes, and at `until`
-    /// if the cluster has not done so. Returns those that the cluster wrote again.
-    pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<Vec<Rewritten>> {
+    /// if the cluster has not done so. Returns the keys of those that the cluster wrote again, or replaced.
+    pub fn damage_store(&self, is_lost: bool, until: Instant) -> Result<Vec<String>> {
         let _alone = self.damaging.lock();
         self.expect_damage(Damage::Store);
         let (store, cached) = (&Objects::of(self)?, self.cached_files()?);

@@ -73,7 +73,6 @@ pub use check::{Breach, Counts, Violation};
 pub use client::{Client, Program};
 pub use clock::stop_clock_on_signal;
 pub use cluster::{Cluster, ClusterBuilder, Node, Role};
-pub use copies::Rewritten;
 pub use cpus::Cpus;
 pub use demo::demo;
 pub use disk::corrupt;

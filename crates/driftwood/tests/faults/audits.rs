@@ -14,6 +14,7 @@ use driftwood_controller::view::{RefusalKind, StatusView};
 use driftwood_lab::{Cluster, Damage, Load, Role, Workload, corrupt, wait};
 use driftwood_protocol::Layer;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::{cluster, deploy_wasm, idle, inspect, listing};
 
@@ -108,6 +109,37 @@ fn an_emptied_store_gets_back_its_sleepers_modules_and_machine_code() -> Result<
     load.finish().map(drop)
 }
 
+#[test]
+fn an_executor_that_is_out_of_descriptors_keeps_its_last_copy_and_later_repairs_the_store()
+-> Result<()> {
+    let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "200").up()?;
+    deploy_wasm(&cluster, "ticker", &wat::parse_str(TICKER)?, "")?;
+    cluster.start("ticker", "p", &[])?;
+    wait::until("the journal alone to be too little", || {
+        Ok(inspect(&cluster, "p")?.history.lineages().all(|it| !it.checkpoint.layers.is_empty()))
+    })?;
+    wait::until("it to sleep", || Ok(cluster.program("p")?.state == "sleeping"))?;
+
+    let executor = Pid::from_raw(cluster.node("executor-0")?.pid);
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(executor, Resource::Nofile, none)?;
+    cluster.expect_damage(Damage::Store);
+    fs::rename(store(&cluster).join("programs"), cluster.dir().join("lost"))?;
+    wait::until("it to fail to open a file", || {
+        let log = fs::read_to_string(cluster.dir().join("logs/executor-0.log"))?;
+        Ok(log.lines().any(|it| it.contains("a cached copy") && it.contains("part-")))
+    })?;
+    prlimit(executor, Resource::Nofile, usual)?;
+
+    let chunks = || anyhow::Ok(inspect(&cluster, "p")?.history.latest.checkpoint.chunks);
+    let before = chunks()?;
+    wait::until("it to go on, with a whole checkpoint", || {
+        Ok(chunks()? > before && files(&cluster, "p")?.1.iter().all(|file| file.exists()))
+    })?;
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))
+}
+
 /// Wakes every second, for ever.
 const TICKER: &str = r#"(module
     (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
@@ -171,19 +203,24 @@ fn drain_puts_back_what_only_that_executor_had_a_good_copy_of() -> Result<()> {
 fn chaos_can_empty_the_store_and_corrupt_caches_under_load_and_nothing_is_lost() -> Result<()> {
     let cluster = cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "5000").up()?;
     let load = Load::start(&cluster, Workload::light(2))?;
+    let module = inspect(&cluster, &load.program(0))?.module.key();
+    let sound = stored(&cluster, &module)?.context("the module is gone")?;
     wait::until("objects to be lost and restored", || {
         let (mut restored, mut replaced) = (0, 0);
-        for object in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
-            replaced += usize::from(object.key.starts_with("programs/"));
-            if let Some(contents) = stored(&cluster, &object.key)? {
-                object.undo(&cluster)?;
-                let Some(before) = stored(&cluster, &object.key)? else { continue };
-                assert!(contents == before, "{} came back as something else", object.key);
+        for key in cluster.damage_store(true, Instant::now() + wait::TIMEOUT)? {
+            replaced += usize::from(key.starts_with("programs/"));
+            if key == module {
+                let is_same = stored(&cluster, &module)?.is_some_and(|it| it == sound);
+                assert!(is_same, "the module came back as something else");
                 restored += 1;
             }
         }
         Ok(restored > 0 && replaced > 0)
     })?;
+    // Layers come back under new names, so only a restore shows that they are right.
+    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    replace_every_executor(&cluster)?;
+    load.wait_until_served()?;
 
     let standby = || Ok(inspect(&cluster, &load.program(0))?.standby);
     let standby = wait::for_value("a standby", wait::TIMEOUT, standby)?;

@@ -27,11 +27,12 @@ fn a_live_program_that_needs_a_bad_page_is_restored_again_and_its_heap_is_whole(
     cluster.kill_all(&executors)?;
     cluster.wipe(&executors[0])?;
     cluster.expect_damage(Damage::Store);
-    let files = large_layers()?;
+    // They stay open, since a new checkpoint may replace them before the bit is flipped back.
+    let open = |path| fs::File::options().read(true).write(true).open(path);
+    let files = large_layers()?.into_iter().map(open).collect::<Result<Vec<_>, _>>()?;
     let flip_a_bit = || {
         files.iter().try_for_each(|file| {
-            let (file, mut byte) = (fs::File::options().read(true).write(true).open(file)?, [0]);
-            let middle = file.metadata()?.len() / 2;
+            let (middle, mut byte) = (file.metadata()?.len() / 2, [0]);
             file.read_exact_at(&mut byte, middle)?;
             file.write_all_at(&[byte[0] ^ 1], middle)
         })

@@ -9,11 +9,17 @@ use crate::{cluster, inspect};
 /// Waits until the program has so many ready standbys and has streamed since, and names its owner and those.
 fn holders(cluster: &Cluster, load: &Load, standbys: usize) -> Result<Vec<String>> {
     let program = load.program(0);
-    let ready =
-        || Ok(Some(inspect(cluster, &program)?.ready_standbys).filter(|it| it.len() == standbys));
-    let ready = wait::for_value("its standbys", wait::TIMEOUT, ready)?;
-    let events = load.counts().events;
-    load.wait_until("some seconds of streaming", |counts| counts.events > events + 600)?;
+    let ready = || -> Result<_> {
+        let Inspection { standbys: all, ready_standbys, .. } = inspect(cluster, &program)?;
+        Ok(Some(all).filter(|all| all.len() == standbys && *all == ready_standbys))
+    };
+    // An executor that has just come back may take a standby's place meanwhile.
+    let ready = wait::for_value("standbys that stay", wait::TIMEOUT, || {
+        let Some(before) = ready()? else { return Ok(None) };
+        let events = load.counts().events;
+        load.wait_until("some seconds of streaming", |counts| counts.events > events + 600)?;
+        Ok(ready()?.filter(|after| *after == before))
+    })?;
     Ok([vec![cluster.executor_of(&program)?], ready].concat())
 }
 

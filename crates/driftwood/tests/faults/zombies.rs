@@ -53,8 +53,9 @@ fn an_executor_that_runs_for_a_fifth_of_the_time_is_sealed_while_it_still_serves
                 }
             }
         });
-        let moved =
-            wait::until("a failover", || Ok(cluster.executor_of(&load.program(0))? != slow));
+        let moved = wait::until("a failover", || {
+            Ok(cluster.program(&load.program(0))?.executor.is_some_and(|it| it != slow))
+        });
         is_over.store(true, Relaxed);
         moved
     })?;

@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use driftwood::cluster_file::ClusterFile;
 use driftwood_checkpoint::Error;
+use driftwood_controller::api::Client;
 use driftwood_controller::view::Inspection;
 use driftwood_lab::{Load, Range, Role, Workload, corrupt, wait};
 use driftwood_protocol::{Layer, ProgramId};
@@ -93,6 +95,47 @@ fn a_layer_whose_last_copy_is_on_a_node_that_never_returns_is_put_back_by_an_exe
     rig.cluster.restart(holders[0])?;
     rig.await_green()?;
     load.finish().map(drop)
+}
+
+/// Waits for an hour.
+const SLEEPER: &str = r#"(module
+    (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
+    (memory (export "memory") 1)
+    (func (export "_start")
+        (i32.store (i32.const 16) (i32.const 1))
+        (i64.store (i32.const 24) (i64.const 3_600_000_000_000))
+        (drop (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 136)))))"#;
+
+#[test]
+fn status_is_not_green_between_the_stores_own_repair_and_that_of_a_layer_that_it_lost() -> Result<()>
+{
+    let builder = builder().executors(1).anchors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    let rig = Rig::up(builder.set("DRIFTWOOD_SLEEP_AFTER_MS", "200"), "")?;
+    let (cluster, module) = (&rig.cluster, rig.cluster.dir().join("sleeper.wasm"));
+    fs::write(&module, wat::parse_str(SLEEPER)?)?;
+    cluster.deploy(&format!("name = 'sleeper'\nmodule = {module:?}"))?;
+    // The leader lists one program's objects each second, and must not find the loss in that way.
+    let names = Vec::from_iter((0..30).map(|index| format!("p{index}")));
+    names.iter().try_for_each(|name| cluster.start("sleeper", name, &[]).map(drop))?;
+    for name in &names {
+        wait::until("a checkpoint", || Ok(!layers(&rig, name)?.is_empty()))?;
+    }
+    rig.await_green()?;
+
+    let base = || anyhow::Ok(layers(&rig, "p0")?[0].key(ProgramId(1)));
+    let lost = base()?;
+    let has_it = |node: &&str| rig.file_of(node, &lost).is_ok_and(|file| file.exists());
+    let holders = Vec::from_iter(NODES.into_iter().filter(has_it));
+    let spoilt = rig.file_of(holders[0], &lost)?;
+    cluster.kill(holders[1])?;
+    ensure!(corrupt(&spoilt)? == 1);
+    cluster.wipe(holders[1])?;
+    cluster.restart(holders[1])?;
+
+    rig.await_green()?;
+    let (key, file) = (base()?, ClusterFile::read(cluster.dir())?.context("no cluster.json")?);
+    let read = async { Client::new(file.apis, Some(file.token)).object(&key).await };
+    rig.runtime.block_on(read).map(drop).context("`status` was green")
 }
 
 #[test]
