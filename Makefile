@@ -1,4 +1,4 @@
-.PHONY: browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
+.PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
 .PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak test test-build test-deps
 .DELETE_ON_ERROR:
 
@@ -52,7 +52,7 @@ nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
 test-build:
 	cargo test --workspace --locked --no-run --quiet
 
-test-deps: deps go-guests packages python-extensions s3 componentizers browser postgres .deps/known-issues/.complete nextest
+test-deps: deps go-guests packages python-extensions s3 componentizers browser postgres alerts .deps/known-issues/.complete nextest
 
 # Fills Go's caches, since most tests have no network. Each builds the guests that it needs from there.
 go-guests:
@@ -209,6 +209,18 @@ browser: .deps/browser/.complete
 	touch $@
 
 # What the tests of database drivers connect to. The package's script makes its libraries' links.
+# Checks the alert rules, and plays their tests.
+alerts: .deps/promtool/bin/promtool
+	$< check rules deploy/alerts.yml
+	$< test rules deploy/alerts.test.yml
+
+.deps/promtool/bin/promtool:
+	mkdir -p .deps/promtool
+	cd .deps/promtool && curl --fail --silent --show-error --location --retry 5 --output package.tar.bz2 \
+		https://conda.anaconda.org/conda-forge/linux-64/prometheus-2.34.0-ha8f183a_0.tar.bz2 && \
+		echo '8fa3d0b91d722c2e98ce9f74f497f9e5a7134f60cd9454766a84bd887b948954 package.tar.bz2' | sha256sum --check --quiet && \
+		python3 -m tarfile --extract package.tar.bz2 && rm package.tar.bz2 bin/prometheus
+
 postgres: .deps/postgres/.complete
 
 .deps/postgres/.complete: $(wildcard deps/postgres/*)

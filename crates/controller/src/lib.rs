@@ -24,6 +24,7 @@ mod inventory;
 mod leader_term;
 mod manifest;
 mod metadata_writer;
+mod metrics;
 mod mirror;
 mod older_cluster;
 mod records;

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust, Urgency};
 use driftwood_image::{self as image, Corrupt, Source, Spool};
 use driftwood_protocol::audit::Object;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Layer, Offset, ProgramId, Spec, Tag};
+use driftwood_protocol::{Checkpoint, Layer, ProgramId, Spec, Tag};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
 use tokio::sync::SemaphorePermit;
@@ -251,9 +252,9 @@ impl Layers {
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.
-    pub async fn save_console(&self, spec: &Spec, from: Offset, bytes: &[u8]) {
+    pub async fn save_console(&self, spec: &Spec, excerpt: &Excerpt) {
         let (key, this) = (spec.id.console_key(&spec.uid), self.clone());
-        let object = Bytes::from([&from.0.to_be_bytes()[..], bytes].concat());
+        let object = Bytes::from(postcard::to_stdvec(excerpt).expect("it is plain data"));
         let put = tokio::spawn(async move {
             let put = retry(&this.meters, || this.cache.store().put(&key, object.clone()));
             if !matches!(timeout(CONSOLE_KEPT_FOR, put).await, Ok(Ok(()))) {

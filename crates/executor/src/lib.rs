@@ -51,6 +51,7 @@ mod restore;
 mod incarnation;
 
 mod supervisor;
+mod usage;
 
 mod boot;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::audit::Object;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Assignment, Report};
 use driftwood_protocol::{Layer, Offset, ProgramId};
 use tokio::time::timeout;
@@ -26,19 +27,19 @@ pub async fn read_back(layers: Layers, program: ProgramId, stored: Vec<Layer>) -
 }
 
 pub async fn read(layers: Layers, request: u64, past: Assignment, from: Offset) -> Option<Report> {
-    let (from, bytes) = console(&layers, &past, from).await?;
-    Some(Report::Console { request, from, bytes })
+    let excerpt = console(&layers, &past, from).await?;
+    Some(Report::Console { request, excerpt })
 }
 
 /// Stores it as the last output of a program that has ended.
 pub async fn save(layers: Layers, past: Assignment) -> Option<Report> {
-    if let Some((from, bytes)) = console(&layers, &past, Offset::default()).await {
-        layers.save_console(&past.spec, from, &bytes).await;
+    if let Some(excerpt) = console(&layers, &past, Offset::default()).await {
+        layers.save_console(&past.spec, &excerpt).await;
     }
     Some(Report::ConsoleSaved(past.spec.id))
 }
 
-async fn console(layers: &Layers, past: &Assignment, from: Offset) -> Option<(Offset, Vec<u8>)> {
+async fn console(layers: &Layers, past: &Assignment, from: Offset) -> Option<Excerpt> {
     let top = [*past.history.latest.checkpoint.layers.last()?];
     let top = timeout(
         GIVE_UP_AFTER,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_protocol::audit::{Check, Object};
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Vitals, micros,
 };
@@ -28,6 +29,7 @@ use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
+use crate::usage::UsageMeter;
 use crate::{Executor, long_sleep};
 
 pub const TICK: Duration = Duration::from_millis(250);
@@ -45,6 +47,7 @@ const FORGOTTEN_MAX: usize = 1 << 20;
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
     id: Incarnation,
+    app: Box<str>,
     mailbox: Mailbox,
     gauges: Arc<Gauges>,
     /// What the gauges showed at the last tick.
@@ -67,6 +70,7 @@ pub struct Supervisor {
     /// Those whose gauges are read in each tick.
     active: BTreeSet<ProgramId>,
     stirred: Stirred,
+    usage: UsageMeter,
     /// The last epoch that was started here, of each program that has no slot any more.
     forgotten: BTreeMap<ProgramId, Epoch>,
     needs_seal: bool,
@@ -99,6 +103,7 @@ impl Supervisor {
             slots: BTreeMap::new(),
             active: BTreeSet::new(),
             stirred: Stirred::default(),
+            usage: UsageMeter::default(),
             forgotten: BTreeMap::new(),
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
@@ -243,6 +248,7 @@ impl Supervisor {
             // These two are a worker's word, and a guest may have taken that over.
             vitals.memory_bytes = vitals.memory_bytes.saturating_add(counted.memory_bytes);
             vitals.busy_us = vitals.busy_us.saturating_add(micros(counted.busy - before.busy));
+            self.usage.add(*program, counted.busy - before.busy, counted.memory_bytes);
             vitals.events += counted.events - before.events;
             answers += counted.answers - before.answers;
             answer_delay += counted.answer_delay - before.answer_delay;
@@ -251,6 +257,8 @@ impl Supervisor {
                 || *counted != before
                 || !gauges.stop_reading(before)
         });
+        let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
+        self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);
         self.admit_extra_heap(now, vitals.memory);
         vitals.largest =
@@ -346,6 +354,7 @@ impl Supervisor {
             (mpsc::unbounded_channel(), Arc::new(Gauges::new(id.program, self.stirred.clone())));
         self.ports.links.register(id.program, mailbox.clone());
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
+        let app = assignment.spec.app.as_str().into();
         let preparation = self.preparations.remove(&id.program);
         let limits = self.limits.with_jitter(self.ports.platform.random());
         let (anchors, ports, shared) = (self.anchors.clone(), self.ports.clone(), gauges.clone());
@@ -355,7 +364,7 @@ impl Supervisor {
         };
         let run = self.drivers.follow(id.program, run.instrument(span));
         let task = AbortOnDropHandle::new(self.ports.platform.io_runtime().spawn(run));
-        let slot = Slot { id, mailbox, gauges, counted: Usage::default(), _task: task };
+        let slot = Slot { id, app, mailbox, gauges, counted: Usage::default(), _task: task };
         self.slots.insert(id.program, slot);
     }
 
@@ -426,7 +435,7 @@ impl Supervisor {
         if self.slots.get(&program).is_some_and(|slot| self.roster.is_live(slot.id)) {
             self.post(program, Mail::Query(request, Query::Console(from)));
         } else {
-            self.report([Report::Console { request, from, bytes: Vec::new() }]);
+            self.report([Report::Console { request, excerpt: Excerpt::empty(from) }]);
         }
     }
 

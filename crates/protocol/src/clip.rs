@@ -4,6 +4,7 @@
 //! may have taken the worker over, and clips its own reports, which also quote stored state. The
 //! controller clips those once more, as it is the one that stores them.
 
+use crate::console::{Excerpt, TIMES_MAX};
 use crate::control::{Outcome, Report, Status};
 use crate::fork::{EFFECTS_LISTED_MAX, Rescue, SentEffect};
 use crate::stream::Summary;
@@ -92,6 +93,13 @@ impl Clip for Status {
     }
 }
 
+impl Clip for Excerpt {
+    fn clip(&mut self) {
+        self.bytes.truncate(CONSOLE_BYTES_MAX);
+        self.times.truncate(TIMES_MAX);
+    }
+}
+
 impl Clip for Report {
     fn clip(&mut self) {
         match self {
@@ -102,7 +110,7 @@ impl Clip for Report {
             | Self::RefusedCode(_, why) => why.clip(),
             Self::NotUpgraded(_, _, why) => why.clip(),
             Self::Rescued(_, Ok((_, Rescue { effects, .. }))) => effects.clip(),
-            Self::Console { bytes, .. } => bytes.truncate(CONSOLE_BYTES_MAX),
+            Self::Console { excerpt, .. } => excerpt.clip(),
             Self::Streams { streams, .. } => streams.clip(),
             Self::Inquire(_, programs) => programs.truncate(crate::control::LIST_ITEMS_MAX),
             // The rest are numbers, and lists that the executor bounds.
@@ -128,6 +136,8 @@ mod tests {
         let effect = SentEffect { key: name(), method: name(), url: name() };
         let effects = vec![effect; 2_000];
         let rescue = Rescue { chunks: 0, inputs_left_out: 0, effects, unlisted_effects: 0 };
+        let times = vec![(Offset(u64::MAX), u64::MAX); 1 << 20];
+        let excerpt = Excerpt { bytes: vec![255; 4 << 20], times, ..Excerpt::default() };
         for report in [
             Report::Status(id, Status::SlowReplay(text())),
             Report::Status(id, Status::GivenUp(at, text())),
@@ -141,7 +151,7 @@ mod tests {
             Report::Rescued(0, Ok((Checkpoint::default(), rescue))),
             Report::Diverged(id, text()),
             Report::RefusedCode(ModuleHash(String::new()), text()),
-            Report::Console { request: 0, from: Offset(0), bytes: vec![255; 4 << 20] },
+            Report::Console { request: 0, excerpt },
             Report::Streams { request: 0, streams: vec![stream; 4_000] },
         ] {
             let json = serde_json::to_string(&report.clipped()).unwrap();

@@ -377,11 +377,11 @@ pub enum Report {
     Console {
         /// The request's number.
         request: u64,
-        /// The offset of the first byte, which is later than asked for if some were overwritten.
-        from: Offset,
-        /// The bytes.
-        bytes: Vec<u8>,
+        /// What was asked for.
+        excerpt: crate::console::Excerpt,
     },
+    /// What its programs take. It replaces the last such report.
+    Usage(crate::usage::Usage),
     /// The answer to `ListStreams`. None comes unless the program is live here.
     Streams {
         /// The request's number.

@@ -7,6 +7,7 @@ pub mod answer_pieces;
 pub mod audit;
 mod binding;
 pub mod clip;
+pub mod console;
 pub mod control;
 pub mod disk_room;
 pub mod egress;
@@ -37,6 +38,7 @@ pub mod stream;
 pub mod text;
 pub mod timeouts;
 pub mod upgrade;
+pub mod usage;
 
 pub use format_level::*;
 pub use id::*;

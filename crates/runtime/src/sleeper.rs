@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
@@ -107,8 +108,8 @@ impl Sleeper {
         self.streams.summaries.clone()
     }
 
-    /// Standard output and error from `from` on, as far as they are still kept, and where that starts.
-    pub fn console(&self, from: Offset) -> (Offset, Vec<u8>) {
+    /// Standard output and error from `from` on, as far as they are still kept.
+    pub fn console(&self, from: Offset) -> Excerpt {
         self.console.since(from)
     }
 }

@@ -20,7 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image::Source;
-use driftwood_protocol::clip::{CONSOLE_BYTES_MAX, Clip};
+use driftwood_protocol::clip::Clip;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
@@ -174,8 +175,8 @@ pub enum Event {
     },
     /// That capture, compressed.
     Layer(#[serde(with = "sent")] Source),
-    /// The answer to `ReadConsole`, with the offset that it starts at.
-    Console(Offset, Bytes),
+    /// The answer to `ReadConsole`.
+    Console(Excerpt),
     /// The answer to `ListStreams`.
     Streams(Vec<Summary>),
     /// The answer to `ReadClock`.
@@ -212,7 +213,7 @@ impl Clip for Event {
         match self {
             Self::Failed(Failure { text, .. }) | Self::Crashed(text) => text.clip(),
             Self::HandedOver(Err(why)) => why.clip(),
-            Self::Console(_, bytes) => bytes.truncate(CONSOLE_BYTES_MAX),
+            Self::Console(excerpt) => excerpt.clip(),
             Self::Streams(streams) => streams.clip(),
             Self::Effects(effects, _) => effects.clip(),
             // The rest go to no controller, and whatever takes them has room for a whole event.

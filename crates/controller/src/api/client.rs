@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
-use super::{ENDED_HEADER, OFFSET_HEADER, Upload};
+use super::{END_HEADER, ENDED_HEADER, OFFSET_HEADER, Upload};
 use crate::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
@@ -53,6 +53,8 @@ pub struct Client {
 pub struct Console {
     /// Where it starts, which is later than was asked for if some has been overwritten.
     pub from: Offset,
+    /// Where to go on.
+    pub next: Offset,
     /// The output.
     pub bytes: Bytes,
     /// Whether that was the last.
@@ -274,13 +276,15 @@ impl Client {
         &self,
         program: impl Into<Target<'_>>,
         from: Offset,
+        timestamps: bool,
     ) -> Result<Console, Refusal> {
-        let path = format!("{}&from={from}", self.path_to(program.into(), "/logs").await?);
+        let path = self.path_to(program.into(), "/logs").await?;
+        let path = format!("{path}&from={from}&timestamps={timestamps}");
         let (head, bytes) = self.call(Method::GET, &path, Bytes::new()).await?.into_parts();
         let header = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
-        let from =
-            header(OFFSET_HEADER).and_then(|offset| offset.parse().ok()).map_or(from, Offset);
-        Ok(Console { from, bytes, has_ended: header(ENDED_HEADER) == Some("true") })
+        let [from, next] = [OFFSET_HEADER, END_HEADER]
+            .map(|name| header(name).and_then(|offset| offset.parse().ok()).map_or(from, Offset));
+        Ok(Console { from, next, bytes, has_ended: header(ENDED_HEADER) == Some("true") })
     }
 
     /// Returns once the node is safe to kill.

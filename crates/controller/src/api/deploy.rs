@@ -49,9 +49,12 @@ pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<A
     let stored = tokio::spawn(store_module(api.clone(), manifest.name.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
-    let view = AppView { name: manifest.name.clone(), module: module.clone() };
-    api.handle.command(Command::Deploy(App { manifest, module })).await?;
-    Ok(Json(view))
+    let name = manifest.name.clone();
+    api.handle.command(Command::Deploy(App { manifest, module: module.clone() })).await?;
+    let view = api.handle.apps().await?.into_iter().find(|view| view.name == name);
+    let view =
+        view.ok_or_else(|| RefusalKind::NotFound.because("the app was removed meanwhile"))?;
+    Ok(Json(AppView { module, ..view }))
 }
 
 /// Puts the module in the store, and its machine code unless that is there.

@@ -28,6 +28,7 @@ mod dashboard;
 mod deploy;
 mod forward;
 mod listing;
+mod logs;
 mod proof;
 mod replay;
 mod routes;
@@ -59,6 +60,8 @@ use crate::{Handle, Stores};
 
 /// The offset of the first byte in an answer to `logs`.
 const OFFSET_HEADER: &str = "driftwood-offset";
+/// The offset at which to go on.
+const END_HEADER: &str = "driftwood-next-offset";
 /// Whether the program has ended, so that no more will follow.
 const ENDED_HEADER: &str = "driftwood-ended";
 const UPLOAD_BYTES_MAX: usize = 1 << 30;
@@ -110,7 +113,7 @@ pub fn router(
         .route("/v1/programs/{name}/stop", post(routes::stop))
         .route("/v1/programs/{name}/retry", post(routes::retry))
         .route("/v1/programs/{name}/rotate-url", post(routes::rotate_url))
-        .route("/v1/programs/{name}/logs", get(routes::logs))
+        .route("/v1/programs/{name}/logs", get(logs::logs))
         .route("/v1/programs/{name}/streams", get(routes::streams))
         .route("/v1/programs/{name}/past", get(replay::past))
         .route("/v1/objects/{*key}", get(replay::object))

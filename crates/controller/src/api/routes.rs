@@ -2,17 +2,14 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use driftwood_checkpoint::{Error, Store};
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
-use driftwood_protocol::{Offset, ProgramId};
 use http::StatusCode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::replay::store_refusal;
-use super::{Api, ENDED_HEADER, OFFSET_HEADER};
+use super::Api;
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
 use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
 use crate::view::{StatusView, StreamView};
@@ -35,7 +32,7 @@ pub struct Which {
 }
 
 impl Which {
-    fn only(self, command: Command) -> Command {
+    pub(super) fn only(self, command: Command) -> Command {
         match self.id {
             Some(id) => Command::On(id, Box::new(command)),
             None => command,
@@ -191,50 +188,6 @@ pub async fn retry(
     body: Bytes,
 ) -> Reply<ProgramView> {
     api.carry_out_on(&name, which, Command::Retry(name.clone(), parse(&body)?)).await
-}
-
-#[derive(Deserialize)]
-pub struct LogsQuery {
-    #[serde(default)]
-    from: Offset,
-}
-
-pub async fn logs(
-    State(api): State<Api>,
-    Path(name): Path<String>,
-    Query(which): Query<Which>,
-    Query(LogsQuery { from }): Query<LogsQuery>,
-) -> Result<Response, Refusal> {
-    let ((from, bytes), has_ended) =
-        match api.handle.command(which.only(Command::ReadConsole(name, from))).await? {
-            Answer::ConsoleStored(id, uid) => {
-                (stored_console(&api.store, id, &uid, from).await?, true)
-            }
-            Answer::Console(from, bytes) if !bytes.is_empty() => ((from, bytes.into()), false),
-            _ => ((from, Bytes::new()), false),
-        };
-    let headers = [(OFFSET_HEADER, from.to_string()), (ENDED_HEADER, has_ended.to_string())];
-    Ok((headers, bytes).into_response())
-}
-
-async fn stored_console(
-    store: &Store,
-    id: ProgramId,
-    uid: &str,
-    from: Offset,
-) -> Result<(Offset, Bytes), Refusal> {
-    let stored = match store.get(&id.console_key(uid)).await {
-        Err(Error::NotFound(_)) => store.get(&id.level_1_console_key()).await,
-        stored => stored,
-    };
-    let stored = match stored {
-        Err(Error::NotFound(_)) => Bytes::new(),
-        stored => stored.map_err(store_refusal)?,
-    };
-    let Some((start, text)) = stored.split_first_chunk() else { return Ok((from, Bytes::new())) };
-    let start = Offset(u64::from_be_bytes(*start));
-    let unread = text.get(from.since(start)..).unwrap_or_default();
-    Ok((from.max(start), stored.slice_ref(unread)))
 }
 
 pub async fn nodes(State(api): State<Api>) -> Reply<Vec<NodeView>> {

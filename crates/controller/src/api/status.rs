@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::Api;
 use super::forward::FORWARDED_HEADER;
-use crate::view::StatusView;
+use crate::view::{Problem, ProblemKind, StatusView};
 
 const LEADER_WAIT: Duration = Duration::from_secs(3);
 const NO_LEADER: &str = "no controller leads: programs run on, but none can be started, moved or \
@@ -24,7 +24,7 @@ const NO_LEADER: &str = "no controller leads: programs run on, but none can be s
 /// Knows how to ask the servers behind the three stores.
 pub trait StoreHealth: Send + Sync + 'static {
     /// What is wrong with them, as found after this was called. It takes a few seconds at most.
-    fn problems(&self) -> BoxFuture<'_, Vec<String>>;
+    fn problems(&self) -> BoxFuture<'_, Vec<Problem>>;
 }
 
 pub(super) async fn complete(State(api): State<Api>, request: Request, next: Next) -> Response {
@@ -36,8 +36,7 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
         serde_json::from_slice(&to_bytes(answer.into_body(), usize::MAX).await.ok()?).ok()
     };
     let (status, of_stores) = tokio::join!(ask_leader, api.store_health.problems());
-    let leaderless = || StatusView { problems: vec![NO_LEADER.into()], ..StatusView::default() };
-    let mut status: StatusView = status.unwrap_or_else(leaderless);
-    status.problems.splice(..0, of_stores);
-    Json(status).into_response()
+    let leaderless =
+        || StatusView::default().caused_by(ProblemKind::NoLeader.of([NO_LEADER.into()]));
+    Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()
 }

@@ -25,7 +25,7 @@ impl Apps {
         }
         if let Some(app) = app {
             self.add_user(&app.module);
-            self.deployed.insert(name.to_owned(), app);
+            self.deploy(app);
         }
     }
 
@@ -39,6 +39,7 @@ impl Apps {
 
     /// Returns the deployment that it replaces. The caller adds a user to the one module, and takes one from the other.
     pub fn deploy(&mut self, app: App) -> Option<App> {
+        crate::metrics::begin_at_zero(&app.manifest.name);
         self.deployed.insert(app.manifest.name.clone(), app)
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
@@ -107,8 +108,8 @@ impl Command {
 pub enum Answer {
     /// Its goal has been reached.
     Done,
-    /// Output of a live program, and the offset that it starts at.
-    Console(Offset, Vec<u8>),
+    /// Output of a live program.
+    Console(Excerpt),
     /// The program has ended, so its output is in the checkpoint store.
     ConsoleStored(ProgramId, String),
     /// A program's connections and effects.

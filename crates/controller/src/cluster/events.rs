@@ -61,6 +61,7 @@ impl Events {
         if executor.departure == Departure::Dismissed {
             return self.push(executor.name.clone(), "has shut down".to_owned(), None, now);
         }
+        crate::metrics::EVICTIONS.inc();
         let failover = Failover {
             last_heard_at_ms: millis(heard_at),
             detected_ms: millis(now.saturating_sub(heard_at)),

@@ -148,13 +148,14 @@ impl Cluster {
                 self.progressed |=
                     self.fleet.executor_mut(boot).is_some_and(|it| it.handle_modules(page))
             }
-            Report::Console { request, from, bytes } => {
-                self.handle_reading(RequestId(request), Answer::Console(from, bytes));
+            Report::Console { request, excerpt } => {
+                self.handle_reading(RequestId(request), Answer::Console(excerpt));
             }
             Report::Streams { request, streams } => {
                 let streams = streams.into_iter().map(|it| self.stream(it)).collect();
                 self.handle_reading(RequestId(request), Answer::Streams(streams));
             }
+            Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
             Report::Leaving => {
                 if let Some(executor) = self.fleet.executor_mut(boot) {
                     executor.departure = Departure::Leaving;

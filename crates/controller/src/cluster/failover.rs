@@ -169,6 +169,7 @@ impl Cluster {
         let event =
             self.events.handle_eviction(executor, ending, self.detector.heard_at(boot), self.now);
         for program in self.fleet.each(executor.owned()) {
+            crate::metrics::FAILOVERS.with_label_values(&[&program.spec.app]).inc();
             let was_asked_for = self.policies.wakes.was_asked_for(program.id());
             self.policies.victims.handle_eviction(program, was_asked_for);
         }

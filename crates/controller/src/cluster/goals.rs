@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
 
 use super::fleet::Program;
@@ -152,7 +153,7 @@ impl Cluster {
                 if let Some(end) =
                     long_sleep.map(|it| it.resting.console_end).filter(|it| *it <= from)
                 {
-                    return Ok(Answer::Console(end, Vec::new()));
+                    return Ok(Answer::Console(Excerpt::empty(end)));
                 }
                 self.check_ended(id)?;
                 return Ok(Answer::ConsoleStored(id, self.surviving(id)?.spec.uid.clone()));

@@ -56,6 +56,7 @@ mod standbys;
 mod tests;
 mod unsaved;
 mod upgrades;
+mod usage;
 mod views;
 
 use std::collections::{BTreeMap, VecDeque};

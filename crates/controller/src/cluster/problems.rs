@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::Cluster;
 use super::fleet::Executor;
 use super::names::{Names, programs_wait};
-use crate::view::{NodeState, NodeView, ProgramState};
+use crate::view::{NodeState, NodeView, Problem, ProblemKind as Kind, ProgramState};
 
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
@@ -16,20 +16,20 @@ const FLAPPING_MS: u64 = 15_000;
 
 impl Cluster {
     /// Causes come before their effects.
-    pub(super) fn problems(&self, nodes: &[NodeView]) -> Vec<String> {
+    pub(super) fn problems(&self, nodes: &[NodeView]) -> Vec<Problem> {
         [
             self.metadata_problems(),
             absent_nodes(nodes),
             self.executor_problems(),
             self.journal_problems(),
-            self.housekeeping.problems(),
+            Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),
             self.program_problems(),
         ]
         .concat()
     }
 
-    fn metadata_problems(&self) -> Vec<String> {
+    fn metadata_problems(&self) -> Vec<Problem> {
         let outage = self.metadata_outage().map(|outage| {
             format!(
                 "the metadata store has not answered for {} s: programs run on, but none can be \
@@ -39,21 +39,21 @@ impl Cluster {
         });
         let unreadable = Names::from_iter(&self.unreadable)
             .are("unreadable in the metadata store: nothing is cleaned up until that is repaired");
-        outage.into_iter().chain(unreadable).chain(self.unsaved.problems()).collect()
+        [Kind::Metadata.of(outage.into_iter().chain(unreadable)), self.unsaved.problems()].concat()
     }
 
-    fn executor_problems(&self) -> Vec<String> {
+    fn executor_problems(&self) -> Vec<Problem> {
         let responsive =
             || self.fleet.executors().values().filter(|it| it.presence.is_responsive());
-        let those = |is_affected: fn(&Executor) -> bool, what: &str| {
+        let those = |kind: Kind, is_affected: fn(&Executor) -> bool, what: &str| {
             let names =
                 Names::from_iter(responsive().filter(|it| is_affected(it)).map(|it| &it.name));
-            match names.count {
+            kind.of(match names.count {
                 1.. if names.count == responsive().count() => {
                     Some(format!("every executor is {what}"))
                 }
                 _ => names.are(what),
-            }
+            })
         };
         let unreached = self.anchors.all().iter().filter(|(boot, anchor)| {
             let has_missed = |it: &Executor| {
@@ -64,51 +64,51 @@ impl Cluster {
         });
         let unreached = Names::from_iter(unreached.map(|(_, anchor)| &anchor.name)).list();
         let pausing = responsive().filter(|it| self.detector.keeps_pausing(it.boot));
-        let sentences = [
-            those(
+        [
+            those(Kind::Journal,
                 |it| !it.is_healthy() && !it.is_stuck(),
                 "waiting for the journal: output is held back, and nothing is lost",
             ),
-            those(
+            those(Kind::Executor,
                 Executor::is_stuck,
                 "not following orders: programs go elsewhere if they can; restart the executor",
             ),
-            those(
+            those(Kind::Store,
                 |it| it.vitals.store_down && it.vitals.store_refusal.is_none(),
                 "unable to reach the checkpoint store: programs run on the journal",
             ),
-            responsive().find_map(|it| it.vitals.store_refusal.as_ref()).and_then(|why| {
+            responsive().find_map(|it| it.vitals.store_refusal.as_ref()).map_or_else(Vec::new, |why| {
                 let what = format!("refused by the checkpoint store, because {why}");
-                those(|it| it.vitals.store_refusal.is_some(), &what)
+                those(Kind::Store, |it| it.vitals.store_refusal.is_some(), &what)
             }),
-            those(
+            those(Kind::Network,
                 |it| it.vitals.metadata_down,
                 "unable to reach the metadata store, and so to restore programs",
             ),
-            those(
+            those(Kind::Executor,
                 |it| it.vitals.is_short_of_disk,
                 "short of disk: no programs start there, and copies of checkpoints give way; free some",
             ),
-            those(
+            those(Kind::Executor,
                 |it| it.vitals.disk_hangs,
                 "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
             ),
-            those(
+            those(Kind::Network,
                 |it| {
                     it.is_cut_off && !it.vitals.disk_hangs && it.vitals.store_refusal.is_none()
                         || !it.lacked_anchors.is_empty()
                 },
                 "unable to reach an anchor or a store that others can: check the network",
             ),
-            those(Executor::is_overloaded, "overloaded: add executors, or stop programs"),
-            Names::from_iter(pausing.map(|it| &it.name))
-                .are("losing CPU time to a quota, or to others on the host"),
-            unreached.map(|names| format!("no executor can reach {names}: check the network")),
-        ];
-        sentences.into_iter().flatten().collect()
+            those(Kind::Executor, Executor::is_overloaded, "overloaded: add executors, or stop programs"),
+            Kind::Executor.of(Names::from_iter(pausing.map(|it| &it.name))
+                .are("losing CPU time to a quota, or to others on the host")),
+            Kind::Network.of(unreached.map(|it| format!("no executor can reach {it}: check the network"))),
+        ]
+        .concat()
     }
 
-    fn journal_problems(&self) -> Vec<String> {
+    fn journal_problems(&self) -> Vec<Problem> {
         let evicted = || self.fleet.executors().values().filter(|it| it.eviction.is_some());
         let unsealed = Names::from_iter(evicted().map(|it| &it.name)).list().map(|names| {
             let why = evicted().find_map(|it| it.why_unsealed.as_ref());
@@ -123,33 +123,29 @@ impl Cluster {
             1 => Some("1 ledger of the journal is short of a copy".into()),
             count => Some(format!("{count} ledgers of the journal are short of a copy")),
         };
-        unsealed.into_iter().chain(degraded).collect()
+        [Kind::Journal.of(unsealed), Kind::JournalCopies.of(degraded)].concat()
     }
 
-    fn program_problems(&self) -> Vec<String> {
+    fn program_problems(&self) -> Vec<Problem> {
         let unwell = self.fleet.states().into_iter().filter_map(|(state, count)| {
-            let what = format!("{state}: {}", advice(state)?);
-            self.fleet.some_in_state(state, count).programs_are(&what)
+            let (kind, advice) = advice(state)?;
+            let names = self.fleet.some_in_state(state, count);
+            Some(kind.of(names.programs_are(&format!("{state}: {advice}"))))
         });
         let causes = [
-            self.unassigned_problem(),
-            self.wake_problem(),
-            self.fleet.refusal_problem(),
-            self.policies.races.problem(&self.fleet),
-            self.fleet.give_up_problem(self.now),
-            self.fleet.long_history_problem(self.now),
-            self.slow_replays(),
-            self.full_programs(),
+            Kind::Capacity.of(self.unassigned_problem()),
+            Kind::Capacity.of(self.wake_problem()),
+            Kind::Restore.of(self.fleet.refusal_problem()),
+            Kind::Restore.of(self.policies.races.problem(&self.fleet)),
+            Kind::Restore.of(self.fleet.give_up_problem(self.now)),
+            Kind::Program.of(self.fleet.long_history_problem(self.now)),
+            Kind::Recovering.of(self.slow_replays()),
+            Kind::Program.of(self.full_programs()),
         ];
         let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
         let unprotected = unprotected.programs_are("short of a standby, until one has been chosen");
-        causes
-            .into_iter()
-            .flatten()
-            .chain(unwell)
-            .chain(unprotected)
-            .chain(self.cold_standbys())
-            .collect()
+        let standbys = Kind::Standby.of(unprotected.into_iter().chain(self.cold_standbys()));
+        causes.into_iter().chain(unwell).flatten().chain(standbys).collect()
     }
 
     fn unassigned_problem(&self) -> Option<String> {
@@ -197,26 +193,25 @@ impl Cluster {
     }
 }
 
-fn absent_nodes(nodes: &[NodeView]) -> Vec<String> {
+fn absent_nodes(nodes: &[NodeView]) -> Vec<Problem> {
     let named =
         |state| Names::from_iter(nodes.iter().filter(|it| it.state == state).map(|it| &it.name));
-    let sentences = [
-        named(NodeState::Down).are("down: restart, or `driftwood forget` what is gone for good"),
-        named(NodeState::Suspect).are("suspect: silent, and about to be evicted"),
-        named(NodeState::Joining).are("joining, and not in the metadata store yet"),
-    ];
-    sentences.into_iter().flatten().collect()
+    let down = "down: restart, or `driftwood forget` what is gone for good";
+    let suspect = named(NodeState::Suspect).are("suspect: silent, and about to be evicted");
+    let joining = named(NodeState::Joining).are("joining, and not in the metadata store yet");
+    let changing = Kind::Membership.of(suspect.into_iter().chain(joining));
+    [Kind::NodeDown.of(named(NodeState::Down).are(down)), changing].concat()
 }
 
 /// What to do about a program in this state, if it is a problem.
-fn advice(state: ProgramState) -> Option<&'static str> {
+fn advice(state: ProgramState) -> Option<(Kind, &'static str)> {
+    let wait = "if that lasts, see `driftwood inspect NAME` and `driftwood events`";
+    let act = "see `driftwood inspect NAME`, and then `retry` or `rm`";
     match state {
         ProgramState::Running | ProgramState::Sleeping | ProgramState::Exited => None,
-        ProgramState::Starting | ProgramState::Moving | ProgramState::Recovering => {
-            Some("if that lasts, see `driftwood inspect NAME` and `driftwood events`")
-        }
-        ProgramState::Failed | ProgramState::Diverged => {
-            Some("see `driftwood inspect NAME`, and then `retry` or `rm`")
-        }
+        ProgramState::Starting | ProgramState::Moving => Some((Kind::Changing, wait)),
+        ProgramState::Recovering => Some((Kind::Recovering, wait)),
+        ProgramState::Failed => Some((Kind::Program, act)),
+        ProgramState::Diverged => Some((Kind::Diverged, act)),
     }
 }

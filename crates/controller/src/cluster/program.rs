@@ -102,7 +102,9 @@ impl Cluster {
         self.fleet.change(id, |program| program.end(outcome));
         let Some(program) = self.fleet.program(id) else { return };
         let spec = program.spec.clone();
-        if !program.needs_module() {
+        if program.needs_module() {
+            crate::metrics::FAILURES.with_label_values(&[&spec.app]).inc();
+        } else {
             self.release_module(&spec.module);
         }
         self.review_standbys(id);

@@ -13,6 +13,7 @@ use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
 
 use super::names::Names;
 use crate::records::{BootRecord, Key, Write};
+use crate::view::{Problem, ProblemKind};
 
 /// Leaves room for the lease.
 const COMMIT_BYTES_MAX: usize = MAX_COMMIT_BYTES - (16 << 10);
@@ -244,7 +245,7 @@ impl Unsaved {
         self.in_flight.as_ref().map(|_| now.saturating_sub(self.last_begun_at))
     }
 
-    pub fn problems(&self) -> impl Iterator<Item = String> {
+    pub fn problems(&self) -> Vec<Problem> {
         let old_key = (!self.outdated.under_old_key.is_empty()).then(|| {
             format!(
                 "{} records are still being moved to the new --secrets-key-file: keep the old one",
@@ -258,6 +259,6 @@ impl Unsaved {
                  saved: this is a bug, so please report it"
             )
         });
-        old_key.into_iter().chain(oversized)
+        [ProblemKind::KeyRotation.of(old_key), ProblemKind::Metadata.of(oversized)].concat()
     }
 }

@@ -78,7 +78,11 @@ impl Cluster {
         let some = Vec::from_iter(
             names.by_ref().take(query.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))),
         );
-        let views = some.iter().filter_map(|name| self.view(self.fleet.named(name)?));
+        let views = some.iter().filter_map(|name| {
+            let program = self.fleet.named(name)?;
+            let usage = (query.usage == Some(true)).then(|| self.fleet.usage_of(program));
+            Some(ProgramView { usage, ..self.view(program)? })
+        });
         Page {
             programs: views
                 .filter(|it| query.state.is_none_or(|state| state == it.state))
@@ -147,6 +151,7 @@ impl Cluster {
             urls: BTreeMap::new(),
             url_generation: self.accesses.saved_version(program.spec.id).url_generation,
             outcome: saved.outcome.clone(),
+            usage: None,
         })
     }
 
@@ -185,7 +190,13 @@ impl Cluster {
 
     pub fn apps(&self) -> Vec<AppView> {
         let apps = self.apps.deployed().iter();
-        apps.map(|(name, app)| AppView { name: name.clone(), module: app.module.clone() }).collect()
+        apps.map(|(name, app)| AppView {
+            name: name.clone(),
+            module: app.module.clone(),
+            programs: self.fleet.states_of(name),
+            usage: self.fleet.usage_of_app(name),
+        })
+        .collect()
     }
 
     pub fn secrets(&self) -> Vec<SecretView> {
@@ -258,8 +269,9 @@ impl Cluster {
             anchors_up: up(NodeRole::Anchor),
             programs: self.fleet.states(),
             failing_deletions: self.housekeeping.failing_deletions(),
-            problems: self.problems(&nodes),
+            ..StatusView::default()
         }
+        .caused_by(self.problems(&nodes))
     }
 }
 

@@ -3,6 +3,7 @@
 mod events;
 mod keys;
 mod nodes;
+mod problems;
 mod programs;
 mod refusal;
 mod requests;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::events::{Event, Failover, Recovered};
 pub use self::keys::{KeyState, KeyView, KeysView};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
+pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
     Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
 };
@@ -36,7 +38,7 @@ macro_rules! display_as_json {
     )*};
 }
 
-display_as_json!(KeyState, ProgramState, NodeRole, NodeState, StreamKind);
+display_as_json!(KeyState, ProgramState, NodeRole, NodeState, ProblemKind, Severity, StreamKind);
 
 /// The answer to `status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,9 +60,20 @@ pub struct StatusView {
     pub failing_deletions: usize,
     /// All that is wrong, in sentences.
     pub problems: Vec<String>,
+    /// The same, each with its kind and severity.
+    #[serde(default)]
+    pub problem_details: Vec<Problem>,
 }
 
 impl StatusView {
+    /// Puts these problems before those that it has.
+    #[must_use]
+    pub fn caused_by(mut self, problems: Vec<Problem>) -> Self {
+        self.problems.splice(..0, problems.iter().map(|it| it.text.clone()));
+        self.problem_details.splice(..0, problems);
+        self
+    }
+
     /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those
     /// two states is one problem, which no amount of waiting solves.
     pub fn is_settled(&self) -> bool {
@@ -87,6 +100,21 @@ pub struct AppView {
     pub name: String,
     /// The code that new programs get.
     pub module: ModuleHash,
+    /// How many of its programs are in each state.
+    pub programs: BTreeMap<ProgramState, usize>,
+    /// What they take together.
+    pub usage: Usage,
+}
+
+/// What a program takes, or several together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Thousandths of a core, over the last two seconds.
+    pub cpu_millicores: u64,
+    /// Linear memory, while it is awake. Some of that may be paged out.
+    pub memory_bytes: u64,
+    /// Its checkpoints in the store, without their copies.
+    pub storage_bytes: u64,
 }
 
 /// A secret, without its value.

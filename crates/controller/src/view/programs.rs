@@ -35,6 +35,9 @@ pub struct ProgramView {
     pub url_generation: u32,
     /// How it ended.
     pub outcome: Option<Outcome>,
+    /// What it takes, if the query asked for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usage: Option<super::Usage>,
 }
 
 /// The answer to `fork`.

@@ -98,6 +98,8 @@ pub struct ProgramQuery {
     pub limit: Option<usize>,
     /// False leaves out their URLs, which are most of the bytes if there are many anchors.
     pub urls: Option<bool>,
+    /// True adds what each takes.
+    pub usage: Option<bool>,
 }
 
 impl ProgramQuery {

@@ -54,7 +54,7 @@ impl Compiler for Counting {
 struct Healthy;
 
 impl StoreHealth for Healthy {
-    fn problems(&self) -> BoxFuture<'_, Vec<String>> {
+    fn problems(&self) -> BoxFuture<'_, Vec<driftwood_controller::view::Problem>> {
         Box::pin(async { Vec::new() })
     }
 }
@@ -175,10 +175,10 @@ async fn calls_through_a_follower_outlive_the_leader() {
         .put(&id.console_key("of-another-program"), "12345678 its output".into())
         .await
         .unwrap();
-    assert_eq!(client.console("p0", Offset(0)).await.unwrap().bytes, "");
+    assert_eq!(client.console("p0", Offset(0), false).await.unwrap().bytes, "");
     rig.store.put(&id.level_1_console_key(), console.into()).await.unwrap();
     for (asked, from, text) in [(0, 10, "abcdef"), (13, 13, "def"), (99, 99, "")] {
-        let console = client.console("p0", Offset(asked)).await.unwrap();
+        let console = client.console("p0", Offset(asked), false).await.unwrap();
         assert_eq!(
             (console.from, console.bytes, console.has_ended),
             (Offset(from), text.into(), true)

@@ -1,24 +1,31 @@
-//! Prometheus's text format.
+//! The figures that are read at each scrape.
 
 use std::fmt::Display;
 use std::fs;
 
+use num_traits::AsPrimitive;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{Counter, Gauge, GaugeVec, Opts, TextEncoder};
+
 /// `/proc` counts time in hundredths of a second, whatever the kernel's own tick is.
 const TICKS_PER_SECOND: f64 = 100.0;
+const WELL_FORMED: &str = "our metrics' names are well formed";
 
 /// One answer to `/metrics`. Names are given without their `driftwood_`.
 #[derive(Clone, Debug, Default)]
-pub struct Page(String);
+pub struct Page(Vec<MetricFamily>);
 
 impl Page {
     /// A figure that only rises, until the node starts again.
-    pub fn counter(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family("counter", &format!("driftwood_{name}_total"), help, [(String::new(), value)]);
+    pub fn counter(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
+        let counter = Counter::new(format!("driftwood_{name}_total"), help);
+        self.add(counter, |it| it.inc_by(value.as_()));
     }
 
     /// A figure that rises and falls.
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family("gauge", &format!("driftwood_{name}"), help, [(String::new(), value)]);
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl AsPrimitive<f64>) {
+        self.add(Gauge::new(format!("driftwood_{name}"), help), |it| it.set(value.as_()));
     }
 
     /// A gauge that is 1 or 0.
@@ -31,13 +38,17 @@ impl Page {
         &mut self,
         name: &str,
         help: &str,
-        samples: impl IntoIterator<Item = ([(&'static str, impl Display); N], impl Display)>,
+        samples: impl IntoIterator<Item = ([(&'static str, impl Display); N], impl AsPrimitive<f64>)>,
     ) {
-        let samples = samples.into_iter().map(|(labels, value)| {
-            let labels = labels.map(|(key, text)| format!("{key}=\"{}\"", escape(text)));
-            (format!("{{{}}}", labels.join(",")), value)
+        let mut samples = samples.into_iter().peekable();
+        let Some(keys) = samples.peek().map(|(labels, _)| labels.each_ref().map(|it| it.0)) else {
+            return;
+        };
+        self.add(GaugeVec::new(Opts::new(format!("driftwood_{name}"), help), &keys), |all| {
+            for (labels, value) in samples {
+                all.with_label_values(&labels.map(|(_, text)| text.to_string())).set(value.as_());
+            }
         });
-        self.family("gauge", &format!("driftwood_{name}"), help, samples);
     }
 
     /// The two figures that every Prometheus client gives of its process, under their usual names.
@@ -47,38 +58,26 @@ impl Page {
         let field = |number: usize| {
             stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse::<f64>().ok()
         };
-        let cpu = field(14).zip(field(15)).map(|(user, kernel)| (user + kernel) / TICKS_PER_SECOND);
-        let resident = field(24).map(|pages| pages * rustix::param::page_size() as f64);
-        for (kind, name, help, value) in [
-            ("counter", "process_cpu_seconds_total", "CPU time, user and kernel.", cpu),
-            ("gauge", "process_resident_memory_bytes", "Resident memory.", resident),
-        ] {
-            self.family(kind, name, help, value.map(|value| (String::new(), value)));
+        if let (Some(user), Some(kernel), Some(pages)) = (field(14), field(15), field(24)) {
+            let cpu = Counter::new("process_cpu_seconds_total", "CPU time, user and kernel.");
+            self.add(cpu, |it| it.inc_by((user + kernel) / TICKS_PER_SECOND));
+            let resident = Gauge::new("process_resident_memory_bytes", "Resident memory.");
+            self.add(resident, |it| it.set(pages * rustix::param::page_size() as f64));
         }
     }
 
     pub(super) fn append(&mut self, more: Self) {
-        self.0 += &more.into_text();
+        self.0.extend(more.0);
     }
 
+    /// With the figures that this process counts as things happen.
     pub(super) fn into_text(self) -> String {
-        self.0
+        TextEncoder.encode_to_string(&[self.0, prometheus::gather()].concat()).expect(WELL_FORMED)
     }
 
-    fn family(
-        &mut self,
-        kind: &str,
-        name: &str,
-        help: &str,
-        samples: impl IntoIterator<Item = (String, impl Display)>,
-    ) {
-        self.0 += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
-        self.0.extend(samples.into_iter().map(|(labels, it)| format!("{name}{labels} {it}\n")));
+    fn add<C: Collector>(&mut self, metric: prometheus::Result<C>, fill: impl FnOnce(&C)) {
+        self.0.extend(metric.inspect(fill).expect(WELL_FORMED).collect());
     }
-}
-
-fn escape(text: impl Display) -> String {
-    text.to_string().replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_controller::view::{Event, NodeRole, NodeState, NodeView, StatusView};
+use driftwood_controller::view::{Event, NodeRole, NodeState, NodeView, ProblemKind, StatusView};
 use driftwood_controller::{Handle, Leadership};
 
 use super::{Monitored, Page};
@@ -26,7 +26,7 @@ impl Monitored for driftwood_executor::Monitor {
         let (busy, commit) = (it.busy_us as f64 / 1e6, it.commit_us as f64 / 1e6);
         page.counter("executor_events", "Data frames delivered to programs.", it.events);
         page.counter("executor_busy_seconds", "Time spent running programs.", busy);
-        page.counter("executor_journal_entries", "Entries made durable.", it.durable);
+        page.counter("executor_journal_entries", "Entries made durable.", it.durable.0);
         page.counter("executor_journal_bytes", "Bytes appended to the log.", it.journal_bytes);
         page.counter("executor_commit_seconds", "Time that entries took to be durable.", commit);
         page.counter("executor_checkpoint_bytes", "Bytes of layers stored.", it.checkpoint_bytes);
@@ -73,8 +73,8 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
         let (handle, store_nodes) = self;
         let answers = handle.overview().await;
         page.flag("controller_leading", "Whether this controller leads.", answers.is_ok());
-        if let Ok((mut status, nodes, events)) = answers {
-            status.problems.extend(store_nodes.problems_within(STORES_FRESH_FOR).await);
+        if let Ok((status, nodes, events)) = answers {
+            let status = status.caused_by(store_nodes.problems_within(STORES_FRESH_FOR).await);
             measure_status(page, &status);
             measure_nodes(page, &nodes);
             measure_last_failover(page, &events);
@@ -83,10 +83,14 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
 }
 
 fn measure_status(page: &mut Page, status: &StatusView) {
-    page.gauge("controller_term", "Rises with each change of leader.", status.term);
-    page.gauge("problems", "Problems that `driftwood status` lists.", status.problems.len());
+    page.gauge("controller_term", "Rises with each change of leader.", status.term.0);
+    let problems = ProblemKind::ALL.iter().map(|kind| {
+        let count = status.problem_details.iter().filter(|it| it.kind == *kind).count();
+        ([("kind", kind.to_string()), ("severity", kind.severity().to_string())], count)
+    });
+    page.gauges("problems", "Problems that `driftwood status` lists.", problems);
     page.gauge("failing_deletions", "Deletions that keep failing.", status.failing_deletions);
-    let programs = status.programs.iter().map(|(state, count)| ([("state", state)], count));
+    let programs = status.programs.iter().map(|(state, count)| ([("state", state)], *count));
     page.gauges("programs", "Programs in each state.", programs);
 }
 

@@ -13,6 +13,7 @@ use driftwood_bookkeeper::{
 };
 use driftwood_checkpoint::{Error, Store};
 use driftwood_controller::api::StoreHealth;
+use driftwood_controller::view::{Problem, ProblemKind as Kind};
 use driftwood_journal::Journal;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -40,11 +41,11 @@ pub struct StoreNodes {
     names: BTreeMap<String, String>,
     security: Security,
     /// When the last round of questions began, and what it found. There is one round at a time.
-    last: Mutex<Option<(Instant, Vec<String>)>>,
+    last: Mutex<Option<(Instant, Vec<Problem>)>>,
 }
 
 impl StoreHealth for StoreNodes {
-    fn problems(&self) -> BoxFuture<'_, Vec<String>> {
+    fn problems(&self) -> BoxFuture<'_, Vec<Problem>> {
         self.problems_within(Duration::ZERO).boxed()
     }
 }
@@ -71,7 +72,7 @@ impl StoreNodes {
     }
 
     /// What a round of questions found that began at most `max_age` before this call.
-    pub async fn problems_within(&self, max_age: Duration) -> Vec<String> {
+    pub async fn problems_within(&self, max_age: Duration) -> Vec<Problem> {
         let asked_at = Instant::now();
         let mut last = self.last.lock().await;
         if let Some((_, problems)) = last.as_ref().filter(|(at, _)| *at + max_age >= asked_at) {
@@ -87,16 +88,17 @@ impl StoreNodes {
         self.names.get(address).cloned().unwrap_or_else(|| format!("the {role} node at {address}"))
     }
 
-    async fn ask_metadata(&self) -> Vec<String> {
+    async fn ask_metadata(&self) -> Vec<Problem> {
         let network = &*self.security.server_network();
         let ask = async |address: &String| {
             (self.name("metadata", address), probe::ask(network, address, "srvr").await)
         };
         let reports = join_all(self.metadata.iter().map(ask)).await;
-        lost_quorum(&reports).into_iter().chain(metadata_problems(&reports)).collect()
+        let nodes = Kind::MetadataCopies.of(metadata_problems(&reports));
+        [Kind::Metadata.of(lost_quorum(&reports)), nodes].concat()
     }
 
-    async fn ask_journal(&self) -> Vec<String> {
+    async fn ask_journal(&self) -> Vec<Problem> {
         let Some((catalog, copies)) = &self.journal_nodes else { return Vec::new() };
         let copies = copies.count();
         let probe_bookies = async {
@@ -107,9 +109,8 @@ impl StoreNodes {
         let (Some(bookies), Ok(Ok(missing))) =
             tokio::join!(probe_bookies, timeout(TIMEOUT, self.journal.missing_copies()))
         else {
-            return vec![
-                "the journal's copies cannot be counted until the metadata store answers".into(),
-            ];
+            let why = "the journal's copies cannot be counted until the metadata store answers";
+            return Kind::JournalCopies.of([why.into()]);
         };
         let is_writable =
             |(answers, it): &&(bool, Bookie)| *answers && it.state == BookieState::Writable;
@@ -122,14 +123,14 @@ impl StoreNodes {
         let too_few = (bookies.len() < copies).then(|| {
             format!("the journal needs {copies} nodes, and {} have ever started", bookies.len())
         });
-        bookies.iter().filter_map(describe).chain(too_few).collect()
+        Kind::JournalCopies.of(bookies.iter().filter_map(describe).chain(too_few))
     }
 
     async fn answers(&self, bookie: &Bookie) -> bool {
         timeout(TIMEOUT, serves(transport(self.security.tls()), &bookie.address)).await == Ok(true)
     }
 
-    async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<String> {
+    async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<Problem> {
         let catalog = ledgers.catalog();
         // In this order, since catching up can leave an object damaged, and repairing it, crowded or lost.
         let read = async {
@@ -140,7 +141,7 @@ impl StoreNodes {
         };
         let Ok(Some((backlogs, damaged, crowded, losses))) = timeout(TIMEOUT, read).await else {
             let why = "the checkpoints' copies cannot be counted until the metadata store answers";
-            return vec![why.into()];
+            return Kind::StoreCopies.of([why.into()]);
         };
         let ask = async |(bookie, backlog): (Bookie, Backlog)| StoreNode {
             name: self.name("store", &bookie.address),
@@ -164,15 +165,15 @@ impl StoreNodes {
                  another takes writes"
             )
         });
-        store_problems(&nodes, ledgers.copies())
-            .into_iter()
-            .chain(losses)
-            .chain(damaged)
-            .chain(crowded)
-            .collect()
+        [
+            Kind::StoreCopies.of(store_problems(&nodes, ledgers.copies())),
+            Kind::DataLoss.of(losses),
+            Kind::StoreCopies.of(damaged.into_iter().chain(crowded)),
+        ]
+        .concat()
     }
 
-    async fn ask_store(&self) -> Vec<String> {
+    async fn ask_store(&self) -> Vec<Problem> {
         if let Some(ledgers) = &self.store_nodes {
             return self.ask_store_nodes(ledgers).await;
         }
@@ -187,17 +188,18 @@ impl StoreNodes {
         let why = match timeout(TIMEOUT, probe).await {
             Ok(Ok(None) | Err(Error::NotFound(_))) => return Vec::new(),
             Ok(Ok(Some(why))) => {
-                return vec![format!("the checkpoint store answers, but is not used: {why}")];
+                return Kind::Store
+                    .of([format!("the checkpoint store answers, but is not used: {why}")]);
             }
             Ok(Err(_)) if let Some(why) = self.store.refusal() => {
-                return vec![format!("the checkpoint store answers, but {why}")];
+                return Kind::Store.of([format!("the checkpoint store answers, but {why}")]);
             }
             Ok(Err(error)) => error.to_string(),
             Err(_) => "it does not answer".to_owned(),
         };
         let name = self.store_address.as_ref().map(|address| self.name("store", address));
         let name = name.as_deref().unwrap_or("the checkpoint store");
-        vec![format!("{name} is down: bring it back with its data ({why})")]
+        Kind::Store.of([format!("{name} is down: bring it back with its data ({why})")])
     }
 }
 

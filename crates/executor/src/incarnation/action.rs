@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_image as image;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Outcome, Report};
 use driftwood_protocol::feed::Label;
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Offset, Position, Spec};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, Spec};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Command, Event, Inheritance, LinkId};
 
@@ -62,7 +63,7 @@ pub enum Action {
     /// Check every byte that the store has of these, and answer with [`Input::ReadBack`].
     ReadBack(Layer, Vec<Layer>),
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
-    SaveConsole(Offset, Bytes),
+    SaveConsole(Excerpt),
     Tell(News),
     /// Report a replay that has been thrown away.
     Revoke(String),

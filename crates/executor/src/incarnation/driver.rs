@@ -413,11 +413,11 @@ impl Driver {
                 let is_sound = long_sleep::read_back(layers(), id.program, stored);
                 self.spawn(is_sound.map(move |it| Done::Input(Input::ReadBack(top, it))));
             }
-            Action::SaveConsole(from, bytes) => {
+            Action::SaveConsole(excerpt) => {
                 let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());
                 self.spawn(async move {
                     log.sync().await;
-                    layers.save_console(&spec, from, &bytes).await;
+                    layers.save_console(&spec, &excerpt).await;
                     Done::Input(Input::ConsoleSaved)
                 });
             }

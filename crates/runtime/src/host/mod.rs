@@ -186,7 +186,7 @@ impl Host {
     pub fn print(&mut self, channel: Channel, bytes: &[u8]) -> usize {
         let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
         self.add_to_digest(xxh3_64(bytes));
-        self.console.write(channel, bytes);
+        self.console.write(channel, bytes, self.clock.wall());
         bytes.len()
     }
 
@@ -220,7 +220,7 @@ impl Host {
         // Not `escape_debug`, whose output depends on the compiler's version of Unicode.
         let place = place.escape_default().to_string();
         let line = format!("driftwood: no egress rule allows {place:.300}\n");
-        self.console.write(Channel::Stderr, line.as_bytes());
+        self.console.write(Channel::Stderr, line.as_bytes(), self.clock.wall());
         Error::NotGranted
     }
 

@@ -1,5 +1,6 @@
 //! How the host changes when its program gets new egress rules or new code, or becomes a fork.
 
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::{EgressRule, Offset, Spec, Target};
 use serde::de::DeserializeOwned;
 
@@ -29,17 +30,25 @@ impl Host {
 
     /// What new code must know of this, apart from its streams.
     pub fn as_predecessor(&self) -> Vec<u8> {
-        let (Offset(console_start), console) = self.console.since(Offset(0));
+        let Excerpt { from: Offset(console_start), bytes, times, .. } =
+            self.console.since(Offset(0));
         let serials = self.net.streams.stored_serials();
-        format::encode(&stored::Predecessor { serials, console_start, console: console.into() })
+        let times: Vec<(u64, u64)> = times.store();
+        format::encode(&(
+            stored::Predecessor { serials, console_start, console: bytes.into() },
+            times,
+        ))
     }
 
     /// Comes after the streams have been inherited, as those may follow rules that are gone.
     pub(super) fn succeed(&mut self, predecessor: &[u8]) -> Result<(), InvalidArrival> {
-        let stored::Predecessor { serials, console_start, console } =
-            format::decode_whole(predecessor)?;
+        let (stored::Predecessor { serials, console_start, console }, rest) =
+            postcard::take_from_bytes(predecessor).map_err(|_| InvalidArrival)?;
+        let times: Vec<(u64, u64)> =
+            if rest.is_empty() { Vec::new() } else { format::decode_whole(rest)? };
+        let (bytes, times) = (console.into(), Convert::load(times)?);
         self.net.streams.set_serials(Convert::load(serials)?);
-        self.console.follow(Offset(console_start), &console);
+        self.console.follow(Excerpt { bytes, times, ..Excerpt::empty(Offset(console_start)) });
         self.net.regrant(&self.grants);
         Ok(())
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_image::Image;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
@@ -214,8 +215,8 @@ impl Program {
         self.recorder.lock().state.host.net.streams.is_drained()
     }
 
-    /// Standard output and error from `from` on, as far as they are still kept, and where that starts.
-    pub fn console(&self, from: Offset) -> (Offset, Vec<u8>) {
+    /// Standard output and error from `from` on, as far as they are still kept.
+    pub fn console(&self, from: Offset) -> Excerpt {
         self.recorder.lock().state.host.console.since(from)
     }
 

@@ -95,7 +95,7 @@ fn check(name: &str, build: impl FnOnce() -> Vec<u8>) {
     let output = String::from_utf8(handoff.output).unwrap();
     assert_eq!(ending, (42, replica.memory_hash().unwrap()), "{output}");
     assert_eq!(replica.exit_code(), Some(42));
-    assert_eq!(output.as_bytes(), replica.console(Default::default()).1);
+    assert_eq!(output.as_bytes(), replica.console(Default::default()).bytes);
 }
 
 #[test]

@@ -202,7 +202,7 @@ fn a_guest_that_never_blocks_is_saved_at_its_next_call() {
         }
         rig.crash(Default::default());
     }
-    assert_eq!(rig.replay_on(&rig.code).unwrap().console(Default::default()).1, rig.stdout);
+    assert_eq!(rig.replay_on(&rig.code).unwrap().console(Default::default()).bytes, rig.stdout);
 }
 
 #[test]

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use driftwood_image::{Backing, Corrupt, Image, Layer, Precopy, Prefetch, Snapshot, Source};
 use driftwood_protocol::clip::Clip;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
 use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Code, Fault, Program, World};
@@ -235,9 +235,8 @@ impl Runner {
             },
             (Command::Prefetch(_), _) => outbox.events.push_back(Event::Prefetched),
             (Command::ReadConsole(from), _) => {
-                let (from, bytes) =
-                    self.program().map_or((from, Vec::new()), |it| it.console(from));
-                self.outbox.events.push_back(Event::Console(from, Bytes::from(bytes)));
+                let excerpt = self.program().map_or(Excerpt::empty(from), |it| it.console(from));
+                self.outbox.events.push_back(Event::Console(excerpt));
             }
             (Command::ListStreams, _) => {
                 let streams = self.program().map(Program::streams).unwrap_or_default();

@@ -80,7 +80,7 @@ impl Trial {
 }
 
 pub fn refusal(program: &Program, why: &str) -> Failure {
-    let (_, console) = program.console(Offset(0));
+    let console = program.console(Offset(0)).bytes;
     let end = String::from_utf8_lossy(&console[console.len().saturating_sub(LAST_WORDS_BYTES)..]);
     let end = end.trim().replace(|it: char| it.is_control() && it != '\n', " ");
     let text =

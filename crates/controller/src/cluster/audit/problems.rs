@@ -8,12 +8,13 @@ use driftwood_protocol::audit::Subject;
 use super::{Audit, Facts};
 use crate::cluster::fleet::Program;
 use crate::cluster::names::Names;
-use crate::view::{NodeRole, NodeView};
+use crate::view::ProblemKind::{DataLoss, StoreCopies};
+use crate::view::{NodeRole, NodeView, Problem};
 
 const STORE: &str = "the checkpoint store";
 
 impl Audit {
-    pub fn problems(&self, facts: &Facts, nodes: &[NodeView]) -> Vec<String> {
+    pub fn problems(&self, facts: &Facts, nodes: &[NodeView]) -> Vec<Problem> {
         let (mut lost_programs, mut lost_modules) = (Names::default(), BTreeSet::new());
         let (mut programs, mut modules, mut objects) = (0, 0, 0);
         for (subject, case) in self.damaged.iter().filter_map(|it| self.cases.get_key_value(it)) {
@@ -70,10 +71,12 @@ impl Audit {
                  what it lacks: if its disk is not mounted, mount it; keep the executors' disks"
             )
         });
-        [behind, repairs, lost_programs, lost_modules, self.scrub.problem(facts.now)]
-            .into_iter()
-            .flatten()
-            .collect()
+        [
+            StoreCopies.of(behind.into_iter().chain(repairs)),
+            DataLoss.of(lost_programs.into_iter().chain(lost_modules)),
+            StoreCopies.of(self.scrub.problem(facts.now)),
+        ]
+        .concat()
     }
 
     /// Whether each of its checkpoints is damaged, and all who may have had a copy have looked in vain.

@@ -19,11 +19,33 @@ pub enum Standing {
     Unreported,
 }
 
+/// The size of each app's checkpoints. None is zero.
+#[derive(Default)]
+pub struct StoredBytes(BTreeMap<String, u64>);
+
+impl StoredBytes {
+    /// One of the app's programs had `before`, and now has `after`.
+    pub fn replace(&mut self, app: &str, before: u64, after: u64) {
+        if before != after {
+            let total = self.0.remove(app).unwrap_or(0).wrapping_add(after).wrapping_sub(before);
+            self.0.extend((total > 0).then(|| (app.to_owned(), total)));
+        }
+    }
+}
+
 /// No group is empty.
 #[derive(Debug, Default, PartialEq)]
 pub struct Catalog(BTreeMap<Standing, BTreeMap<String, BTreeSet<Box<str>>>>);
 
 impl Program {
+    pub fn stored_bytes(&self) -> u64 {
+        let history = &self.record.history;
+        let latest = &history.latest.checkpoint.layers;
+        let older = history.fallback.iter().flat_map(|it| &it.checkpoint.layers);
+        let layers = latest.iter().chain(older.filter(|it| !latest.contains(it)));
+        layers.fold(0, |sum, it| sum.saturating_add(it.bytes))
+    }
+
     pub(super) fn standing(&self) -> Standing {
         let is_moving = self.releasing.is_some()
             || self.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
@@ -142,6 +164,21 @@ impl Fleet {
             *states.entry(presumed_state(owner)).or_default() += owner.unreported().len();
         }
         states
+    }
+
+    /// The same for one app. A program that a new leader has not heard of yet counts as running.
+    pub fn states_of(&self, app: &str) -> BTreeMap<ProgramState, usize> {
+        let mut states = BTreeMap::new();
+        for (standing, apps) in &self.catalog.0 {
+            let state =
+                if let Standing::Known(it) = standing { *it } else { ProgramState::Running };
+            apps.get(app).inspect(|names| *states.entry(state).or_default() += names.len());
+        }
+        states
+    }
+
+    pub fn stored_bytes_of(&self, app: &str) -> u64 {
+        self.stored_bytes.0.get(app).copied().unwrap_or(0)
     }
 
     /// Some of the `count` programs that are in `state`.

@@ -43,6 +43,7 @@ pub struct Executor {
     pub eviction: Option<(Ending, u64)>,
     /// What the last attempt to seal its log ran into.
     pub why_unsealed: Option<String>,
+    pub usage: driftwood_protocol::usage::Usage,
 
     /// Programs that were moved off it, and may not be live again yet.
     pub departed: BTreeSet<ProgramId>,
@@ -79,6 +80,7 @@ impl Executor {
             departure: Departure::Staying,
             eviction: None,
             why_unsealed: None,
+            usage: Default::default(),
             departed: BTreeSet::new(),
             duties: Duties::default(),
         }

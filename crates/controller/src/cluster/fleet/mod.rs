@@ -48,6 +48,7 @@ pub struct Fleet {
     packed: Packed,
     names: BTreeMap<String, ProgramId>,
     catalog: Catalog,
+    stored_bytes: catalog::StoredBytes,
     /// The first that was never used.
     next_id: ProgramId,
     indexes: Indexes,
@@ -67,6 +68,7 @@ impl Fleet {
             packed,
             names,
             catalog,
+            stored_bytes: Default::default(),
             next_id,
             indexes,
             extent,
@@ -284,7 +286,18 @@ impl Fleet {
         let program = self.programs.get_mut(&id)?;
         let (executors, indexes) = (&mut self.executors, &mut self.indexes);
         let (before, stood) = (Links::of(program), program.standing());
-        Some(ProgramMut { before, stood, program, executors, indexes, catalog: &mut self.catalog })
+        let (catalog, stored_bytes) = (&mut self.catalog, &mut self.stored_bytes);
+        let had_bytes = program.stored_bytes();
+        Some(ProgramMut {
+            program,
+            before,
+            stood,
+            had_bytes,
+            catalog,
+            stored_bytes,
+            executors,
+            indexes,
+        })
     }
 
     /// Applies `change` to the program, if it exists.
@@ -306,6 +319,7 @@ impl Fleet {
         self.next_id = self.next_id.max(program.id().next());
         self.names.insert(program.spec.name.clone(), program.id());
         self.catalog.insert(&program.spec, program.standing());
+        self.stored_bytes.replace(&program.spec.app, 0, program.stored_bytes());
         match program.may_be_packed() {
             true => self.packed.insert(program),
             false => _ = self.programs.insert(program.id(), program),
@@ -316,6 +330,7 @@ impl Fleet {
         let program = self.programs.remove(&id).or_else(|| self.packed.remove(id))?;
         self.names.remove(&program.spec.name);
         self.catalog.remove(&program.spec, program.standing());
+        self.stored_bytes.replace(&program.spec.app, program.stored_bytes(), 0);
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
     }
@@ -326,7 +341,9 @@ pub struct ProgramMut<'a> {
     program: &'a mut Program,
     before: Links,
     stood: Standing,
+    had_bytes: u64,
     catalog: &'a mut Catalog,
+    stored_bytes: &'a mut catalog::StoredBytes,
     executors: &'a mut BTreeMap<Boot, Executor>,
     indexes: &'a mut Indexes,
 }
@@ -347,6 +364,8 @@ impl DerefMut for ProgramMut<'_> {
 
 impl Drop for ProgramMut<'_> {
     fn drop(&mut self) {
+        let has_bytes = self.program.stored_bytes();
+        self.stored_bytes.replace(&self.program.spec.app, self.had_bytes, has_bytes);
         let standing = self.program.standing();
         if standing != self.stood {
             self.catalog.remove(&self.program.spec, self.stood);

@@ -1,3 +1,4 @@
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Order, Outcome, Secret};
 use driftwood_protocol::{Epoch, History, ModuleHash, Offset};
 
@@ -144,7 +145,10 @@ fn the_console_is_read_from_the_owner_and_after_the_end_from_the_store() {
     let mut world = World::with_programs(2, 2, 1);
     let read = Command::ReadConsole("p0".into(), Offset(5));
     world.command(migrate("p0", "e1")).unwrap();
-    assert_eq!(world.command(read.clone()), Ok(Answer::Console(Offset(5), b"e1".into())));
+    assert_eq!(
+        world.command(read.clone()),
+        Ok(Answer::Console(Excerpt { bytes: b"e1".into(), ..Excerpt::empty(Offset(5)) }))
+    );
     world.end("p0", Outcome::Exited(0));
     let id = world.incarnation("p0").program;
     assert!(matches!(world.command(read), Ok(Answer::ConsoleStored(it, _)) if it == id));

@@ -1,5 +1,6 @@
 //! Programs that are only a record and a checkpoint.
 
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{AnchorReport, Memory, Order, Report, Status};
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::long_sleep::Resting;
@@ -194,7 +195,10 @@ fn commands_that_need_no_executor_leave_it_asleep() {
     assert_eq!(world.command(Command::ListStreams(name())), Ok(Answer::Streams(Vec::new())));
     for (from, text) in [(0, "stored"), (2, "")] {
         let answer = world.command(Command::ReadConsole(name(), Offset(from)));
-        assert_eq!(answer, Ok(Answer::Console(Offset(from), text.into())));
+        assert_eq!(
+            answer,
+            Ok(Answer::Console(Excerpt { bytes: text.into(), ..Excerpt::empty(Offset(from)) }))
+        );
     }
     world.pass(secs(1));
     assert!(world.is_away("p0") && world.cluster.fleet.packed_count() == 1);

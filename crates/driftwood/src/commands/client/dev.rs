@@ -141,7 +141,7 @@ impl Args {
         eprintln!("built in {build:.1} s, deployed in {deploy:.1} s, started in {start:.1} s");
         emit(programs::sentence_and_urls(&program).as_bytes())?;
 
-        logs::Args { name: name.into(), follow: true }.run(client).await?;
+        logs::Args { name: name.into(), follow: true, timestamps: false }.run(client).await?;
         let ended = find(client, name).await?.as_ref().map(programs::sentence);
         emit(ended.unwrap_or_default().as_bytes()).map(drop)
     }

@@ -45,7 +45,7 @@ async fn last_output(client: &Client, program: &ProgramView) -> Option<String> {
     if program.state != ProgramState::Failed {
         return None;
     }
-    let console = timeout(TIMEOUT, client.console(&program.name, Offset::default())).await;
+    let console = timeout(TIMEOUT, client.console(&program.name, Offset::default(), false)).await;
     let bytes = console.ok()?.ok()?.bytes;
     let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_BYTES)..]);
     Some(text.trim_end().to_owned()).filter(|text| !text.is_empty())

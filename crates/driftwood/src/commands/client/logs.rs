@@ -18,6 +18,9 @@ pub struct Args {
     /// Go on until it ends, through any move or failover
     #[arg(long, short)]
     pub follow: bool,
+    /// Begin each line with the time at which it was written
+    #[arg(long, short)]
+    pub timestamps: bool,
 }
 
 impl Args {
@@ -25,8 +28,8 @@ impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let (program, mut next) = (client.inspect(&self.name).await?.program, None);
         loop {
-            let Console { from, bytes, has_ended } =
-                match client.console(&program, next.unwrap_or_default()).await {
+            let Console { from, next: end, bytes, has_ended } =
+                match client.console(&program, next.unwrap_or_default(), self.timestamps).await {
                     Err(refusal) if self.follow && refusal.kind == RefusalKind::Pending => continue,
                     console => console?,
                 };
@@ -36,7 +39,7 @@ impl Args {
             if !emit(&bytes)? || has_ended || !self.follow {
                 return Ok(());
             }
-            next = Some(from.after(bytes.len()));
+            next = Some(end);
             tokio::time::sleep(POLL_EVERY).await;
         }
     }

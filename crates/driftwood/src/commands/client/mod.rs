@@ -12,6 +12,7 @@ mod programs;
 mod ps;
 mod release;
 mod secret;
+mod top;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -31,6 +32,7 @@ pub enum Command {
     Dev(dev::Args),
     Start(programs::Start),
     Ps(ps::Args),
+    Top(top::Args),
     /// Show a program's incarnations, checkpoints, connections and effects
     Inspect(programs::Named),
     Logs(logs::Args),
@@ -88,6 +90,7 @@ impl Command {
             Self::Dev(args) => args.run(client).await,
             Self::Start(args) => args.run(client).await,
             Self::Ps(args) => args.run(client).await,
+            Self::Top(args) => args.run(client).await,
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
             Self::Connect(args) => args.run(client).await,

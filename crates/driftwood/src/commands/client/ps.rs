@@ -44,6 +44,7 @@ impl Args {
             after,
             limit,
             urls: Some(format.is_json()),
+            usage: None,
         });
         let (mut columns, mut is_first) = (Columns::default(), true);
         while let Some(page) = pages.try_next().await? {

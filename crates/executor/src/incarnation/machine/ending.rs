@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stop_point::StopPoint;
@@ -45,8 +45,7 @@ impl Incarnation {
                 self.actions.push_back(Action::Command(Command::ReadConsole(Offset::default())));
             }
             State::Asleep(asleep) if is_over => {
-                let (from, bytes) = asleep.sleeper.console(Offset::default());
-                self.save_console(from, bytes.into());
+                self.save_console(asleep.sleeper.console(Offset::default()));
             }
             _ => self.flush(),
         }
@@ -64,18 +63,18 @@ impl Incarnation {
     }
 
     /// The answers to operators' questions come first.
-    pub(super) fn handle_last_words(&mut self, from: Offset, bytes: Bytes) {
+    pub(super) fn handle_last_words(&mut self, excerpt: Excerpt) {
         match self.queries.iter().position(|(_, query)| matches!(query, Query::Console(_))) {
             Some(index) => _ = self.queries.remove(index),
-            None => self.save_console(from, bytes),
+            None => self.save_console(excerpt),
         }
     }
 
-    fn save_console(&mut self, from: Offset, bytes: Bytes) {
+    fn save_console(&mut self, excerpt: Excerpt) {
         if let State::Ending(_, step @ Step::ReadingConsole { .. }) = &mut self.state {
             *step = Step::SavingConsole;
             self.drop_worker();
-            self.actions.push_back(Action::SaveConsole(from, bytes));
+            self.actions.push_back(Action::SaveConsole(excerpt));
         }
     }
 

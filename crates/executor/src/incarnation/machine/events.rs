@@ -17,7 +17,7 @@ use crate::mail::{News, Urgency};
 impl Incarnation {
     pub(super) fn handle_event(&mut self, now: Duration, event: Event) {
         match (event, &self.state) {
-            (Event::Console(from, bytes), State::Ending(..)) => self.handle_last_words(from, bytes),
+            (Event::Console(excerpt), State::Ending(..)) => self.handle_last_words(excerpt),
             (_, State::Ending(..)) => {}
             (Event::Attach(anchor, link, holdings), _) => {
                 self.contacts.activate(anchor);
@@ -62,8 +62,8 @@ impl Incarnation {
             Event::Captured { pause } => {
                 self.checkpointing(|it, actions| it.handle_captured(now, pause, chunks, actions));
             }
-            Event::Console(from, bytes) => {
-                self.answer(|request| Report::Console { request, from, bytes: bytes.into() });
+            Event::Console(excerpt) => {
+                self.answer(|request| Report::Console { request, excerpt });
             }
             Event::Streams(streams) => self.answer(|request| Report::Streams { request, streams }),
             Event::Failed(failure) => self.handle_failure(now, failure),

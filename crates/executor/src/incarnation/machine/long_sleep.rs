@@ -57,7 +57,7 @@ impl Incarnation {
                     uptime_ns: nanos(asleep.shift.apply(now)),
                     timer_ns: asleep.sleeper.timer().map(nanos),
                     alarm_ms: asleep.sleeper.alarm().map(millis),
-                    console_end: asleep.sleeper.console(Offset(u64::MAX)).0,
+                    console_end: asleep.sleeper.console(Offset(u64::MAX)).from,
                 };
                 self.begin_end(now, End::PutAway(resting));
             }

@@ -404,10 +404,7 @@ impl Incarnation {
     fn ask(&mut self, request: u64, query: Query) {
         if let State::Asleep(Asleep { sleeper, .. }) = &self.state {
             return self.actions.push_back(Action::Answer(match query {
-                Query::Console(from) => {
-                    let (from, bytes) = sleeper.console(from);
-                    Report::Console { request, from, bytes }
-                }
+                Query::Console(from) => Report::Console { request, excerpt: sleeper.console(from) },
                 Query::Streams => Report::Streams { request, streams: sleeper.streams() },
             }));
         }

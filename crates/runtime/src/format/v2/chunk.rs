@@ -72,7 +72,7 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         carried: &'a [u8],
     },
-    /// Holds a `Predecessor`.
+    /// Holds a `Predecessor`, and from level 2 on the `times` of its `Console`.
     Predecessor(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The pieces together hold the `tmp` of a `FileSystem`.
     Files {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Clock, Console, Entropy, FileSystem, Grants, MemoryLimit, Net, Wait, v1};
+use super::{Clock, Entropy, FileSystem, Grants, MemoryLimit, Net, Wait, v1};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Host {
@@ -19,6 +20,21 @@ pub(crate) struct Host {
     pub memory_limit: MemoryLimit,
     pub exit_code: Option<i32>,
     pub digest: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Console {
+    pub ring: Bytes,
+    pub ring_start: u64,
+    pub times: Vec<(u64, u64)>,
+    pub stdin: Bytes,
+    pub stdin_open: bool,
+}
+
+impl From<v1::Console> for Console {
+    fn from(v1::Console { ring, ring_start, stdin, stdin_open }: v1::Console) -> Self {
+        Self { ring, ring_start, times: Vec::new(), stdin, stdin_open }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,7 +54,7 @@ impl From<v1::Host> for Host {
         Self {
             clock: old.clock,
             entropy: old.entropy,
-            console: old.console,
+            console: old.console.into(),
             fs: old.fs,
             net: old.net.into(),
             grants: old.grants.into(),

@@ -21,7 +21,7 @@ pub(crate) use self::effects::{
     Abandoned, CallName, EffectKeys, Fate, HttpConnection, NamedCalls, NamedTry, Remembered,
     Repeats, SdkTry,
 };
-pub(crate) use self::host::{Alarm, Alarms, Host};
+pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{
     Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place,
     ResumableUser, Resumables, Socket, Stream, Streams,
