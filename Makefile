@@ -43,7 +43,7 @@ test:
 # What is too slow for that, or differs from run to run.
 nightly:
 	$(together) test-build test-deps
-	$(MAKE) --keep-going expected-failures known-issues fresh-seeds soak mutants
+	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds soak mutants
 
 together = $(MAKE) --no-print-directory --jobs --output-sync=target
 nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
@@ -52,7 +52,7 @@ nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
 test-build:
 	cargo test --workspace --locked --no-run --quiet
 
-test-deps: deps go-guests packages python-extensions s3 componentizers browser postgres alerts .deps/known-issues/.complete nextest
+test-deps: deps go-guests packages python-extensions s3 componentizers browser postgres .deps/known-issues/.complete nextest
 
 # Fills Go's caches, since most tests have no network. Each builds the guests that it needs from there.
 go-guests:
@@ -210,16 +210,10 @@ browser: .deps/browser/.complete
 
 # What the tests of database drivers connect to. The package's script makes its libraries' links.
 # Checks the alert rules, and plays their tests.
-alerts: .deps/promtool/bin/promtool
-	$< check rules deploy/alerts.yml
-	$< test rules deploy/alerts.test.yml
-
-.deps/promtool/bin/promtool:
-	mkdir -p .deps/promtool
-	cd .deps/promtool && curl --fail --silent --show-error --location --retry 5 --output package.tar.bz2 \
-		https://conda.anaconda.org/conda-forge/linux-64/prometheus-2.34.0-ha8f183a_0.tar.bz2 && \
-		echo '8fa3d0b91d722c2e98ce9f74f497f9e5a7134f60cd9454766a84bd887b948954 package.tar.bz2' | sha256sum --check --quiet && \
-		python3 -m tarfile --extract package.tar.bz2 && rm package.tar.bz2 bin/prometheus
+alerts:
+	$(call need,promtool,Prometheus)
+	promtool check rules deploy/alerts.yml
+	promtool test rules deploy/alerts.test.yml
 
 postgres: .deps/postgres/.complete
 

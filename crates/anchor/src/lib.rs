@@ -22,6 +22,7 @@ mod hub;
 mod ingress;
 mod linger;
 mod link;
+mod metrics;
 mod monitor;
 mod node;
 mod outside;

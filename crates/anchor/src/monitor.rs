@@ -20,6 +20,8 @@ pub struct AnchorStatus {
     pub undelivered: usize,
     /// Programs that have any here, while no executor answers for them.
     pub awaited_programs: usize,
+    /// How long users have waited for one of those, at most.
+    pub longest_wait: std::time::Duration,
     /// Programs that it has a record of.
     pub known_programs: usize,
 }
@@ -30,6 +32,11 @@ impl Monitor {
         self.0.problem()
     }
 
+    /// Has the anchor time stalls and delays from now on.
+    pub fn begin_timing(&self) {
+        self.0.switchboard().begin_timing();
+    }
+
     /// Looks at the anchor now.
     pub fn read(&self) -> AnchorStatus {
         let switchboard = self.0.switchboard();
@@ -38,6 +45,7 @@ impl Monitor {
             connections: switchboard.connections(),
             undelivered: switchboard.undelivered(),
             awaited_programs: switchboard.awaited_programs(),
+            longest_wait: switchboard.longest_wait(),
             known_programs: switchboard.known_programs(),
         }
     }

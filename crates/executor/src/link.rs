@@ -193,6 +193,7 @@ impl Dialler {
             FromAnchor::Inquire(inquiries) => {
                 return self.outbox.report(Report::Inquire(anchor, inquiries));
             }
+            FromAnchor::Probe(program, at) => (program, Mail::Probe(anchor, at)),
             FromAnchor::AccessKnown(program, version) => {
                 (program, Mail::AccessKnown(anchor, version))
             }

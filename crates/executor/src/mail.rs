@@ -35,6 +35,8 @@ pub enum Urgency {
 #[derive(Debug)]
 pub enum Mail {
     Frame(StreamId, Frame, Urgency),
+    /// The anchor times its last frame.
+    Probe(Boot, Duration),
     Attached {
         anchor: Boot,
         epoch: Epoch,

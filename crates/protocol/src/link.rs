@@ -78,6 +78,8 @@ pub enum ToAnchor {
     Left(ProgramId, Epoch),
     /// The leader's answer to `Inquire`.
     Fates(Vec<(ProgramId, Fate)>),
+    /// The answer to `Probe`. It follows the output of all that came before that.
+    Probe(ProgramId, std::time::Duration),
 }
 
 impl ToAnchor {
@@ -128,6 +130,8 @@ pub enum FromAnchor {
     Seek(Vec<ProgramId>),
     /// The leader has not answered the anchor, so the executor passes this on.
     Inquire(Vec<Inquiry>),
+    /// Times the frame before it, for a metric. It need not be answered.
+    Probe(ProgramId, std::time::Duration),
 }
 
 /// A program's side of the attach handshake.

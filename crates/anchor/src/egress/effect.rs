@@ -32,6 +32,7 @@ use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
+use crate::metrics::FAILED_EFFECTS;
 use crate::outside;
 use crate::scheduler::yield_turn;
 use crate::switchboard::{Demand, Output};
@@ -477,6 +478,8 @@ impl Attempt<'_> {
     }
 
     fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
+        let label = if outcome == Outcome::NotSent { "not-sent" } else { "unknown" };
+        FAILED_EFFECTS.with_label_values(&[&*self.port.app(), label]).inc();
         match self.follow_up {
             Some(_) => self.give_up(&notice.message),
             None => self.answer(&notice.to_guest(outcome, !for_head)),

@@ -55,6 +55,7 @@ impl Switchboard {
         }
         self.charge_to_app(id, &app);
         self.set_standing(id, Standing::Attached(link));
+        self.time_attach(id, &app);
         let program = self.record(id);
         (program.epoch, program.app, program.period, program.resume_ms) =
             (epoch, app, period, resume_ms);

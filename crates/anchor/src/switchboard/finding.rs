@@ -132,6 +132,7 @@ impl Switchboard {
     }
 
     pub(super) fn set_standing(&mut self, id: ProgramId, standing: Standing) {
+        self.time_departure(id);
         let Some(program) = self.programs.get_mut(&id) else { return };
         if let Some(link) = program.link().and_then(|link| self.links.get(link)) {
             link.programs.remove(&id);

@@ -12,6 +12,7 @@ mod links;
 mod program;
 mod search;
 mod stream;
+mod timing;
 mod turned_away;
 
 use std::collections::BTreeMap;
@@ -91,6 +92,7 @@ pub struct Switchboard {
     /// Those of them that were dialled. Room in either will do, so that users get no effect refused.
     dialled: Budget,
     turned_away: TurnedAway,
+    timing: Option<timing::Timing>,
 }
 
 impl Switchboard {
@@ -113,6 +115,7 @@ impl Switchboard {
             descriptors,
             dialled,
             turned_away,
+            timing: None,
         }
     }
 }
@@ -223,6 +226,7 @@ impl Switchboard {
         if !self.links.is_open(link) {
             return None;
         }
+        self.time_message(link);
         match message {
             ToAnchor::Frame(id, serial, frame) => {
                 return self.handle_frame(link, id, serial, frame);
@@ -235,6 +239,7 @@ impl Switchboard {
                 let period = period_within(Duration::from_millis(max_delay_ms));
                 self.attach(link, program, epoch, Terms { app, period, resume_ms }, &holdings);
             }
+            ToAnchor::Probe(id, at) => self.handle_probe(id, at),
             ToAnchor::Absent(id, epoch) => self.detach(link, id, epoch, Standing::Absent(link)),
             ToAnchor::Left(id, epoch) => {
                 self.detach(link, id, epoch, Standing::Unknown);
@@ -295,7 +300,9 @@ impl Switchboard {
             stream.queued = frame.is_some();
             if let Some(frame) = frame {
                 link.turns.push_back(slot);
-                return Some(message(stream.program, stream.serial, frame));
+                let message = message(stream.program, stream.serial, frame);
+                self.probe(id, slot);
+                return Some(message);
             }
         }
         None
@@ -309,6 +316,7 @@ impl Switchboard {
         frame: Frame,
     ) -> Option<Dial> {
         let program = self.programs.get_mut(&id).filter(|program| program.link() == Some(link))?;
+        program.unanswered_since = None;
         if let Serial::Ingress(number) = serial {
             program.used.ingress = program.used.ingress.max(number);
         }
@@ -355,6 +363,7 @@ impl Switchboard {
         }
         let slot = self.insert(id, serial);
         self.streams[slot.0].link = Some(link);
+        self.count_dial(slot, &opening);
         Some(Dial { slot, opening })
     }
 
@@ -402,6 +411,7 @@ impl Switchboard {
         if program.users >= STREAMS_PER_PROGRAM_MAX || self.descriptors.room(id, &program.app) == 0
         {
             self.turned_away.handle_refusal(id, program.last_ingress);
+            crate::metrics::RESETS.with_label_values(&[&program.app]).inc();
             return Err(Refusal::TooManyConnections);
         }
         program.last_ingress += 1;
@@ -422,7 +432,11 @@ impl Switchboard {
         // While a program holds anything, the budget knows its app.
         stream.room_bytes =
             (stream.counted_bytes > 0).then(|| self.buffers.room(stream.program, ""));
+        let before = stream.unacknowledged_bytes();
         let result = act(stream);
+        if stream.unacknowledged_bytes() > before {
+            self.time_input(slot);
+        }
         self.after_change(slot);
         result
     }
@@ -465,6 +479,7 @@ impl Switchboard {
 
     /// The socket is closed. Directions that had not ended are broken.
     pub fn hang_up(&mut self, slot: Slot) {
+        self.count_hang_up(slot);
         self.charge(slot, 0);
         self.sockets -= 1;
         let Stream { program, serial, .. } = self.streams[slot.0];

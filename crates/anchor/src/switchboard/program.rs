@@ -40,6 +40,9 @@ pub struct Program {
     pub dials: usize,
     #[serde(skip)]
     pub refusals: u64,
+    /// When the first input after its last frame arrived.
+    #[serde(skip)]
+    pub unanswered_since: Option<std::time::Instant>,
 }
 
 /// What has become of the incarnation with a record's epoch.

@@ -84,6 +84,9 @@ pub struct Stream {
     pub(super) hung_up: bool,
     /// Whether the peer has acknowledged all the output that there will ever be.
     pub(super) delivered: bool,
+    /// When input arrived whose delay is to be [timed](super::timing).
+    #[serde(skip)]
+    pub(super) probe: Option<Duration>,
     #[serde(skip)]
     waker: Option<Waker>,
 }
@@ -254,6 +257,7 @@ impl Stream {
             orphaned: false,
             hung_up: false,
             delivered: false,
+            probe: None,
             waker: None,
         }
     }
@@ -306,12 +310,18 @@ impl Stream {
     /// Goes on over `link`, from where the program is.
     pub(super) fn resume(&mut self, link: LinkId, theirs: Progress) -> Result<(), Violation> {
         self.input.rewind(theirs)?;
+        // That wait counts as a stall.
+        self.probe = None;
         self.hurry_input();
         self.output.repeat();
         self.note_receipt();
         (self.link, self.queued, self.awaits_tick) = (Some(link), false, false);
         self.wake();
         Ok(())
+    }
+
+    pub(super) fn unacknowledged_bytes(&self) -> usize {
+        self.input.kept_bytes()
     }
 
     /// How much of the program's output has arrived.

@@ -25,7 +25,8 @@ impl Apps {
         }
         if let Some(app) = app {
             self.add_user(&app.module);
-            self.deploy(app);
+            crate::metrics::begin_at_zero(name);
+            self.deployed.insert(name.to_owned(), app);
         }
     }
 

@@ -1,5 +1,5 @@
-//! `/metrics` and `/healthz`. Each figure is read when it is asked for, from what the node keeps
-//! for its heartbeat anyway, so nothing is counted for the sake of it. For the stores' servers, a
+//! `/metrics` and `/healthz`. Most figures are read when they are asked for, from what the node keeps
+//! for its heartbeat anyway. Those by app are counted as things happen. For the stores' servers, a
 //! separate [`exporter`] process serves both.
 
 pub mod exporter;
@@ -30,6 +30,9 @@ use crate::security::Security;
 pub trait Monitored: Send + Sync + 'static {
     /// Why it should be given no work, if it should not.
     fn problem(&self) -> impl Future<Output = Option<&'static str>> + Send;
+
+    /// Its metrics will be served.
+    fn begin(&self) {}
 
     /// Writes its figures.
     fn measure(&self, page: &mut Page) -> impl Future<Output = ()> + Send;
@@ -69,6 +72,7 @@ impl Metrics {
 
 /// Serves both endpoints.
 pub async fn answer<S: Monitored>(listener: Box<dyn Listener>, node: S) -> Infallible {
+    node.begin();
     let router = Router::new()
         .route("/metrics", get(metrics::<S>))
         .route("/healthz", get(health::<S>))

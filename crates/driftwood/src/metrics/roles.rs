@@ -1,4 +1,4 @@
-//! The metrics and health of each role. `docs/reference.md` lists the same figures.
+//! The metrics and health of each role. `docs/monitoring.md` lists the same figures.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,6 +48,10 @@ impl Monitored for driftwood_executor::Monitor {
 }
 
 impl Monitored for driftwood_anchor::Monitor {
+    fn begin(&self) {
+        self.begin_timing();
+    }
+
     async fn problem(&self) -> Option<&'static str> {
         Self::problem(self)
     }
@@ -56,6 +60,7 @@ impl Monitored for driftwood_anchor::Monitor {
         let it = self.read();
         page.gauge("anchor_connections", "Connections and effects held.", it.connections);
         page.gauge("anchor_awaited_programs", "Programs that peers wait for.", it.awaited_programs);
+        page.gauge("anchor_longest_wait_seconds", "For those.", it.longest_wait.as_secs_f64());
         page.gauge("anchor_known_programs", "Programs that it has a record of.", it.known_programs);
         page.flag("anchor_draining", "Whether it turns new users away.", it.is_draining);
     }

@@ -11,6 +11,7 @@ mod endings;
 mod forks;
 mod holds;
 mod long_sleep;
+mod monitoring;
 mod outages;
 mod readers;
 mod resuming;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Outcome, Report, Status};
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::stream::Opening;
-use driftwood_protocol::{EgressRule, Frame, Spec};
+use driftwood_protocol::{Boot, EgressRule, Frame, Spec};
 use driftwood_worker::{Activity, Event, Failure, FailureKind};
 
 use super::{Incarnation, State};
@@ -95,7 +95,13 @@ impl Incarnation {
         }
         self.usage.busy += took.unwrap_or_default();
         self.usage.memory_bytes = status.memory_bytes;
-        if let Some((asked_at, _)) = self.asked.take() {
+        if let Some((asked_at, urgency)) = self.asked.take() {
+            if let Some((anchor, at)) = self.probe.take()
+                && let Some(link) = self.anchors.get(&anchor).and_then(|it| it.link)
+            {
+                let probe = ToAnchor::Probe(self.id.program, at);
+                self.actions.push_back(Action::Send(anchor, link, probe, urgency));
+            }
             self.usage.answers += 1;
             self.usage.answer_delay += now - asked_at;
         }
@@ -108,6 +114,10 @@ impl Incarnation {
             }
         }
         self.checkpointing(|it, _| it.handle_run(took.unwrap_or_default(), status.memory_bytes));
+    }
+
+    pub(super) fn handle_probe(&mut self, anchor: Boot, at: Duration) {
+        self.probe = Some((anchor, at)).filter(|_| self.asked.is_some());
     }
 
     pub(super) fn handle_linger_synced(&mut self, now: Duration) {

@@ -132,6 +132,8 @@ pub struct Incarnation {
     has_written: bool,
     /// When the worker was given input that it has not answered, and how soon the answer is wanted.
     asked: Option<(Duration, Urgency)>,
+    /// What to send back to an anchor behind that answer.
+    probe: Option<(Boot, Duration)>,
     actions: VecDeque<Action>,
 }
 
@@ -169,6 +171,7 @@ impl Incarnation {
             usage: Usage::default(),
             has_written: false,
             asked: None,
+            probe: None,
         }
     }
 
@@ -289,6 +292,7 @@ impl Incarnation {
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
         match mail {
             Mail::Frame(stream, frame, urgency) => self.handle_frame(now, stream, frame, urgency),
+            Mail::Probe(anchor, at) => self.handle_probe(anchor, at),
             Mail::Attached { anchor, epoch, seen, used } if epoch == self.id.epoch => {
                 self.handle_attached(anchor, seen, used);
             }

@@ -1,0 +1,111 @@
+//! Times what users feel. It only watches, so it may read a clock.
+//!
+//! Nothing says which output an input has caused. So a sampled input is followed by a probe, which the
+//! executor sends back through its output gate once the guest has had that input.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::{ProgramId, Serial};
+
+use super::{LinkId, Output, Slot, Standing, Switchboard};
+use crate::metrics::{self, ADDED_DELAY, EFFECTS, REPEATS, RESETS, STALLS};
+
+/// A prime, so that streams which take turns are all sampled.
+const PROBE_ONE_IN: u64 = 23;
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// Probes carry the time since then.
+    began_at: Instant,
+    inputs: u64,
+    heard_at: BTreeMap<LinkId, Instant>,
+}
+
+impl Switchboard {
+    pub fn begin_timing(&mut self) {
+        let (inputs, heard_at) = Default::default();
+        self.timing = Some(Timing { began_at: Instant::now(), inputs, heard_at });
+    }
+
+    /// Of the users whose programs no executor answers for just now.
+    pub fn longest_wait(&self) -> Duration {
+        let awaited = self.search.awaited().filter_map(|id| self.programs.get(&id));
+        let since = awaited.filter(|it| it.users > 0).filter_map(|it| it.unanswered_since).min();
+        since.map(|it| it.elapsed()).unwrap_or_default()
+    }
+
+    pub(super) fn time_message(&mut self, link: LinkId) {
+        let Some(Timing { heard_at, .. }) = &mut self.timing else { return };
+        if heard_at.insert(link, Instant::now()).is_none() {
+            heard_at.retain(|link, _| self.links.is_open(*link));
+        }
+    }
+
+    /// The stream's peer has sent something.
+    pub(super) fn time_input(&mut self, slot: Slot) {
+        let (Some(timing), stream) = (&mut self.timing, &mut self.streams[slot.0]) else { return };
+        if let Some(program) = self.programs.get_mut(&stream.program) {
+            program.unanswered_since.get_or_insert_with(Instant::now);
+        }
+        if timing.inputs.is_multiple_of(PROBE_ONE_IN) {
+            stream.probe.get_or_insert_with(|| timing.began_at.elapsed());
+        }
+        timing.inputs += 1;
+    }
+
+    /// The stream's input has just been sent.
+    pub(super) fn probe(&mut self, link: LinkId, slot: Slot) {
+        let stream = &mut self.streams[slot.0];
+        if let Some(at) = stream.probe.take() {
+            self.links.notify(link, FromAnchor::Probe(stream.program, at));
+        }
+    }
+
+    pub(super) fn handle_probe(&self, id: ProgramId, at: Duration) {
+        if let (Some(timing), Some(program)) = (&self.timing, self.programs.get(&id)) {
+            let delay = timing.began_at.elapsed().saturating_sub(at);
+            ADDED_DELAY.with_label_values(&[&program.app]).observe(delay.as_secs_f64());
+        }
+    }
+
+    /// Call it before a program's standing changes. Until its executor was last heard, it may have had
+    /// nothing to say.
+    pub(super) fn time_departure(&mut self, id: ProgramId) {
+        if let (Some(timing), Some(program)) = (&self.timing, self.programs.get_mut(&id))
+            && let Standing::Attached(link) = program.standing
+        {
+            let heard_at = timing.heard_at.get(&link).copied();
+            let since = program.unanswered_since.filter(|_| program.users > 0);
+            program.unanswered_since = since.and(since.max(heard_at));
+        }
+    }
+
+    pub(super) fn time_attach(&mut self, id: ProgramId, app: &str) {
+        metrics::begin_at_zero(app);
+        let program = self.record(id);
+        if let Some(since) = program.unanswered_since.take().filter(|_| program.users > 0) {
+            STALLS.with_label_values(&[app]).observe(since.elapsed().as_secs_f64());
+        }
+    }
+
+    pub(super) fn count_dial(&self, slot: Slot, opening: &Opening) {
+        if let Opening::Effect { attempt, follow_up: None, .. } = opening {
+            let counter = if *attempt > 1 { &REPEATS } else { &EFFECTS };
+            counter.with_label_values(&[self.app(slot)]).inc();
+        }
+    }
+
+    pub(super) fn count_hang_up(&self, slot: Slot) {
+        let stream = &self.streams[slot.0];
+        if let (Serial::Ingress(_), Output::Ended(Ending::Broken(why))) =
+            (stream.serial, stream.output())
+            && why != Failure::PeerLost
+            && !stream.is_suspended()
+        {
+            RESETS.with_label_values(&[self.app(slot)]).inc();
+        }
+    }
+}
