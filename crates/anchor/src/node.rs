@@ -16,7 +16,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
-use driftwood_protocol::{Boot, ClusterId, FormatRange, UnsupportedFormat};
+use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -311,9 +311,10 @@ impl Anchor {
         let mut shutdown = pin!(shutdown);
         let (mut ticks, mut missed_for) = (interval(INQUIRY_PERIOD), Duration::ZERO);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut answer_timeout, mut answers_due) = (LEADERLESS_TIMEOUT, None);
+        let (mut has_leader, mut answers_due) = (false, None);
         loop {
             if answers_due.is_none() && self.hub.switchboard().awaits_answers() {
+                let answer_timeout = if has_leader { ANSWER_TIMEOUT } else { LEADERLESS_TIMEOUT };
                 answers_due = Some(Instant::now() + answer_timeout);
             }
             let deadline = self.drain_deadline;
@@ -323,11 +324,11 @@ impl Anchor {
                 Some(event) = orders.recv() => match self.once_open(event).await {
                     UplinkEvent::Joined(cluster) => joined(cluster),
                     UplinkEvent::Connected => {
-                        answer_timeout = ANSWER_TIMEOUT;
+                        has_leader = true;
                         self.hub.switchboard().handle_new_leader();
                     }
                     UplinkEvent::Disconnected => {
-                        answer_timeout = LEADERLESS_TIMEOUT;
+                        has_leader = false;
                         self.hub.switchboard().allow_unlisted();
                     }
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
@@ -361,6 +362,10 @@ impl Anchor {
                     self.hub.switchboard().handle_answer_timeout();
                 }
                 inquiries = self.urgent_inquiries() => inquire(&inquiries, &report),
+                programs = self.newly_witnessed() => match has_leader {
+                    true => report(AnchorReport::Witness(programs)),
+                    false => self.hub.switchboard().relay_witnessed(&programs),
+                },
             }
         }
         self.shut_down().await;
@@ -405,9 +410,21 @@ impl Anchor {
         .await
     }
 
+    /// Cancel safe.
+    async fn newly_witnessed(&self) -> Vec<ProgramId> {
+        poll_fn(|cx| match self.hub.switchboard().poll_witnessed(cx.waker()) {
+            none if none.is_empty() => Poll::Pending,
+            programs => Poll::Ready(programs),
+        })
+        .await
+    }
+
     fn begin_round(&self, report: impl Fn(AnchorReport)) {
         let round = self.hub.switchboard().begin_round();
         inquire(&round.inquiries, &report);
+        if !round.witnessed.is_empty() {
+            report(AnchorReport::Witness(round.witnessed));
+        }
         round.forgotten.into_iter().for_each(|program| self.hub.children.forget(program));
         let full = self.hub.switchboard().poll_turning_away();
         if !full.is_empty() {

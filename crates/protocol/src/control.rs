@@ -273,6 +273,9 @@ pub struct Assignment {
     /// Where executors listen that may have its chain.
     #[serde(default)]
     pub holders: Vec<String>,
+    /// The anchors that have said that they have had its output. Its replay is checked against them.
+    #[serde(default)]
+    pub witnesses: Vec<Boot>,
 }
 
 impl Assignment {
@@ -664,6 +667,8 @@ pub enum AnchorReport {
     },
     /// These programs are not attached. Answered by `Fates`.
     Inquire(Vec<Inquiry>),
+    /// It has had output of these programs. Said at the first frame, and to each new leader a page at a time.
+    Witness(Vec<ProgramId>),
     /// These programs have no room for more users, and have turned some away. Sent in each
     /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.
     TurningAway(Vec<ProgramId>),

@@ -9,7 +9,8 @@
 //!      ◀─ Frame ──────────────────────────────▶     the program resends whatever `seen` lacks
 //! ```
 //!
-//! An incarnation attaches only where it has a stream or is [sought](crate::inquiry). The anchor takes a
+//! An incarnation attaches only where it has a stream or is [sought](crate::inquiry), and first to its
+//! [witnesses](crate::control::Assignment::witnesses). The anchor takes a
 //! program's frames only from the link of its last `Attach`, and an incarnation neither sends nor takes
 //! frames before `Attached`, so frames need not carry an epoch.
 //!

@@ -37,6 +37,10 @@ pub enum Safeguard {
     RetryFloor,
     /// An anchor seeks a program that it has served, though nobody waits for it there.
     SeekingWithoutPeers,
+    /// A successor waits for the anchors that have told the leader of the program's output.
+    ListedWitnesses,
+    /// It also waits for those that its replay names.
+    ReplayedWitnesses,
     /// An anchor seeks the programs of an executor that echoes no rounds.
     DoubtingLinks,
     /// An anchor acknowledges a resuming user's output only once the user has confirmed it.

@@ -67,6 +67,11 @@ impl Sleeper {
         self.streams.serials_at(anchor)
     }
 
+    /// The anchors at which it has ever had a stream.
+    pub fn witnesses(&self) -> impl Iterator<Item = Boot> {
+        self.streams.witnesses()
+    }
+
     /// If the anchor has seen exactly what the program has said, the acknowledgements that may have
     /// been lost with a link. If not, only the program can say more, or find that it has diverged.
     pub fn resync(&self, anchor: Boot, seen: &[Seen]) -> Option<Vec<(StreamId, Frame)>> {

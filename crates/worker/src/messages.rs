@@ -58,6 +58,8 @@ pub enum Command {
     Anchors(Anchors),
     /// It is to attach to this one too. Before the first `Anchors`, it then waits for the answer.
     Sought(Boot),
+    /// The same for every anchor at which its replay has ever had a stream.
+    SeekWitnesses,
     /// An anchor has answered an attach.
     Attached {
         /// Which.

@@ -18,6 +18,7 @@ use super::search::Need;
 pub struct NewRound {
     /// For the leader.
     pub inquiries: Vec<Inquiry>,
+    pub witnessed: Vec<ProgramId>,
     pub forgotten: Vec<ProgramId>,
 }
 
@@ -31,6 +32,7 @@ impl Switchboard {
 
     /// The last leader may have taken questions with it.
     pub fn handle_new_leader(&mut self) {
+        self.repeat_witnessed();
         Vec::from_iter(self.search.awaited()).into_iter().for_each(|id| self.search.hurry(id));
     }
 
@@ -71,7 +73,7 @@ impl Switchboard {
         } else {
             self.seek(&overdue);
         }
-        NewRound { inquiries, forgotten: self.forget() }
+        NewRound { inquiries, witnessed: self.unreported.poll_page(), forgotten: self.forget() }
     }
 
     /// How many programs have peers here, and no executor that answers them.

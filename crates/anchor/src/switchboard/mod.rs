@@ -14,6 +14,7 @@ mod search;
 mod stream;
 mod timing;
 mod turned_away;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::task::Waker;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 pub use stream::{Demand, Output, Stream};
 use turned_away::TurnedAway;
+use witness::Unreported;
 
 use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
 use crate::rhythm::period_within;
@@ -81,6 +83,7 @@ pub struct Switchboard {
     /// The highest serial that any forgotten program's user had. A program takes a lower one for a repeat.
     ingress_floor: u64,
     search: Search,
+    unreported: Unreported,
     streams: Slab<Stream>,
     phase: Phase,
     sockets: usize,
@@ -107,6 +110,7 @@ impl Switchboard {
             programs,
             ingress_floor: 0,
             search: Search::default(),
+            unreported: Unreported::default(),
             streams,
             phase,
             sockets,
@@ -317,6 +321,9 @@ impl Switchboard {
     ) -> Option<Dial> {
         let program = self.programs.get_mut(&id).filter(|program| program.link() == Some(link))?;
         program.unanswered_since = None;
+        if std::mem::replace(&mut program.last_heard, program.epoch) != program.epoch {
+            self.unreported.handle_first_output(id);
+        }
         if let Serial::Ingress(number) = serial {
             program.used.ingress = program.used.ingress.max(number);
         }

@@ -31,6 +31,9 @@ pub struct Program {
     pub last_ingress: u64,
     /// The last streams of which it has sent a frame. No egress serial up to that is dialled again.
     pub used: Serials,
+    /// The last incarnation that has sent a frame. Each is reported, since the leader forgets a long
+    /// sleeper's witnesses before they forget it.
+    pub last_heard: Epoch,
     #[serde(skip)]
     pub streams: BTreeMap<Serial, Slot>,
     /// These two include the streams that only their sockets still hold.

@@ -26,6 +26,7 @@ impl Cluster {
                 let fates = AnchorOrder::Fates(self.answer_inquiries(boot, inquiries));
                 self.outputs.push_back(Output::AnchorOrder(session, fates));
             }
+            AnchorReport::Witness(programs) => self.handle_witness(boot, programs),
             AnchorReport::Child(request) => self.handle_child_request(session, request),
         }
     }

@@ -24,6 +24,8 @@ impl Cluster {
         };
         let awaited = Vec::from_iter(inquiries.iter().filter(is_awaited).map(|it| it.program));
         self.handle_demand(&awaited);
+        let idle = inquiries.iter().filter(|it| !it.has_peers);
+        self.handle_witness(anchor, idle.map(|it| it.program).collect());
         self.policies.stranded.handle_inquiry(anchor, &awaited, &self.fleet, self.now);
 
         let (mut fates, mut sought) = (Vec::new(), BTreeMap::<Boot, Vec<ProgramId>>::new());
@@ -60,6 +62,21 @@ impl Cluster {
         fates.retain(|(_, fate)| *fate != Fate::Live);
         if !fates.is_empty() && !Safeguard::RetirementRelay.is_disabled() {
             self.order(executor, Order::Relay(anchor, fates));
+        }
+    }
+
+    pub(super) fn handle_witness(&mut self, anchor: Boot, programs: Vec<ProgramId>) {
+        for id in programs {
+            self.witnesses.add(id, anchor, |it| self.anchors.all().contains_key(it));
+            self.review_witnesses(id);
+        }
+    }
+
+    /// Must follow every change to a program's saved record.
+    pub(super) fn review_witnesses(&mut self, id: ProgramId) {
+        if self.fleet.program(id).is_none() || matches!(self.fate(id), Fate::Stored(_) | Fate::Gone)
+        {
+            self.witnesses.forget(id);
         }
     }
 

@@ -58,6 +58,7 @@ mod unsaved;
 mod upgrades;
 mod usage;
 mod views;
+mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -94,6 +95,7 @@ use self::policies::Policies;
 use self::restatements::Restatements;
 use self::settings::ClusterSettings;
 use self::unsaved::{Outdated, Unsaved};
+use self::witnesses::Witnesses;
 use crate::Vault;
 use crate::detector::Detector;
 use crate::records::{Secrets, Settings, Write, encrypt, encrypt_compactly};
@@ -263,6 +265,7 @@ pub struct Cluster {
     controllers: Controllers,
     anchors: AnchorStates,
     askers: Askers,
+    witnesses: Witnesses,
     restatements: Restatements,
 
     fleet: Fleet,
@@ -296,6 +299,7 @@ impl Cluster {
             membership: Membership::default(),
             apps: Apps::default(),
             askers: Askers::default(),
+            witnesses: Witnesses::default(),
             unreadable: Vec::new(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),

@@ -118,6 +118,7 @@ impl Cluster {
         let holders = standbys.filter_map(|it| it.vitals.address.clone()).collect();
         Assignment {
             permit: self.permit(spec.id, record),
+            witnesses: self.witnesses.of(spec.id),
             spec,
             epoch: record.epoch,
             history,

@@ -221,6 +221,7 @@ impl Cluster {
             self.tell_unfed_standbys(id);
         }
         self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
+        self.review_witnesses(id);
         self.release_parent(id, Some(&new));
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
@@ -238,6 +239,7 @@ impl Cluster {
         self.save_accesses(changed);
         self.forget_child(id);
         self.families.handle_removal(id).into_iter().for_each(|it| self.pass_secrets_down(it));
+        self.review_witnesses(id);
         self.release_parent(id, None);
         self.audit.reconsider(Subject::Program(id), self.now);
         self.record_event(program.spec.name.clone(), "was removed");

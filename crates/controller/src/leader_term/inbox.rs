@@ -41,9 +41,9 @@ impl Inbox {
             Incoming::Input(list @ Input::Report(_, Report::Inquire(..))) => {
                 _ = self.lists.try_send(list);
             }
-            Incoming::Input(list @ Input::AnchorReport(_, AnchorReport::Inquire(_))) => {
-                _ = self.lists.send(list).await
-            }
+            Incoming::Input(
+                list @ Input::AnchorReport(_, AnchorReport::Inquire(_) | AnchorReport::Witness(_)),
+            ) => _ = self.lists.send(list).await,
             message => _ = self.messages.send(message).await,
         }
     }

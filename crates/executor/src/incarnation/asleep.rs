@@ -62,6 +62,11 @@ impl Asleep {
         self.wanted.entry(anchor).or_default();
     }
 
+    /// The anchors that it has yet to be checked against.
+    pub fn unanswered(&self) -> impl Iterator<Item = Boot> {
+        self.wanted.keys().copied().filter(|anchor| !self.attached.contains(anchor))
+    }
+
     /// Attaches wherever it is wanted, unless it has on the present link.
     pub fn attach(
         &mut self,

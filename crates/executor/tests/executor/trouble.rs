@@ -139,6 +139,7 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     history.open(Epoch(1), rig.boot, rig.vitals.durable);
     rig.order(Order::Assign(Assignment {
         holders: Vec::new(),
+        witnesses: Vec::new(),
         spec: spec.into(),
         epoch: Epoch(1),
         history,

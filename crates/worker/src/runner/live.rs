@@ -76,6 +76,9 @@ impl Live {
                 self.attachments.want(anchor);
                 self.attach(program, outbox);
             }
+            Command::SeekWitnesses => {
+                self.replayed.keys().for_each(|anchor| self.attachments.want(*anchor));
+            }
             Command::Attached { anchor, seen, used } => {
                 if self.attachments.handle_attached(anchor) {
                     self.check_used(anchor, used, program)?;

@@ -220,7 +220,10 @@ impl Runner {
             (Command::TakeOver(legacy), Stage::OnTrial(program, trial)) => {
                 trial.take_over(program, &legacy)?;
             }
-            (command @ (Command::Anchors(_) | Command::Sought(_)), Stage::Replaying(..)) => {
+            (
+                command @ (Command::Anchors(_) | Command::Sought(_) | Command::SeekWitnesses),
+                Stage::Replaying(..),
+            ) => {
                 let program = self.take_program().expect("it is replaying");
                 let live = Live::new(&program);
                 self.stage = Stage::Attached(program, Box::new(live));

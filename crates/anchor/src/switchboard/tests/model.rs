@@ -5,6 +5,10 @@
 //! its link and may make another. Whatever an executor or the leader has sent may arrive however late.
 //!
 //! The program serves each user at once, and forgets an effect when its answer ends.
+//!
+//! An incarnation goes live as soon as it waits for no anchor. Only `CHECKED_FIRST` assumes that the anchor is
+//! prompt: it answers an attach within the executor's patience, and its word reaches the leader faster than
+//! an executor's death does.
 
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
@@ -22,6 +26,7 @@ const DIALLED_ONCE: &str = "no effect is dialled twice";
 const REVOKED: &str = "nobody who comes with a revoked URL reaches the program";
 const SERVED: &str = "every other user of a living program is served";
 const CHECKED: &str = "a replay that has lost what the anchor saw is found out";
+const CHECKED_FIRST: &str = "such a replay is found out before it goes live";
 const FORGOTTEN: &str = "a long sleeper is forgotten";
 
 /// What happens to the program. A run has only so many of these.
@@ -31,9 +36,12 @@ enum Event {
     Thief,
     Effect,
     RotateUrl,
+    NewLeader,
     Move,
     Failover,
+    /// All that the last incarnation made.
     FailoverThatLosesRecords,
+    FailoverThatLosesAUser,
     Store,
     Fail,
     Retry,
@@ -111,6 +119,10 @@ struct World {
     // What is on its way between the anchor and the leader.
     question: Option<(u32, bool)>,
     answer: Option<Fate>,
+    /// Whether the leader lists the anchor as a witness.
+    is_listed: bool,
+    /// Whether no round has begun since the leader changed.
+    is_leader_new: bool,
     // What the properties look at.
     has_failed: bool,
     has_lost_records: bool,
@@ -121,7 +133,7 @@ struct World {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Bounds {
-    events: u8,
+    events: usize,
     rounds: u8,
     redials: u8,
 }
@@ -147,13 +159,21 @@ impl World {
     }
 
     fn assign(&mut self, at: usize) {
+        let has_predecessor = !matches!(self.fate, Fate::Stored(_));
         (self.epoch, self.owner, self.fate) = (self.epoch.next(), at, Fate::Live);
         let Self { epoch, journal: host, url_generation, .. } = *self;
         let (replayed, stage, has_agreed) = (host, Stage::Unwanted, false);
         self.executors[at].incarnation =
             Some(Incarnation { epoch, replayed, host, url_generation, stage, has_agreed });
-        if host.has_effect {
+        let is_named = has_predecessor && host.serials != Serials::default();
+        if host.has_effect
+            || self.is_listed && !Safeguard::ListedWitnesses.is_disabled()
+            || is_named && !Safeguard::ReplayedWitnesses.is_disabled()
+        {
             self.want(at);
+        } else {
+            // Nobody knows of the anchor if the leader and all the journal's word of it are lost together.
+            self.check(!self.must_diverge || self.is_leader_new && !is_named, CHECKED_FIRST);
         }
     }
 
@@ -271,7 +291,10 @@ impl World {
     }
 
     fn round(&mut self) {
-        if let Some(it) = self.board.begin_round().inquiries.first() {
+        let round = self.board.begin_round();
+        self.is_leader_new = false;
+        self.leader_lists(&round.witnessed);
+        if let Some(it) = round.inquiries.first() {
             self.question = Some((it.url_generation, it.has_peers));
         }
         for executor in &mut self.executors {
@@ -284,6 +307,10 @@ impl World {
                 false => executor.in_flight.push_back(ping),
             }
         }
+    }
+
+    fn leader_lists(&mut self, witnessed: &[ProgramId]) {
+        self.is_listed |= !witnessed.is_empty() && !matches!(self.fate, Fate::Stored(_));
     }
 
     fn leader_answers(&mut self) {
@@ -313,6 +340,8 @@ impl World {
                 self.users.remove(&serial);
             }
         }
+        let witnessed = self.board.poll_witnessed(Waker::noop());
+        self.leader_lists(&witnessed);
         if let Some(it) = self.board.poll_inquiries(Waker::noop()).first() {
             self.question = Some((it.url_generation, it.has_peers));
         }
@@ -342,6 +371,8 @@ impl World {
             url_generation: 0,
             question: None,
             answer: None,
+            is_listed: false,
+            is_leader_new: false,
             has_failed: false,
             has_lost_records: false,
             must_diverge: false,
@@ -359,7 +390,7 @@ impl World {
         let has_heir = running.is_some() && !self.executors[1 - self.owner].is_sealed;
         match step {
             Step::Event(_) if self.left.events == 0 => false,
-            Step::Event(Event::User) | Step::ExecutorReads(_) => true,
+            Step::Event(Event::User | Event::NewLeader) | Step::ExecutorReads(_) => true,
             Step::Event(Event::Thief) => self.url_generation > 0,
             Step::Event(Event::RotateUrl) => self.url_generation == 0,
             Step::Event(Event::Effect | Event::Store) => {
@@ -367,6 +398,9 @@ impl World {
             }
             Step::Event(Event::Move | Event::Failover | Event::FailoverThatLosesRecords) => {
                 has_heir
+            }
+            Step::Event(Event::FailoverThatLosesAUser) => {
+                has_heir && self.journal.serials.ingress > 1
             }
             Step::Event(Event::Fail) => running.is_some(),
             Step::Event(Event::Retry) => matches!(self.fate, Fate::Failed { .. }),
@@ -432,6 +466,10 @@ impl World {
                     self.flush(owner);
                 }
             }
+            Event::NewLeader => {
+                (self.is_listed, self.is_leader_new, self.question) = (false, true, None);
+                self.board.handle_new_leader();
+            }
             Event::Move => {
                 self.leave();
                 self.assign(heir);
@@ -440,15 +478,19 @@ impl World {
                 self.executors[owner].is_sealed = true;
                 self.assign(heir);
             }
-            Event::FailoverThatLosesRecords => {
-                (self.journal, self.has_lost_records) = (incarnation.unwrap().replayed, true);
+            Event::FailoverThatLosesRecords | Event::FailoverThatLosesAUser => {
+                match event {
+                    Event::FailoverThatLosesAUser => self.journal.serials.ingress -= 1,
+                    _ => self.journal = incarnation.unwrap().replayed,
+                }
+                self.has_lost_records = true;
                 let record = self.board.programs.get(&PROGRAM);
                 self.must_diverge = record.is_some_and(|it| !self.journal.serials.covers(it.used));
                 self.handle_event(Event::Failover);
             }
             Event::Store => {
                 self.leave();
-                self.fate = Fate::Stored(self.epoch);
+                (self.fate, self.is_listed) = (Fate::Stored(self.epoch), false);
             }
             Event::Fail => {
                 self.leave();
@@ -523,7 +565,7 @@ impl PartialEq for State {
 
 struct Attaching {
     /// Which events happen, in which order. With none, any three do.
-    story: Option<[Event; 3]>,
+    story: Option<&'static [Event]>,
     without: Option<Safeguard>,
 }
 
@@ -532,13 +574,15 @@ impl Model for Attaching {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::Running(Box::new(World::new(Bounds { events: 3, rounds: 1, redials: 1 })))]
+        let events = self.story.map_or(3, <[Event]>::len);
+        vec![State::Running(Box::new(World::new(Bounds { events, rounds: 1, redials: 1 })))]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Event::*;
         let State::Running(world) = state else { return };
-        let faults = [Move, Failover, FailoverThatLosesRecords, Fail];
+        let faults =
+            [Move, Failover, FailoverThatLosesRecords, FailoverThatLosesAUser, Fail, NewLeader];
         steps.extend(
             [User, Thief, Effect, RotateUrl, Store, Retry]
                 .into_iter()
@@ -549,7 +593,7 @@ impl Model for Attaching {
             steps.extend([0, 1].map(step));
         }
         steps.extend([Step::Round, Step::LeaderAnswers, Step::AnswerArrives, Step::Settle]);
-        let next = self.story.and_then(|it| it.get(3 - usize::from(world.left.events)).copied());
+        let next = self.story.and_then(|it| it.get(it.len() - world.left.events).copied());
         steps.retain(|step| !matches!((step, next), (Step::Event(it), Some(next)) if *it != next));
         steps.retain(|step| world.is_possible(*step));
     }
@@ -570,7 +614,7 @@ impl Model for Attaching {
                 vec![$(Property::always($name, |_, it| !matches!(it, State::Over(Some($name))))),*]
             };
         }
-        always![DIALLED_ONCE, REVOKED, SERVED, CHECKED, FORGOTTEN]
+        always![DIALLED_ONCE, REVOKED, SERVED, CHECKED, CHECKED_FIRST, FORGOTTEN]
     }
 }
 
@@ -584,17 +628,24 @@ impl Attaching {
 }
 
 /// Each safeguard, a property that needs it, and events in which that shows.
-const HAZARDS: [(Safeguard, &str, [Event; 3]); 8] = {
+const HAZARDS: [(Safeguard, &str, &[Event]); 11] = {
     use Event::*;
     [
-        (Safeguard::AnchorFencing, SERVED, [Effect, Move, User]),
-        (Safeguard::AccessInAttach, REVOKED, [RotateUrl, Thief, Effect]),
-        (Safeguard::LinkGate, DIALLED_ONCE, [Effect, Failover, Store]),
-        (Safeguard::ForgettingBarrier, DIALLED_ONCE, [Effect, Failover, Store]),
-        (Safeguard::RetryFloor, DIALLED_ONCE, [Effect, Fail, Retry]),
-        (Safeguard::IngressFloor, SERVED, [User, Store, User]),
-        (Safeguard::SeekingWithoutPeers, CHECKED, [User, RotateUrl, FailoverThatLosesRecords]),
-        (Safeguard::DoubtingLinks, SERVED, [User, Move, Failover]),
+        (Safeguard::AnchorFencing, SERVED, &[Effect, Move, User]),
+        (Safeguard::AccessInAttach, REVOKED, &[RotateUrl, Thief, Effect]),
+        (Safeguard::LinkGate, DIALLED_ONCE, &[Effect, Failover, Store]),
+        (Safeguard::ForgettingBarrier, DIALLED_ONCE, &[Effect, Failover, Store]),
+        (Safeguard::RetryFloor, DIALLED_ONCE, &[Effect, Fail, Retry]),
+        (Safeguard::IngressFloor, SERVED, &[User, Store, User]),
+        (Safeguard::SeekingWithoutPeers, CHECKED, &[User, NewLeader, FailoverThatLosesRecords]),
+        (Safeguard::ListedWitnesses, CHECKED_FIRST, &[User, RotateUrl, FailoverThatLosesRecords]),
+        (Safeguard::ListedWitnesses, CHECKED_FIRST, &[User, Store, User, FailoverThatLosesRecords]),
+        (
+            Safeguard::ReplayedWitnesses,
+            CHECKED_FIRST,
+            &[User, User, NewLeader, FailoverThatLosesAUser],
+        ),
+        (Safeguard::DoubtingLinks, SERVED, &[User, Move, Failover]),
     ]
 };
 

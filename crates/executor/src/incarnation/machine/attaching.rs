@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use driftwood_protocol::Boot;
+use driftwood_protocol::control::Assignment;
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::sabotage::Safeguard;
+use driftwood_runtime::Sleeper;
 use driftwood_worker::{Anchors, Command, LinkId};
 
 use super::{Incarnation, State};
@@ -11,16 +14,32 @@ use crate::incarnation::action::Action;
 use crate::incarnation::asleep::Asleep;
 use crate::mail::Urgency;
 
-#[derive(Default)]
 pub struct Contacts {
     /// The anchors that may take this incarnation to be attached.
     all: BTreeSet<Boot>,
     /// Those that its present worker attaches to, or else its next. The rest have sent nothing since an
     /// earlier attach, so a wake need not wait for them.
     active: BTreeSet<Boot>,
+    /// Whether it follows an incarnation whose records it replays. A new leader may not have heard from
+    /// that one's witnesses yet, so it also asks those that the replay names.
+    has_predecessor: bool,
 }
 
 impl Contacts {
+    pub fn new(Assignment { history, witnesses, .. }: &Assignment) -> Self {
+        let all = BTreeSet::from_iter(witnesses.iter().copied());
+        let has_predecessor = history.latest.spans.iter().any(|span| span.to.is_some())
+            && !Safeguard::ReplayedWitnesses.is_disabled();
+        Self { active: all.clone(), all, has_predecessor }
+    }
+
+    /// The incarnation takes over a program that is asleep.
+    pub fn handle_adoption(&mut self, sleeper: &Sleeper) {
+        if self.has_predecessor {
+            sleeper.witnesses().for_each(|anchor| _ = self.activate(anchor));
+        }
+    }
+
     /// Returns whether it was not active yet.
     pub fn activate(&mut self, anchor: Boot) -> bool {
         let is_new = self.active.insert(anchor);
@@ -54,7 +73,10 @@ impl Incarnation {
     }
 
     /// Tells a worker that has just been restored where to attach.
-    pub(super) fn attach_worker(&mut self) {
+    pub(super) fn attach_worker(&mut self, is_first: bool) {
+        if is_first && self.contacts.has_predecessor {
+            self.command(Command::SeekWitnesses);
+        }
         for anchor in self.contacts.active.clone() {
             self.command(Command::Sought(anchor));
         }

@@ -152,6 +152,7 @@ mod tests {
         for diverges in [true, false] {
             let assignment = Assignment {
                 holders: Vec::new(),
+                witnesses: Vec::new(),
                 spec: Arc::default(),
                 epoch: Epoch(2),
                 history: History::default(),
@@ -185,6 +186,7 @@ mod tests {
     fn anchors_are_told_that_a_program_has_left() {
         let assignment = Assignment {
             holders: Vec::new(),
+            witnesses: Vec::new(),
             spec: Arc::default(),
             epoch: Epoch(2),
             history: History::default(),

@@ -181,6 +181,7 @@ mod tests {
     fn a_guest_is_starved_while_it_computes_with_a_sliver_of_a_core_and_at_no_other_time() {
         let assignment = Assignment {
             holders: Vec::new(),
+            witnesses: Vec::new(),
             spec: Arc::default(),
             epoch: Epoch(1),
             history: History::default(),

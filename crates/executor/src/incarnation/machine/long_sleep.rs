@@ -50,6 +50,8 @@ impl Incarnation {
         let Some(&top) = layers.last().filter(|top| top.moment() == tip) else { return };
         match asleep.departure {
             Departure::Staying | Departure::ReadingBack => {}
+            // Anchors forget a long sleeper, and with it what they have seen.
+            _ if asleep.unanswered().next().is_some() => {}
             Departure::ReadBackAt(at, read) if read == top && now < at + STEP_HOLDS_FOR => {
                 let nanos = |time: Duration| u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
                 let resting = Resting {

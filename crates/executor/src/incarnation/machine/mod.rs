@@ -147,6 +147,7 @@ impl Incarnation {
         let id = assignment.incarnation();
         let unopened = Span { epoch: id.epoch, log: Boot::default(), from: Position(0), to: None };
         let span = assignment.history.latest.open_span().copied().unwrap_or(unopened);
+        let contacts = Contacts::new(&assignment);
         let attempts = Box::new(Attempts::new(assignment.history));
         Self {
             id,
@@ -157,7 +158,7 @@ impl Incarnation {
             actions: [Action::Restore(attempts.source())].into(),
             state: State::Restoring(Origin::Assignment(attempts)),
             anchors,
-            contacts: Contacts::default(),
+            contacts,
             first_seen: BTreeMap::new(),
             format_level: level,
             around: Conditions::default(),

@@ -84,7 +84,14 @@ mod tests {
             Arc::new([(Boot(1), anchor(links[0])), (Boot(2), anchor(links[1]))].into())
         };
         let (spec, history, permit) = Default::default();
-        let assignment = Assignment { holders: Vec::new(), spec, epoch: Epoch(1), history, permit };
+        let assignment = Assignment {
+            holders: Vec::new(),
+            witnesses: Vec::new(),
+            spec,
+            epoch: Epoch(1),
+            history,
+            permit,
+        };
         let limits = CheckpointLimits::default();
         let mut incarnation =
             Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::NEWEST);

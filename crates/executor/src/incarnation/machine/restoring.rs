@@ -70,13 +70,14 @@ impl Incarnation {
             }
             (origin, _) => origin,
         };
+        let is_first = matches!(origin, Origin::Assignment(_));
         let agreeing = Agreeing { origin, began_at: now, stopped_at, has_drafts, recovery };
         self.state = State::Agreeing(Box::new(agreeing));
         self.command(Command::FormatLevel(self.format_level));
         for (anchor, seen) in self.first_seen.clone() {
             self.command(Command::Check(anchor, seen));
         }
-        self.attach_worker();
+        self.attach_worker(is_first);
     }
 
     /// The worker has found that an anchor saw something else, or has failed in some other way.
@@ -170,6 +171,7 @@ impl Incarnation {
                 self.tell(News::Adopted(self.id, shift));
             }
         }
+        self.contacts.handle_adoption(&sleeper);
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
         let is_needed = self.is_needed(&asleep)
             || asleep.deadline(self.booted_at).is_some_and(|at| at <= now)
@@ -237,7 +239,9 @@ impl Incarnation {
 
     pub(super) fn wake(&mut self) {
         let State::Asleep(asleep) = &mut self.state else { return };
-        asleep.sleeper.anchors().for_each(|anchor| _ = self.contacts.activate(anchor));
+        for anchor in asleep.sleeper.anchors().chain(asleep.unanswered()) {
+            self.contacts.activate(anchor);
+        }
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
         let source =
             Source::Sleep(self.checkpointer().checkpoint().clone(), self.checkpointer().draft());
@@ -295,6 +299,7 @@ mod tests {
         let mut incarnation = Incarnation::new(
             Assignment {
                 holders: Vec::new(),
+                witnesses: Vec::new(),
                 spec: Arc::default(),
                 epoch: Epoch(1),
                 history: History::default(),
@@ -316,8 +321,8 @@ mod tests {
     fn a_wake_that_fails_after_an_inherited_draft_was_stored_tries_no_lineage_from_before_that() {
         let mut history = History::default();
         history.open(Epoch(2), Boot(2), Default::default());
-        let (spec, permit, holders) = Default::default();
-        let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders };
+        let (spec, permit, holders, witnesses) = Default::default();
+        let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
         let (limits, anchors) = Default::default();
         let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
         let layer = super::Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: 1 };
@@ -347,6 +352,7 @@ mod tests {
             let mut incarnation = Incarnation::new(
                 Assignment {
                     holders: Vec::new(),
+                    witnesses: Vec::new(),
                     spec,
                     epoch: Epoch(1),
                     history,
@@ -364,6 +370,49 @@ mod tests {
             }
             handle(Input::Secured(Ok(Some(sleeper_with_a_user()))));
             assert_eq!(matches!(incarnation.state, State::Live(_)), has_died);
+        }
+    }
+
+    fn successor_with_witness(witness: Boot) -> Incarnation {
+        let mut history = History::default();
+        history.open(Epoch(1), Boot(8), Default::default());
+        history.latest.spans[0].to = Some(driftwood_protocol::Position(5));
+        history.open(Epoch(2), Boot(9), Default::default());
+        let ((spec, permit, holders), witnesses) = (Default::default(), vec![witness]);
+        let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
+        let linked = |it| (Boot(it), Anchor { link: Some(LinkId(it)), ..Anchor::default() });
+        let anchors = Arc::new([1, 2, 3].map(linked).into());
+        Incarnation::new(assignment, CheckpointLimits::default(), anchors, FormatLevel::V1)
+    }
+
+    #[test]
+    fn a_successors_worker_hears_of_its_witnesses_before_it_can_agree() {
+        let mut incarnation = successor_with_witness(Boot(2));
+        incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(Restored::default()))));
+        assert!(matches!(
+            incarnation.actions.make_contiguous(),
+            [
+                ..,
+                Action::Command(Command::SeekWitnesses),
+                Action::Command(Command::Sought(Boot(2))),
+                Action::Command(Command::Anchors(_))
+            ]
+        ));
+    }
+
+    #[test]
+    fn an_adopted_sleepers_wake_waits_for_a_witness_only_until_that_has_answered() {
+        for has_answered in [false, true] {
+            let mut incarnation = successor_with_witness(Boot(2));
+            let restored = Restored { sleeper: Some(sleeper_with_a_user()), ..Restored::default() };
+            incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(restored))));
+            if has_answered {
+                incarnation.handle_attached(Boot(2), Vec::new(), Default::default());
+            }
+            incarnation.wake();
+            incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(Restored::default()))));
+            let seeks = |it: &Action| matches!(it, Action::Command(Command::Sought(Boot(2))));
+            assert_eq!(incarnation.actions.iter().any(seeks), !has_answered);
         }
     }
 }

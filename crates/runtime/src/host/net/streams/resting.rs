@@ -84,6 +84,10 @@ impl RestingStreams {
         }
     }
 
+    pub fn witnesses(&self) -> impl Iterator<Item = Boot> {
+        self.serials.keys().copied()
+    }
+
     pub fn serials_at(&self, anchor: Boot) -> Serials {
         self.serials.get(&anchor).copied().unwrap_or_default()
     }
