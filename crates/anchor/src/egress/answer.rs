@@ -6,6 +6,8 @@
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response, ResponseReader};
 use serde::{Deserialize, Serialize};
 
+use super::resuming::{Coding, Inflater};
+
 /// What must be known of a request to read its answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestInfo {
@@ -36,8 +38,8 @@ enum Framing {
     Chunks,
     /// Without chunks, up to the close, since the guest speaks HTTP/1.0.
     Bare,
-    /// Without chunks, to be cut into events, which get chunks of their own.
-    Events,
+    /// Without chunks, to be inflated and cut into events, which get chunks of their own.
+    Events(Coding),
 }
 
 impl Answer {
@@ -64,7 +66,7 @@ impl Answer {
             head.minor_version = 1;
             head.headers.remove_hop_by_hop();
             let framing = reframe(&mut head, body, info)?;
-            if !matches!(body, Body::Sized(_)) || framing == Framing::Events {
+            if !matches!(body, Body::Sized(_)) || matches!(framing, Framing::Events(_)) {
                 head.headers.remove("content-length");
             }
             // Rewriting may have made the head longer, and the runtime reads it with the same
@@ -83,7 +85,7 @@ impl Answer {
             Framing::AsItCame => {
                 self.body.advance(bytes).inspect(|count| emit(&bytes[..*count]))?
             }
-            Framing::Bare | Framing::Events => self.body.decode(bytes, usize::MAX, emit)?,
+            Framing::Bare | Framing::Events(_) => self.body.decode(bytes, usize::MAX, emit)?,
             Framing::Chunks if bytes.is_empty() => 0,
             Framing::Chunks => {
                 let size = format!("{:x}\r\n", bytes.len());
@@ -122,7 +124,12 @@ impl Answer {
     }
 
     pub fn has_events(&self) -> bool {
-        self.framing == Framing::Events
+        matches!(self.framing, Framing::Events(_))
+    }
+
+    /// What its events need, if they are compressed.
+    pub fn inflater(&self) -> Option<Inflater> {
+        if let Framing::Events(coding) = self.framing { Inflater::new(coding) } else { None }
     }
 
     /// Whether the connection can carry another request.
@@ -142,9 +149,13 @@ fn reframe(head: &mut Response, body: Body, info: RequestInfo) -> Result<Framing
         head.headers.remove("transfer-encoding");
         head.headers.add("Connection", "close");
         Ok(Framing::Bare)
-    } else if info.is_resumable && !is_coded && is_plain_event_stream(head) {
+    } else if info.is_resumable
+        && !is_coded
+        && let Some(coding) = coding_of_events(head)
+    {
+        head.headers.remove("content-encoding");
         head.headers.set("Transfer-Encoding", "chunked");
-        Ok(Framing::Events)
+        Ok(Framing::Events(coding))
     } else if body == Body::UntilClose {
         head.headers.add("Transfer-Encoding", "chunked");
         Ok(Framing::Chunks)
@@ -153,10 +164,8 @@ fn reframe(head: &mut Response, body: Body, info: RequestInfo) -> Result<Framing
     }
 }
 
-fn is_plain_event_stream(Response { status, headers, .. }: &Response) -> bool {
-    *status == 200
-        && headers.has_media_type("text/event-stream")
-        && headers.values("content-encoding").all(|it| it.eq_ignore_ascii_case(b"identity"))
+fn coding_of_events(Response { status, headers, .. }: &Response) -> Option<Coding> {
+    Coding::of(headers).filter(|_| *status == 200 && headers.has_media_type("text/event-stream"))
 }
 
 /// Whether the server will take the next bytes for a new request, and answer that next.

@@ -316,7 +316,8 @@ impl Attempt<'_> {
         });
         let upload = std::mem::take(&mut question.upload);
         let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
-        let mut reply = Reply { upload, answer, held: is_early.then(Vec::new), events };
+        let (held, inflater) = (is_early.then(Vec::new), answer.inflater());
+        let mut reply = Reply { upload, answer, held, events, inflater };
         let after_head = Some(question.received.rest());
         match self.port.with(|stream| reply.pass_on(&head, after_head, stream)) {
             Ok(()) => Some(Stage::Answering(reply)),

@@ -4,7 +4,7 @@ use driftwood_protocol::stream::Ending;
 use serde::{Deserialize, Serialize};
 
 use super::answer::Answer;
-use super::resuming::{Break, Events};
+use super::resuming::{Break, Events, Inflater};
 use super::upload::Upload;
 use crate::switchboard::Stream;
 
@@ -17,6 +17,7 @@ pub struct Reply {
     pub held: Option<Vec<u8>>,
     /// `Some` if the answer can be taken up again.
     pub events: Option<Box<Events>>,
+    pub inflater: Option<Inflater>,
 }
 
 impl Reply {
@@ -33,7 +34,9 @@ impl Reply {
             Some(held) => held.extend_from_slice(bytes),
             None => stream.write(bytes),
         };
+        let mut compressed = Vec::new();
         let mut emit = |bytes: &[u8]| match &mut self.events {
+            Some(_) if self.inflater.is_some() => compressed.extend_from_slice(bytes),
             Some(events) => events.push(bytes),
             None => send(bytes),
         };
@@ -44,11 +47,19 @@ impl Reply {
             None => self.answer.handle_close(emit).map_err(|_| Break::Cut)?,
         }
         if let Some(events) = &mut self.events {
+            if let Some(inflater) = &mut self.inflater {
+                events.push(&inflater.push(&compressed).map_err(|_| Break::Cut)?);
+            }
+            let has_ended = self.answer.is_complete();
+            let is_cut = has_ended && self.inflater.as_ref().is_some_and(|it| !it.is_whole());
             let mut pieces = Vec::new();
-            let polled = events.poll(self.answer.is_complete(), has_room, &mut pieces);
+            let polled = events.poll(has_ended && !is_cut, has_room, &mut pieces);
             send(&pieces);
             stream.set_unwritten_bytes(events.held_bytes());
             polled?;
+            if is_cut {
+                return Err(Break::Cut);
+            }
         }
         match (&mut self.held, self.answer.is_complete()) {
             (Some(held), false) => stream.write(&std::mem::take(held)),

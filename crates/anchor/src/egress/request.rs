@@ -83,9 +83,6 @@ impl Outgoing {
             in_isolation,
             is_resumable: dialect.is_some(),
         };
-        if let Some(dialect) = dialect {
-            resuming::decline_compression(dialect, &mut head);
-        }
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
         if headers.contains("content-length") || headers.contains("transfer-encoding") {

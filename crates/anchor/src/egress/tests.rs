@@ -57,14 +57,14 @@ fn a_guest_keeps_its_own_idempotency_key() {
 }
 
 #[test]
-fn only_an_answer_that_could_be_taken_up_again_is_asked_for_uncompressed() {
-    for (body, coding) in [(r#"{"background": true}"#, "identity"), ("{}", "gzip")] {
+fn a_request_for_an_answer_that_could_be_taken_up_again_is_not_changed() {
+    for body in [r#"{"background": true}"#, "{}"] {
         let bytes = body.len();
         let written = format!(
             "POST /responses HTTP/1.1\r\nAccept-Encoding: gzip\r\nContent-Length: {bytes}\r\n\r\n{body}"
         );
         let sent = prepare(BEARER, [written.as_bytes()]).unwrap();
-        assert!(sent.contains(&format!("Accept-Encoding: {coding}\r\n")), "{sent}");
+        assert!(sent.contains("Accept-Encoding: gzip\r\n"), "{sent}");
     }
 }
 

@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::stream;
+use http::header::CONTENT_ENCODING;
 use http::{Method, StatusCode};
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
@@ -171,7 +173,9 @@ fn handle(request: &Request, shared: &Arc<Mutex<State>>) -> Result<Response> {
         (&Method::POST, [.., collection]) => {
             let index = state.answers.len();
             state.answers.push(begin(collection, format!("answer_{index}"), request.body())?);
-            return events(shared.clone(), index, 0, state.cuts);
+            let plain = events(shared.clone(), index, 0, state.cuts)?;
+            let accepts_gzip = header("accept-encoding").is_some_and(|it| it.contains("gzip"));
+            return Ok(if accepts_gzip { compressed(plain) } else { plain });
         }
         (_, ["v1", "responses", id]) => Some(*id).zip(parameter("starting_after=")),
         (_, ["v1beta", "interactions", id]) => {
@@ -231,6 +235,20 @@ fn events(state: Arc<Mutex<State>>, index: usize, next: usize, cuts: usize) -> R
             }
         }
     }))
+}
+
+/// Each write is a gzip member of its own, so the body is whole wherever it ends.
+fn compressed(mut response: Response) -> Response {
+    response.headers_mut().insert(CONTENT_ENCODING, http::HeaderValue::from_static("gzip"));
+    let compress = |plain: Bytes| {
+        let trailer = [crc32fast::hash(&plain), plain.len().try_into().expect("a write is short")]
+            .map(u32::to_le_bytes);
+        let blocks = miniz_oxide::deflate::compress_to_vec(&plain, 1);
+        Bytes::from(
+            [&b"\x1f\x8b\x08\0\0\0\0\0\0\x03"[..], &blocks, trailer.as_flattened()].concat(),
+        )
+    };
+    response.map(|body| body.map_frame(move |frame| frame.map_data(compress)).boxed_unsync())
 }
 
 fn empty(status: StatusCode) -> Result<Response> {

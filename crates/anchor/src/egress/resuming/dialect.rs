@@ -84,15 +84,6 @@ pub fn asks_for_resumable(dialect: Resume, request: &Request, body: &[u8]) -> bo
     is_call(dialect, request) && (dialect == Resume::LastEventId || is_in_background())
 }
 
-/// Every SDK accepts compression unasked, and a compressed answer cannot be cut into events.
-pub fn decline_compression(dialect: Resume, Request { headers, .. }: &mut Request) {
-    let is_for_events =
-        dialect != Resume::LastEventId || headers.lists("accept", "text/event-stream");
-    if is_for_events && headers.contains("accept-encoding") {
-        headers.set("Accept-Encoding", "identity");
-    }
-}
-
 fn is_call(dialect: Resume, request: &Request) -> bool {
     let collection = match dialect {
         Resume::OpenaiResponses => "/responses",

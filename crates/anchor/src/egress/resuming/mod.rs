@@ -5,6 +5,7 @@
 //! as its format allows, and anything doubtful ends the answer with an error.
 
 mod dialect;
+mod inflater;
 mod sse;
 #[cfg(test)]
 mod tests;
@@ -14,7 +15,8 @@ use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
-pub use self::dialect::{asks_for_resumable, decline_compression, redirect};
+pub use self::dialect::{asks_for_resumable, redirect};
+pub use self::inflater::{Coding, Inflater};
 use self::sse::Splitter;
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
