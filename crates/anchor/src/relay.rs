@@ -25,6 +25,9 @@ use crate::wire::Wire;
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a peer has to read the final error and close its side, if the stream was broken off.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A resuming user is absent after two or three such periods of silence. That is later than its client
+/// gives a socket up, and well before a server's usual 20 s for a pong have passed.
+const SILENCE_PERIOD: Duration = Duration::from_secs(4);
 
 pub fn start(port: Port, wire: Wire, session: Session) {
     resume(port, wire, State { session, reading: true, writing: Writing::Open });
@@ -74,6 +77,7 @@ enum Limit {
     Attach,
     Close,
     Linger,
+    Silence,
 }
 
 enum Timer {
@@ -99,7 +103,7 @@ impl Relay {
             (
                 more_output,
                 self.session.wants_input(stream),
-                limit(stream, self.writing, self.reading),
+                limit(stream, &self.session, self.writing, self.reading),
             )
         });
 
@@ -153,10 +157,15 @@ impl Relay {
             self.port.with(Stream::handle_delivered);
         }
         if is_out_of_time {
-            if limit != Limit::Attach {
-                return Poll::Ready(());
+            match limit {
+                Limit::Attach => self.port.with(|stream| stream.cut(Failure::Unreachable)),
+                Limit::Silence if wants_input && self.session.check_silence() => {
+                    self.port.with(Stream::suspend);
+                    return Poll::Ready(());
+                }
+                Limit::Silence => self.timer = Timer::Off,
+                Limit::None | Limit::Close | Limit::Linger => return Poll::Ready(()),
             }
-            self.port.with(|stream| stream.cut(Failure::Unreachable));
             again = true;
         }
         // One round per turn, so that a busy connection cannot keep a thread to itself.
@@ -223,6 +232,7 @@ impl Relay {
                 }
                 (_, Limit::None) => Timer::Off,
                 (_, Limit::Attach) => Timer::Fixed(limit, Box::pin(sleep(ATTACH_TIMEOUT))),
+                (_, Limit::Silence) => Timer::Fixed(limit, Box::pin(sleep(SILENCE_PERIOD))),
                 (_, Limit::Close) => Timer::Fixed(limit, Box::pin(sleep(CLOSE_TIMEOUT))),
                 (_, Limit::Linger) => {
                     let now = Instant::now();
@@ -234,12 +244,13 @@ impl Relay {
     }
 }
 
-fn limit(stream: &Stream, writing: Writing, reading: bool) -> Limit {
+fn limit(stream: &Stream, session: &Session, writing: Writing, reading: bool) -> Limit {
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
         _ if !stream.is_announced() => Limit::Attach,
+        _ if session.checks_silence() => Limit::Silence,
         _ => Limit::None,
     }
 }

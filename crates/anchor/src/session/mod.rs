@@ -129,6 +129,17 @@ impl Session {
         unasked_bytes < UNASKED_BYTES_MAX && stream.demand(limit_bytes) != Demand::Full
     }
 
+    /// Whether its user can resume, and so loses nothing if it is wrongly taken for absent.
+    pub fn checks_silence(&self) -> bool {
+        matches!(&self.stage, Stage::Tunnel(tunnel) if !tunnel.is_closed())
+    }
+
+    /// See [`Tunnel::check_silence`].
+    pub fn check_silence(&mut self) -> bool {
+        let Stage::Tunnel(tunnel) = &mut self.stage else { return false };
+        tunnel.check_silence(&mut self.outbox)
+    }
+
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream) {
         match &mut self.stage {
             Stage::Raw(outgoing) => {

@@ -18,6 +18,14 @@ use crate::switchboard::{Output, Stream};
 
 const NORMAL_CLOSURE: u16 = 1000;
 
+/// What is known of the user since the last check for silence.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Presence {
+    Heard,
+    Quiet,
+    Pinged,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Input {
     /// A request's body, of this length.
@@ -55,6 +63,7 @@ pub struct Tunnel {
     received: u64,
     confirmed: u64,
     has_said_move: bool,
+    presence: Presence,
 }
 
 impl Tunnel {
@@ -78,6 +87,7 @@ impl Tunnel {
             received,
             confirmed: received,
             has_said_move: false,
+            presence: Presence::Heard,
         }
     }
 
@@ -89,7 +99,21 @@ impl Tunnel {
         if let Input::Early(frames) = &self.input { frames.len() } else { 0 }
     }
 
+    /// Pings a user who has said nothing since the last call. Returns true if that has not helped.
+    pub fn check_silence(&mut self, outbox: &mut Vec<u8>) -> bool {
+        self.presence = match self.presence {
+            Presence::Heard => Presence::Quiet,
+            Presence::Quiet => {
+                encode(PING, &[], None, outbox);
+                Presence::Pinged
+            }
+            Presence::Pinged => return true,
+        };
+        false
+    }
+
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream, outbox: &mut Vec<u8>) {
+        self.presence = Presence::Heard;
         if !self.is_closed() {
             self.decoder.push(bytes);
         }

@@ -15,12 +15,26 @@ pub struct Messages {
     pub is_closed: bool,
 }
 
+/// Some of a frame.
+pub enum FramePart<'a> {
+    /// It begins.
+    Header(Header),
+    /// It goes on with these bytes, which may be none.
+    Payload(&'a [u8]),
+}
+
 impl Messages {
     /// Takes the next bytes.
-    pub fn push(&mut self, mut bytes: &[u8]) {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.inspect(bytes, |_| {});
+    }
+
+    /// The same, and shows each header to `visit` once it is whole, and payloads as they come.
+    pub fn inspect(&mut self, mut bytes: &[u8], mut visit: impl FnMut(FramePart<'_>)) {
         loop {
             let skipped = self.payload_bytes.min(bytes.len());
             self.payload_bytes -= skipped;
+            visit(FramePart::Payload(&bytes[..skipped]));
             bytes = &bytes[skipped..];
             if bytes.is_empty() {
                 return;
@@ -29,6 +43,7 @@ impl Messages {
             self.header.extend_from_slice(&bytes[..bytes.len().min(HEADER_BYTES_MAX)]);
             let Some(header) = Header::parse(&self.header) else { return };
             self.header.clear();
+            visit(FramePart::Header(header));
             bytes = &bytes[header.header_bytes.saturating_sub(known)..];
             self.payload_bytes = header.frame_bytes - header.header_bytes;
             self.is_closed |= header.opcode == CLOSE;

@@ -5,5 +5,5 @@ pub mod frame;
 mod messages;
 mod resumption;
 
-pub use messages::Messages;
+pub use messages::{FramePart, Messages};
 pub use resumption::{RESUMED, check_resumption, forbid_client_context, resumption};

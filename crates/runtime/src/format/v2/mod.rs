@@ -23,7 +23,7 @@ pub(crate) use self::effects::{
 };
 pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{
-    Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Place,
+    Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Pings, Place,
     ResumableUser, Resumables, Socket, Stream, Streams,
 };
 pub(crate) use self::spec::{EgressRule, Grants, Resume, Retry, RuleWithoutResume, Spec};

@@ -158,6 +158,14 @@ pub(crate) struct ResumableUser {
     pub input_bytes: u64,
     pub repeated_bytes: u64,
     pub absent_since: Option<u64>,
+    pub pings: Pings,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pings {
+    pub payload: Option<Bytes>,
+    pub missing_bytes: u8,
+    pub unread_pong_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

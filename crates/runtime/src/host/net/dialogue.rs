@@ -1,8 +1,8 @@
 //! What a user and the guest have said to each other, as far as new code needs to know.
 //!
-//! It only watches: nothing that the guest sees depends on it.
+//! It only watches: nothing that the guest sees depends on it, unless its user is absent.
 
-use driftwood_http::websocket::{self, Messages};
+use driftwood_http::websocket::{self, FramePart, Messages};
 use driftwood_http::{Malformed, Request, Response};
 
 use crate::format::{convert, stored};
@@ -45,7 +45,8 @@ impl Dialogue {
         }
     }
 
-    pub fn handle_output(&mut self, bytes: &[u8]) {
+    /// A WebSocket's frames are shown to `visit`.
+    pub fn handle_output(&mut self, bytes: &[u8], visit: impl FnMut(FramePart<'_>)) {
         match self {
             Self::Opening { request, answer } => {
                 answer.extend_from_slice(bytes);
@@ -53,14 +54,14 @@ impl Dialogue {
                     (Ok(Some((request, _))), Ok(Some((head, length)))) if head.status == 101 => {
                         let resumption = websocket::resumption(request, &head).encode();
                         let (input, mut output) = <(Messages, Messages)>::default();
-                        output.push(&answer[length..]);
+                        output.inspect(&answer[length..], visit);
                         *self = Self::WebSocket { resumption, input, output };
                     }
                     (_, Ok(None)) => {}
                     _ => *self = Self::Plain,
                 }
             }
-            Self::WebSocket { output, .. } => output.push(bytes),
+            Self::WebSocket { output, .. } => output.inspect(bytes, visit),
             Self::Plain => {}
         }
     }

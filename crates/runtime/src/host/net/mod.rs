@@ -114,7 +114,7 @@ impl Net {
     /// How much a write would take.
     pub fn room(&self, socket: SocketId) -> Result<usize, Error> {
         match self.sockets.get(&socket).ok_or(Error::Invalid)? {
-            Socket::Stream(key) => self.streams.get(*key).room(),
+            Socket::Stream(key) => self.streams.room(*key),
             // A partial request is never sent, so its buffer never drains, and blocking the writer
             // would deadlock.
             Socket::Http(_) => Ok(MAX_WRITE_BYTES),

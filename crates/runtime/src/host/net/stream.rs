@@ -124,7 +124,10 @@ impl Stream {
 
     /// How much a write would take.
     pub fn room(&self) -> Result<usize, Error> {
-        let buffer_bytes = if self.is_local() { ANSWER_BUFFER_BYTES } else { SEND_BUFFER_BYTES };
+        self.room_within(if self.is_local() { ANSWER_BUFFER_BYTES } else { SEND_BUFFER_BYTES })
+    }
+
+    pub fn room_within(&self, buffer_bytes: usize) -> Result<usize, Error> {
         match (self.place, buffer_bytes.saturating_sub(self.sender.kept_bytes())) {
             (Place::Dead { failure, .. }, _) => Err(error_of(failure)),
             _ if !self.sender.is_open() => Err(Error::BrokenPipe),

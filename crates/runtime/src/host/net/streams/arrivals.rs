@@ -218,6 +218,7 @@ impl Streams {
             self.touch(key).place = Place::Parked;
         } else if self.is_to_await_user(key, failure) {
             self.touch(key).place = Place::Absent;
+            self.answer_ping(key);
         } else {
             self.note_hang_up(key);
             let stream = self.touch(key);

@@ -10,6 +10,7 @@ mod handover;
 mod holding;
 mod output;
 mod parents_calls;
+mod pings;
 mod resting;
 mod resumables;
 mod severing;
@@ -185,8 +186,11 @@ impl Streams {
         }
         let (is_local, is_first) = (stream.is_local(), stream.sender.kept_bytes() == 0);
         stream.sender.write(bytes);
-        if let Some(dialogue) = &mut stream.dialogue {
-            dialogue.handle_output(bytes);
+        if let Some(dialogue) = self.all.get_mut(&key).and_then(|it| it.dialogue.as_mut()) {
+            let mut user = self.resumables.open.get_mut(&key);
+            dialogue.handle_output(bytes, |part| {
+                user.iter_mut().for_each(|user| user.pings.handle_output(&part));
+            });
         }
         if !is_local || is_first {
             self.has_spoken_since_answer = !is_local;

@@ -18,11 +18,12 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Claim, Failure, Receiver, ReceiverState, Sender};
 use driftwood_protocol::{Boot, Frame, Offset, StreamId};
 
+use super::pings::Pings;
 use super::{Key, MAX_STREAMS, Streams};
 use crate::format::{Malformed, convert, require, stored};
-use crate::host::Instant;
 use crate::host::net::dialogue::{Dialogue, final_head};
-use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place};
+use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place, Stream};
+use crate::host::{Error, Instant};
 
 type Name = [u8; 16];
 
@@ -31,6 +32,9 @@ const ENDED_MIN: usize = 256;
 const ENDED_MAX: usize = 16_384;
 /// Absent users make way while there is less room than this for other streams.
 const SPARE_STREAMS: usize = 32;
+/// So much unconfirmed output makes a write block, while the user is slow or has only just gone silent. It
+/// leaves room for a slow reader to lose a socket.
+const PRESENT_BUFFER_BYTES: usize = ABSENT_BUFFER_BYTES / 4 * 3;
 
 #[derive(Default)]
 pub(super) struct Resumables {
@@ -50,6 +54,7 @@ pub(super) struct Resumable {
     repeated_bytes: u64,
     /// Set when the guest's clock next moves, since it lags while the guest is blocked.
     absent_since: Option<Instant>,
+    pub pings: Pings,
 }
 
 pub(super) struct EndedName {
@@ -112,6 +117,7 @@ impl Streams {
                 input_bytes,
                 repeated_bytes,
                 absent_since,
+                pings: Pings::default(),
             };
             self.resumables.open.insert(key, new);
         } else if self.resume(id, claim).is_none() {
@@ -125,7 +131,9 @@ impl Streams {
     fn resume(&mut self, id: StreamId, claim: Claim) -> Option<()> {
         let key = self.resumables.find(claim.name)?;
         let (stream, it) = (self.all.get_mut(&key)?, self.resumables.open.get_mut(&key)?);
-        let consumed = it.input_bytes.saturating_sub(stream.receiver.unread().len() as u64);
+        let unread =
+            (stream.receiver.unread().len() as u64).saturating_sub(it.pings.unread_pong_bytes);
+        let consumed = it.input_bytes.saturating_sub(unread);
         let is_stale = claim.attempt <= it.claim.attempt && !Safeguard::ClaimOrder.is_disabled();
         if is_stale || !stream.may_resume() || claim.input_from > consumed {
             return None;
@@ -177,6 +185,32 @@ impl Streams {
         if matches!(stream.place, Place::Absent) && stream.sender.kept_bytes() > ABSENT_BUFFER_BYTES
         {
             self.give_up_on_user(key);
+        }
+        self.answer_ping(key);
+    }
+
+    /// If the user is absent, and did not leave in the middle of a frame.
+    pub(super) fn answer_ping(&mut self, key: Key) {
+        if let Some(it) = self.resumables.open.get_mut(&key)
+            && let Some(Stream { place: Place::Absent, dialogue, receiver, .. }) =
+                self.all.get_mut(&key)
+            && let Some(Dialogue::WebSocket { input, .. }) = dialogue.as_deref()
+            && input.header.is_empty()
+            && input.payload_bytes == 0
+            && !input.is_closed
+            && !receiver.is_stopped()
+            && let Some(pong) = it.pings.poll_pong(receiver.unread().len())
+        {
+            let unread = [receiver.unread(), &pong].concat().into();
+            *receiver = Receiver::restore(ReceiverState { unread, ..receiver.state() });
+        }
+    }
+
+    /// How much a write would take.
+    pub(in crate::host::net) fn room(&self, key: Key) -> Result<usize, Error> {
+        match self.resumables.open.contains_key(&key) {
+            true => self.get(key).room_within(PRESENT_BUFFER_BYTES),
+            false => self.get(key).room(),
         }
     }
 
@@ -246,7 +280,7 @@ fn restarted(unread: &[u8], stopped: bool) -> Receiver {
 convert!(struct Claim as stored::Claim { name, attempt, is_new, input_from, output_from, window_ms });
 convert!(struct Resumables as stored::Resumables { open, ended });
 convert!(struct Resumable as stored::ResumableUser {
-    claim, head, has_whole_head, input_bytes, repeated_bytes, absent_since,
+    claim, head, has_whole_head, input_bytes, repeated_bytes, absent_since, pings,
 });
 convert!(struct EndedName as stored::EndedName { name, window_ms, ended_at });
 
@@ -304,5 +338,47 @@ mod tests {
         [0, 1_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
         assert_eq!(streams.resumables.ended.len(), ENDED_MIN);
         assert!(connect(&mut streams, 2 * many, many).is_some());
+    }
+
+    #[test]
+    fn a_user_who_confirms_nothing_blocks_the_guest_only_after_megabytes_and_can_still_lose_a_socket()
+     {
+        let mut streams = Streams::default();
+        let key = connect(&mut streams, 1, 1).unwrap();
+        while let Ok(room) = streams.room(key) {
+            streams.write(key, &vec![0; room]);
+        }
+        assert_eq!(streams.get(key).sender.kept_bytes(), 3 << 20);
+        lose_socket(&mut streams, key);
+        streams.write(key, &vec![0; streams.room(key).unwrap()]);
+        assert!(streams.has_absent_users());
+    }
+
+    #[test]
+    fn pings_are_answered_only_for_an_absent_user_between_its_frames_and_move_no_offset() {
+        const MESSAGE: &[u8] = b"\x81\x81\0\0\0\0a";
+        for (input, is_answered) in
+            [(MESSAGE, true), (&MESSAGE[..6], false), (&MESSAGE[..1], false)]
+        {
+            let (mut streams, anchor) = (Streams::default(), Boot(1));
+            let claim = Claim { attempt: 1, is_new: true, ..Claim::default() };
+            let request = b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n";
+            streams.apply(Arrival::Resumable { anchor, serial: 1, claim, request }).unwrap();
+            let key = streams.accept().unwrap();
+            streams.write(key, b"HTTP/1.1 101 OK\r\n\r\n\x89\x01x\x82\x02\x89\0");
+            streams.apply(Arrival::Data(key, input)).unwrap();
+            streams.touch(key).receiver.consume(request.len() + input.len());
+            assert_eq!(streams.get(key).receiver.unread(), b"");
+
+            lose_socket(&mut streams, key);
+            b"\x89\x02yz\x81\x01b".chunks(1).for_each(|byte| streams.write(key, byte));
+            let claim =
+                Claim { attempt: 2, is_new: false, input_from: input.len() as u64, ..claim };
+            streams.apply(Arrival::Resumable { anchor, serial: 2, claim, request: b"" }).unwrap();
+            assert!(!streams.has_absent_users());
+            streams.apply(Arrival::Data(key, b"!")).unwrap();
+            let pongs = if is_answered { &b"\x8a\x81\0\0\0\0x\x8a\x82\0\0\0\0yz"[..] } else { b"" };
+            assert_eq!(streams.get(key).receiver.unread(), [pongs, b"!"].concat());
+        }
     }
 }
