@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -95,12 +96,17 @@ func (a *agent) askModel(ask ask) (*toolCall, error) {
 	}
 	a.heapMu.Unlock()
 
-	answer, err := a.post(a.modelURL+"/v1/chat/completions", ask.Turn, request)
+	path, payload, relay := "/v1/chat/completions", any(request), a.relay
+	if os.Getenv("BACKGROUND") != "" {
+		path, relay = "/v1/responses", a.relayResponse
+		payload = responseRequest{Model: "lab", Stream: true, Background: true, User: request.User, Input: request.Messages}
+	}
+	answer, err := a.post(a.modelURL+path, ask.Turn, payload)
 	if err != nil {
 		return nil, err
 	}
 	defer answer.Close()
-	call, err := a.relay(observedReader{answer, a.chain})
+	call, err := relay(observedReader{answer, a.chain})
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,30 @@ pub fn add_chaos(workload: &mut Workload, replicated: bool, gap_s: f64) {
     workload.faults = faults;
 }
 
+/// Replaces the workload's faults with kills of anchors and executors, about every `gap_s` seconds.
+///
+/// One time in three, one of each dies at the same moment.
+pub fn add_kills(workload: &mut Workload, gap_s: f64) {
+    const VICTIMS: [&[Role]; 3] =
+        [&[Role::Anchor], &[Role::Executor], &[Role::Anchor, Role::Executor]];
+    let (mut rng, mut at_s) = (workload.rng(format_args!("kills")), 1.0);
+    workload.faults.clear();
+    while at_s < workload.duration_s {
+        for &role in VICTIMS[rng.random_range(..VICTIMS.len())] {
+            let (role, for_s) = (Victim::Node(role), Some(rng.random_range(0.0..gap_s)));
+            workload.faults.push(Fault {
+                at_s,
+                action: Action::Kill,
+                role,
+                count: 1,
+                for_s,
+                is_random: true,
+            });
+        }
+        at_s += gap_s * rng.random_range(0.0..2.0);
+    }
+}
+
 fn harms(fault: &Fault, role: Role, at_s: f64) -> bool {
     let rest_s = if role == Role::Executor { 2.0 } else { RECOVERY_S };
     fault.role == Victim::Node(role)

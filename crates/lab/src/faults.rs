@@ -214,7 +214,11 @@ impl<'a> Nemesis<'a> {
         let mut groups = self.candidates(fault, programs)?;
         let all = groups.len();
         groups.retain(|group| !group.iter().any(|node| harmed.contains(node)));
-        let spared = if fault.role == Victim::Node(Role::Executor) { 1 } else { all - 1 };
+        let spared = match fault.role {
+            Victim::Node(Role::Executor) => 1,
+            Victim::Node(Role::Anchor) => all / 2,
+            _ => all - 1,
+        };
         if fault.is_random && groups.len() < fault.count + spared {
             return Ok(None);
         }

@@ -85,6 +85,7 @@ impl Launch<'_> {
             ("MODEL_URL", self.model_url.clone()),
             ("TOOL_URL", self.tool_url.clone()),
         ];
+        env.extend(self.workload.model_resumes.then(|| ("BACKGROUND", "1".into())));
         env.extend(self.workload.garbage_percent.map(|percent| ("GOGC", percent.to_string())));
         env
     }
@@ -95,6 +96,9 @@ impl Launch<'_> {
         let module = match (&options.module, options.lang) {
             (Some(module), _) => std::path::absolute(module)?,
             (None, Language::Go) => guest::build_wasm(PACKAGE)?,
+            _ if self.workload.model_resumes => {
+                anyhow::bail!("`model_resumes` needs the Go harness")
+            }
             (None, Language::Python) => guest::build_project(client, "crates/lab/harness-python")?,
             (None, Language::Typescript) => {
                 guest::build_project(client, "crates/lab/harness-typescript")?
@@ -106,6 +110,7 @@ impl Launch<'_> {
         let max_delay = options.max_delay.iter().map(|delay| format!("max_delay = {delay:?}"));
         let max_delay: String = max_delay.collect();
         let retry = if options.never_retry_tools { "never" } else { "idempotent" };
+        let resume = if self.workload.model_resumes { "resume = 'openai-responses'" } else { "" };
         Ok(format!(
             r#"name = "{app}"
                module = {module:?}
@@ -115,6 +120,7 @@ impl Launch<'_> {
 
                [[egress]]
                to = "{model_url}"
+               {resume}
 
                [[egress]]
                to = "{tool_url}"

@@ -68,7 +68,7 @@ mod wire;
 mod workers;
 mod workload;
 
-pub use chaos::add_chaos;
+pub use chaos::{add_chaos, add_kills};
 pub use check::{Breach, Counts, Violation};
 pub use client::{Client, Program};
 pub use clock::stop_clock_on_signal;

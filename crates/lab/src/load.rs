@@ -125,7 +125,14 @@ impl Load {
     pub fn start_with(client: &Client, workload: Workload, options: &Options) -> Result<Self> {
         let Options { never_retry_tools: at_most_once, anchors_may_die, .. } = *options;
         let users_resume = workload.socket_life_ms.is_some();
-        let rules = Rules { at_most_once, anchors_may_die, users_resume, ..Rules::default() };
+        let answers_resume = workload.model_resumes;
+        let rules = Rules {
+            at_most_once,
+            anchors_may_die,
+            users_resume,
+            answers_resume,
+            ..Rules::default()
+        };
         let mut load = Self::new(workload, rules, options)?;
         let launch = load.serve(options)?;
         let manifest = launch.manifest(client, options)?;

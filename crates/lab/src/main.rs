@@ -7,7 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
-use driftwood_lab::{Client, Cluster, Cpus, Options, Range, Target, Workload, add_chaos, wait};
+use driftwood_lab::{
+    Client, Cluster, Cpus, Options, Range, Target, Workload, add_chaos, add_kills, wait,
+};
 
 /// Puts Driftwood under load and faults, and checks its promises from outside
 #[derive(Parser)]
@@ -20,6 +22,9 @@ enum Command {
         /// The mean time between faults
         #[arg(long, value_name = "MS", default_value = "1500")]
         gap_ms: NonZeroU32,
+        /// Only kill anchors and executors, often together
+        #[arg(long)]
+        kills: bool,
         #[command(flatten)]
         run: Box<RunArgs>,
     },
@@ -117,8 +122,14 @@ fn parse_range(text: &str) -> Result<Range> {
 fn main() -> ExitCode {
     let command = Command::parse();
     let outcome = wait::catch_interrupts().and_then(|()| match command {
-        Command::Run(args) => run(*args, None),
-        Command::Chaos { gap_ms, run: args } => run(*args, Some(gap_ms)),
+        Command::Run(args) => run(*args, |_| {}),
+        Command::Chaos { gap_ms, kills, run: args } => {
+            let (gap_s, replicated) = (f64::from(gap_ms.get()) / 1000.0, args.replicated);
+            run(*args, |workload| match kills {
+                true => add_kills(workload, gap_s),
+                false => add_chaos(workload, replicated, gap_s),
+            })
+        }
         Command::Demo => demo(),
     });
     outcome.unwrap_or_else(|error| {
@@ -127,13 +138,11 @@ fn main() -> ExitCode {
     })
 }
 
-fn run(args: RunArgs, chaos_gap_ms: Option<NonZeroU32>) -> Result<ExitCode> {
+fn run(args: RunArgs, add_faults: impl FnOnce(&mut Workload)) -> Result<ExitCode> {
     driftwood_lab::stop_clock_on_signal()?;
     let mut workload = Workload::read(&args.workload)?;
     args.overrides.apply(&mut workload);
-    if let Some(gap_ms) = chaos_gap_ms {
-        add_chaos(&mut workload, args.replicated, f64::from(gap_ms.get()) / 1000.0);
-    }
+    add_faults(&mut workload);
     args.cpus.map(Cpus::vacate).transpose()?;
     let binary = || args.driftwood.map_or_else(driftwood_beside_us, Ok);
     let target = match args.api {

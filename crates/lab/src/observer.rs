@@ -1,11 +1,13 @@
 //! Collects what users and servers see, and passes it to the checker and the meter.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::answer::Answer;
 use crate::check::{History, Rules, Verdict, Violation};
 use crate::meter::Meter;
 use crate::record::Record;
@@ -30,6 +32,8 @@ pub struct Harness {
     violation: Mutex<Option<Violation>>,
     pub asleep: Flag,
     pub audited: Flag,
+    /// The model's latest answers to it, if those can be taken up again.
+    pub answers: Mutex<VecDeque<Answer>>,
 }
 
 #[derive(Default)]
@@ -64,6 +68,7 @@ impl Observer {
             violation: Mutex::default(),
             asleep: Flag::default(),
             audited: Flag::default(),
+            answers: Mutex::default(),
         };
         Self {
             harnesses: (0..workload.programs).map(observed).collect(),

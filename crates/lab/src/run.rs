@@ -145,6 +145,7 @@ impl Run<'_> {
             revoked_replays,
             unfinished,
             checked: self.load.counts(),
+            unbroken_share: self.load.counts().unbroken_share(),
             journal_bytes_per_event: journal_bytes
                 .map(|bytes| bytes as f64 / timing.events.max(1) as f64),
             timing,

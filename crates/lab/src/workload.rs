@@ -69,6 +69,10 @@ pub struct Workload {
     pub vanish_share: f64,
     /// With this, users have the resuming client, and each of their sockets breaks after so long.
     pub socket_life_ms: Option<Range>,
+    /// The Go harness asks for OpenAI's background responses, which can be taken up again. If users resume too,
+    /// nothing excuses a broken turn.
+    #[serde(default)]
+    pub model_resumes: bool,
     /// The harness's `GOGC`: how far garbage may grow its heap, in percent. Go's default is 100.
     pub garbage_percent: Option<u32>,
     /// The cluster to start, unless one is running already.
@@ -181,6 +185,7 @@ impl Workload {
             model_cut_share: 0.0,
             vanish_share: 0.0,
             socket_life_ms: None,
+            model_resumes: false,
             garbage_percent: None,
             cluster: Shape { executors: 2, racks: 2, anchors: 2 },
             faults: Vec::new(),

@@ -31,6 +31,8 @@ pub struct Rules {
     pub anchors_may_die: bool,
     /// Nothing excuses a lost connection, but effects may have left through any anchor.
     pub users_resume: bool,
+    /// An anchor's death excuses no failed turn, unless a tool call may not be repeated.
+    pub answers_resume: bool,
     /// The keys and entropy that any harness has used.
     pub used: Mutex<Uniqueness>,
 }
@@ -99,7 +101,10 @@ impl History {
 
     fn leave(&mut self, now: Instant) {
         let lost = u64::from(self.may_anchor_be_dead(now));
-        self.turn.iter_mut().for_each(|turn| turn.anchors_lost += lost);
+        if let Some(turn) = &mut self.turn {
+            turn.anchors_lost += lost;
+            turn.has_lost_user = true;
+        }
         self.disconnected_at.get_or_insert(now);
         self.notes.clear();
         (self.connected_at, self.ping) = (None, None);
@@ -191,7 +196,10 @@ impl History {
             Some(turn) if is_current && hello.events >= turn.next_event && hello.busy => {
                 turn.next_event = hello.events;
             }
-            Some(turn) if is_current && hello.events >= turn.next_event => self.turn = None,
+            Some(turn) if is_current && hello.events >= turn.next_event => {
+                self.turn = None;
+                self.counts.missed_turns += 1;
+            }
             // The question was lost with the connection, and the user will ask it again.
             Some(turn) if hello.turn + 1 == turn.number && turn.answers.is_empty() => {}
             None if is_current && !hello.busy => {}
@@ -211,7 +219,8 @@ impl History {
         };
         if let Some(error) = &done.error {
             let in_doubt = self.rules.at_most_once && turn.tool_drops > 0;
-            let excused = in_doubt || turn.ended_at_cut() || anchors_lost > 0;
+            let needs_its_anchor = self.rules.at_most_once || !self.rules.answers_resume;
+            let excused = in_doubt || turn.ended_at_cut() || needs_its_anchor && anchors_lost > 0;
             require!(excused, Reset, "{turn} failed although its anchor lives: {error}");
             require!(!turn.answers.is_empty(), Gap, "the model was never asked: {error}");
             let is_denied = error.contains(NOT_SENT) && turn.has_last_effect_arrived();
@@ -219,6 +228,7 @@ impl History {
             self.counts.failed_turns += 1;
         } else {
             turn.handle_success(done)?;
+            self.counts.unbroken_turns += u64::from(!turn.has_lost_user);
         }
         self.counts.turns += 1;
         Ok(turn.due())

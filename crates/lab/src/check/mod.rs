@@ -116,6 +116,12 @@ pub struct Counts {
     pub turns: u64,
     /// Of those, the ones that ended with an error which the promises allow.
     pub failed_turns: u64,
+    /// And the ones that ended well, on the connection that began them.
+    pub unbroken_turns: u64,
+    /// Turns that ended while their user had no connection.
+    pub missed_turns: u64,
+    /// Times that the model went on with an answer.
+    pub resumed_answers: u64,
     /// Notes that a harness acknowledged.
     pub acks: u64,
     /// Pings that were answered.
@@ -132,12 +138,23 @@ pub struct Counts {
     pub guest_errors: u64,
 }
 
+impl Counts {
+    /// The share of all finished turns that were unbroken, if any has finished.
+    pub fn unbroken_share(&self) -> Option<f64> {
+        let finished = self.turns + self.missed_turns;
+        (finished > 0).then(|| self.unbroken_turns as f64 / finished as f64)
+    }
+}
+
 impl std::iter::Sum for Counts {
     fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
         counts.fold(Self::default(), |a, b| Self {
             events: a.events + b.events,
             turns: a.turns + b.turns,
             failed_turns: a.failed_turns + b.failed_turns,
+            unbroken_turns: a.unbroken_turns + b.unbroken_turns,
+            missed_turns: a.missed_turns + b.missed_turns,
+            resumed_answers: a.resumed_answers + b.resumed_answers,
             acks: a.acks + b.acks,
             pongs: a.pongs + b.pongs,
             model_cuts: a.model_cuts + b.model_cuts,

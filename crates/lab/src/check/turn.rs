@@ -25,6 +25,8 @@ pub struct Turn {
     pub anchors_left: BTreeSet<String>,
     /// How many times an effect of its was sent again although the server had answered it.
     pub repeats: u64,
+    /// Whether its user has had to make a new connection.
+    pub has_lost_user: bool,
 }
 
 impl Turn {
@@ -40,6 +42,7 @@ impl Turn {
             anchors_lost: 0,
             anchors_left: BTreeSet::new(),
             repeats: 0,
+            has_lost_user: false,
         }
     }
 

@@ -29,6 +29,7 @@ pub struct Report {
     pub(crate) unfinished: Option<String>,
     /// How much was checked.
     pub checked: Counts,
+    pub(crate) unbroken_share: Option<f64>,
     #[serde(flatten)]
     pub(crate) timing: Timing,
     pub(crate) faults: Vec<FaultReport>,

@@ -32,6 +32,13 @@ impl Display for Report {
             checked.tool_drops,
             checked.reconnects
         )?;
+        if let Some(percent) = self.unbroken_share.map(|share| share * 100.0) {
+            let (unbroken, resumed) = (checked.unbroken_turns, checked.resumed_answers);
+            writeln!(
+                f,
+                "{unbroken} turns finished unbroken ({percent:.3}%), with {resumed} answers resumed"
+            )?;
+        }
         for finding in &self.violations {
             writeln!(f, "{finding}")?;
         }

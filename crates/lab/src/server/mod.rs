@@ -9,6 +9,7 @@ pub mod model;
 pub mod openai;
 pub mod provider;
 mod responses;
+mod resuming_model;
 pub mod storyteller;
 pub mod timer;
 pub mod tool;

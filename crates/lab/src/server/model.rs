@@ -7,7 +7,9 @@ use anyhow::Result;
 use futures::stream;
 
 use super::timer::Timer;
-use super::{Request, Response, attempt, broken_event_stream, event_stream, openai};
+use super::{
+    Request, Response, attempt, broken_event_stream, event_stream, openai, resuming_model,
+};
 use crate::answer::Answer;
 use crate::observer::Observer;
 use crate::record::Entry;
@@ -15,6 +17,9 @@ use crate::record::Entry;
 const HALF_AN_EVENT: &str = r#"data: {"id":"#;
 
 pub fn handle(observer: &Arc<Observer>, request: &Request, timer: Timer) -> Result<Response> {
+    if observer.workload.model_resumes {
+        return resuming_model::handle(observer, request, timer);
+    }
     let attempt = attempt(observer, request)?;
     let (harness, now) = (attempt.origin.harness, Instant::now());
     let answer = Answer::new(&observer.workload, harness, attempt.origin.turn, now);
