@@ -49,6 +49,10 @@ pub enum Safeguard {
     ResumedInput,
     /// Only a later claim takes a resuming user's connection over.
     ClaimOrder,
+    /// An answer whose stream breaks is taken up again on another.
+    AnswerResumption,
+    /// An anchor checks that a provider goes on where the answer stopped.
+    SeamCheck,
 }
 
 #[cfg(feature = "sabotage")]

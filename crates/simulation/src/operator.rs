@@ -14,7 +14,7 @@ use tokio_util::task::TaskTracker;
 use crate::cluster::Cluster;
 use crate::guest::BUILD;
 use crate::history::STALL_MAX;
-use crate::peers::server::EGRESS;
+use crate::peers::server::egress;
 use crate::peers::user::User;
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
@@ -53,9 +53,10 @@ impl Operator {
 
     /// Deploys both apps, with `more` in their manifests.
     pub async fn deploy_with(&self, more: &str) {
+        let egress = egress(self.cluster.history().has_resuming_model);
         for app in APPS {
             let manifest =
-                format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{more}\n{EGRESS}");
+                format!("name = '{app}'\nmodule = ''\njournal = '{app}'\n{more}\n{egress}");
             let manifest = manifest.parse().expect("the manifest is valid");
             self.execute(Command::Deploy(App { manifest, module: BUILD.hash.clone() })).await;
         }

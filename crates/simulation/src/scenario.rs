@@ -76,6 +76,8 @@ pub enum Scenario {
     /// Users who can resume lose their sockets again and again, amid random faults, or anchors' deaths,
     /// drains or replacements, or upgrades and forks.
     Resuming,
+    /// The same, and the model's streams can be taken up again.
+    ResumingAnswers,
     /// Any of the usual faults, or upgrades and forks, among programs that are put away again and again.
     LongSleeps,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
@@ -187,7 +189,8 @@ pub async fn play(scenario: Option<Scenario>) {
         Some(Scenario::LongSleeps) => (Scenario::draw(), Lulls::WithAlarms),
         _ => (scenario.unwrap_or_else(Scenario::draw), Lulls::None),
     };
-    let has_resuming_users = scenario == Scenario::Resuming;
+    let has_resuming_model = scenario == Scenario::ResumingAnswers;
+    let has_resuming_users = scenario == Scenario::Resuming || has_resuming_model;
     let scenario = if has_resuming_users { chance::pick(&WHILE_RESUMING) } else { scenario };
     let tempo_ms = scenario.tempo_ms();
     let may_block =
@@ -196,6 +199,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let cluster = Cluster::start(tempo_ms, lulls, scenario == Scenario::Random, executors);
     cluster.history().all_have_caches = scenario == Scenario::LostHolders;
     cluster.history().has_resuming_users = has_resuming_users;
+    cluster.history().has_resuming_model = has_resuming_model;
     let operator = Operator::new(cluster, may_block);
     server::start(&operator.cluster);
     if lulls != Lulls::None {
@@ -212,7 +216,7 @@ pub async fn play(scenario: Option<Scenario>) {
 /// Returns whether a disk was lost.
 async fn inject(operator: &Operator, scenario: Scenario) -> bool {
     match scenario {
-        Scenario::Resuming | Scenario::LongSleeps => {
+        Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => {
             unreachable!("another has been drawn in its place")
         }
         Scenario::Random => random_faults(operator, None).await,

@@ -464,6 +464,30 @@ fn without_any_one_safeguard_a_user_who_resumes_loses_its_connection_or_is_heard
 }
 
 #[test]
+fn an_answer_that_is_taken_up_again_has_each_event_once_whichever_nodes_are_lost() {
+    let play_one = |seed| simulate_scenario(Scenario::ResumingAnswers, seed);
+    let reports = play(0..80, play_one, |report| report.violation.is_some());
+    for (seed, report) in &reports {
+        assert_eq!(report.violation, None, "in seed {seed}");
+    }
+    assert!(reports.values().any(|it| it.tally.contains_key("answers taken up again")));
+}
+
+#[test]
+fn without_any_one_safeguard_an_answer_breaks_or_is_spliced() {
+    for (safeguard, symptom) in [
+        (Safeguard::AnswerResumption, "needless reset: effect"),
+        (Safeguard::SeamCheck, "wrong answer"),
+    ] {
+        assert_missed(
+            safeguard,
+            |seed| simulate_scenario(Scenario::ResumingAnswers, seed),
+            &[symptom],
+        );
+    }
+}
+
+#[test]
 fn sabotage_cannot_be_released() {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../protocol/src/sabotage.rs");
     let mut rustc = std::process::Command::new("rustc");

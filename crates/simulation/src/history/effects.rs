@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::impairments::overlap;
+use super::resumed_answers::events_of;
 use super::{Cause, History, head_length};
 use crate::guest::{Command, Record};
 use crate::world::{Host, Pid, now, tally, violate};
@@ -134,7 +135,8 @@ impl History {
                 violate(format!("false denial: effect {id:x?} arrived, and \"was {NOT_SENT}\""));
             }
         }
-        let got = body(answer).unwrap_or_default();
+        let events = events_of(answer);
+        let got = events.as_deref().or(body(answer)).unwrap_or_default();
         let attempts = self.attempts(id).iter();
         let mut sources =
             attempts.filter(|it| body(&it.answer).is_some_and(|it| it.starts_with(got)));
@@ -154,7 +156,12 @@ impl History {
             } else if command != Command::DialRaw && !sources.iter().any(|it| it.is_stream) {
                 violate(format!("wrong answer: effect {id:x?} got only part of a document"));
             }
-            sources.into_iter().find_map(|attempt| self.explain_lost_attempt(attempt))
+            match events {
+                Some(_) => {
+                    self.explain_unresumed(got).or_else(|| self.explain_exhaustion(&[], &time))
+                }
+                None => sources.into_iter().find_map(|attempt| self.explain_lost_attempt(attempt)),
+            }
         } else if String::from_utf8_lossy(answer).contains(PARTLY_ANSWERED) {
             self.held_back(id).find_map(|attempt| self.explain_lost_attempt(attempt))
         } else if command == Command::AskModel {
@@ -179,7 +186,7 @@ impl History {
     /// The anchor that an effect which cannot move any more is at, if a server has seen that.
     pub fn anchor_of(&self, id: EffectId) -> Option<Host> {
         match self.attempts(id) {
-            [only] => Some(only.anchor.host),
+            [only] if !self.has_resuming_model => Some(only.anchor.host),
             _ => None,
         }
     }

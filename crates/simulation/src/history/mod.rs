@@ -10,6 +10,7 @@ mod changes;
 mod effects;
 mod impairments;
 mod programs;
+mod resumed_answers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -43,6 +44,9 @@ pub struct History {
     pub traps_often: bool,
     /// Whether most users can resume.
     pub has_resuming_users: bool,
+    /// Whether the model's streams can be taken up again, and those that it has begun.
+    pub has_resuming_model: bool,
+    pub resumable_answers: Vec<resumed_answers::ResumableAnswer>,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
@@ -63,6 +67,8 @@ impl History {
             all_have_caches: false,
             traps_often: false,
             has_resuming_users: false,
+            has_resuming_model: false,
+            resumable_answers: Vec::new(),
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),

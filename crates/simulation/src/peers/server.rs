@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::resuming_model;
 use crate::cluster::Cluster;
 use crate::guest::{RECORD_BYTES, Record};
 use crate::history::{Attempt, head_length};
@@ -14,13 +15,19 @@ use crate::world::{chance, now, sleep, violate};
 
 /// Outlasts an anchor's attempts to dial.
 const OUTAGE: Duration = Duration::from_secs(7);
+const EXPIRED: &[u8] = b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n";
 
 /// The guest's rules, in the order of its commands.
-pub const EGRESS: &str = r#"egress = [
-    { to = "http://outside:81" },
-    { to = "http://outside:82", retry = "never" },
-    { to = "tcp://outside:83" },
-]"#;
+pub fn egress(has_resuming_model: bool) -> String {
+    let resume = if has_resuming_model { ", resume = 'last-event-id'" } else { "" };
+    format!(
+        "egress = [
+            {{ to = 'http://outside:81'{resume} }},
+            {{ to = 'http://outside:82', retry = 'never' }},
+            {{ to = 'tcp://outside:83' }},
+        ]"
+    )
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Server {
@@ -49,6 +56,16 @@ pub fn start(cluster: &Arc<Cluster>) {
 async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> io::Result<()> {
     while let Some((request, head)) = receive(&mut stream).await? {
         let key = str::from_utf8(&request[..head]).unwrap_or_default();
+        if let Some(id) = key.lines().find_map(|line| line.strip_prefix("Last-Event-ID: ")) {
+            let rest = resuming_model::rest_after(id, &mut cluster.history());
+            let answer = rest.map_or(EXPIRED.to_vec(), |rest| with_head(true, rest));
+            let cut = chance::one_in(10).then(|| chance::within(0..answer.len()));
+            trickle(&mut stream, &answer[..cut.unwrap_or(answer.len())], cluster.tempo_ms).await?;
+            if cut.is_some() {
+                break;
+            }
+            continue;
+        }
         let key = key.lines().find_map(|line| line.strip_prefix("Idempotency-Key: "));
         let Some((record, [])) = Record::parse(&request[head..]) else {
             violate(format!("changed effect: {:?}", request.escape_ascii().to_string()));
@@ -58,7 +75,10 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
             violate(format!("changed effect: {record:?} came with the key {key:?}"));
         }
         let is_stream = !chance::one_in(3);
-        let answer = compose(is_stream);
+        let resumes = is_stream && server == Server::Model && cluster.history().has_resuming_model;
+        let body =
+            if resumes { resuming_model::compose(&mut cluster.history()) } else { compose() };
+        let answer = with_head(is_stream, body);
         let cut = chance::one_in(20).then(|| chance::pick(&[0, chance::within(0..answer.len())]));
         // Some requests are dropped every time, so that their attempts run out.
         let always_drops = record.entropy % 32 == 0 && cluster.history().has_random_faults;
@@ -90,8 +110,8 @@ async fn converse(cluster: Arc<Cluster>, server: Server, mut stream: Stream) -> 
 async fn receive(stream: &mut Stream) -> io::Result<Option<(Vec<u8>, usize)>> {
     let mut request = Vec::with_capacity(512);
     while stream.read_buf(&mut request).await? > 0 {
-        if let Some(head) =
-            head_length(&request).filter(|head| request.len() >= head + RECORD_BYTES)
+        let body_bytes = if request.starts_with(b"GET") { 0 } else { RECORD_BYTES };
+        if let Some(head) = head_length(&request).filter(|head| request.len() >= head + body_bytes)
         {
             return Ok(Some((request, head)));
         }
@@ -99,10 +119,14 @@ async fn receive(stream: &mut Stream) -> io::Result<Option<(Vec<u8>, usize)>> {
     Ok(None)
 }
 
-fn compose(is_stream: bool) -> Vec<u8> {
+fn compose() -> Vec<u8> {
     // Now and then an answer is long enough to be acknowledged before its end.
     let mut body = vec![0; chance::within(16..if chance::one_in(40) { 100_000 } else { 200 })];
     chance::fill(&mut body);
+    body
+}
+
+fn with_head(is_stream: bool, body: Vec<u8>) -> Vec<u8> {
     let kind = if is_stream { "text/event-stream" } else { "application/json" };
     let head = format!(
         "HTTP/1.1 200 OK\r\ncontent-type: {kind}\r\ncontent-length: {}\r\n\r\n",

@@ -12,6 +12,7 @@ mod tests;
 
 use driftwood_protocol::Resume;
 use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
+use driftwood_protocol::sabotage::Safeguard;
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
@@ -129,7 +130,7 @@ impl Events {
             id,
             is_id_told: true,
             cursor,
-            is_at_seam: true,
+            is_at_seam: !Safeguard::SeamCheck.is_disabled(),
             ..Self::begin(dialect, Vec::new())
         }
     }

@@ -5,6 +5,7 @@
 
 use bytes::{Buf, BytesMut};
 use driftwood_protocol::answer_pieces::{FollowUp, NotAPiece, Piece};
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Retry};
 
@@ -127,6 +128,7 @@ impl Resumable {
     pub fn can_resume(&self, streams: &Streams) -> bool {
         matches!((&self.id, &self.reached), (Some(_), Reached::Cursor(_)))
             && !self.is_disowned
+            && !Safeguard::AnswerResumption.is_disabled()
             && self.effect.sends < Retry::Idempotent.attempts_max()
             && streams.get(self.effect.stream).receiver.unread().is_empty()
     }
