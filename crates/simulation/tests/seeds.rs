@@ -83,15 +83,16 @@ fn programs_are_put_away_and_woken_among_any_faults_and_their_timers_ring_once()
 #[test]
 fn anchors_are_replaced_in_place_among_other_faults_and_nobody_notices() {
     let play_one = |seed| simulate_scenario(Scenario::Replacements, seed);
-    let reports = play(0..40, play_one, |report| report.violation.is_some());
+    let mut reports = play(0..40, play_one, |report| report.violation.is_some());
+    // About one seed in twelve gets to this step, so forty may well miss it.
+    const RARE: &str = "users sent on to a successor";
+    if !reports.values().any(|it| it.tally.contains_key(RARE)) {
+        reports.extend(play(40..400, play_one, |it| it.tally.contains_key(RARE)));
+    }
     for (seed, report) in &reports {
         assert_eq!(report.violation, None, "in seed {seed}");
     }
-    for step in [
-        "anchors replaced",
-        "anchors that went on after a successor failed",
-        "users sent on to a successor",
-    ] {
+    for step in ["anchors replaced", "anchors that went on after a successor failed", RARE] {
         assert!(reports.values().any(|report| report.tally.contains_key(step)), "no {step}");
     }
 }
