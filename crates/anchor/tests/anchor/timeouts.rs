@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_net::{Encoding, Network, Pipes, handshake};
-use driftwood_protocol::FormatRange;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::stream::Failure;
 use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, LIFELINE_AGE_MAX, STALL_MAX};
+use driftwood_protocol::{FormatRange, Frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, advance, sleep};
 
@@ -191,4 +192,28 @@ async fn a_program_that_only_writes_may_be_quiet_for_any_time() {
     executor.during(sleep(HOUR)).await;
     executor.write(serial, b"\x81\x01a");
     assert_eq!(executor.during(user.read(3)).await, b"\x81\x01a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resuming_user_is_kept_while_it_answers_pings_and_is_absent_soon_after() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let handshake = "GET /CREDENTIAL HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: ZHJpZnR3b29kIGNsaWVudA==\r\n\
+        Sec-WebSocket-Protocol: driftwood.resume.1\r\n\r\n";
+    let mut user = rig.user(handshake).await;
+    assert!(user.read_head().await.starts_with("HTTP/1.1 101"));
+    let request = serde_json::from_str("{}").unwrap();
+    let mut connection = driftwood_resuming::Connection::new("s".repeat(32), request);
+    connection.handle_socket();
+    user.write(connection.poll_output()).await;
+    executor.accept().await;
+    for _ in 0..20 {
+        assert_eq!(executor.during(user.read(2)).await, b"\x89\0");
+        user.write(b"\x8a\x80\0\0\0\0").await;
+    }
+    let silent_since = Instant::now();
+    let news = executor.next().await;
+    assert!(matches!(news, FromAnchor::Frame(_, _, Frame::Reset(Failure::AnchorLost))), "{news:?}");
+    assert!((8..=12).contains(&silent_since.elapsed().as_secs()));
 }
