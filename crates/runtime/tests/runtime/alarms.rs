@@ -182,3 +182,17 @@ fn an_alarm_that_comes_due_in_an_upgrade_fires_in_whichever_code_goes_on() {
     handover.call_off(&mut old.program);
     assert_eq!(rings(old), ["a", "hourly"]);
 }
+
+/// That is how RFC 9112 says that a server should close.
+#[test]
+fn a_server_that_ends_its_answer_and_waits_for_the_clients_close_gets_one() {
+    under_every_disruption(|guest| {
+        set(guest, "a", NINE);
+        guest.world.advance(61 * MINUTE);
+        let [(fd, _)] = calls(guest)[..] else { panic!("one is due") };
+        guest.call("fd_fdstat_set_flags", &[fd, 4], b"").unwrap();
+        guest.write(fd, "HTTP/1.1 204 \r\n\r\n").unwrap();
+        guest.call("sock_shutdown", &[fd, 2], b"").unwrap();
+        assert_eq!(guest.read(fd).as_deref(), Ok(""));
+    });
+}

@@ -63,6 +63,8 @@ impl Stream {
         match self.place {
             _ if self.receiver.is_stopped() => Some(Ending::Clean),
             Place::Dead { failure, .. } => self.receiver.ending().or(Some(Ending::Broken(failure))),
+            // A server may end its answer, and then wait for its client to close.
+            Place::Alarm if !self.sender.is_open() => Some(Ending::Clean),
             Place::Unrouted { .. }
             | Place::At(_)
             | Place::Local
