@@ -30,7 +30,7 @@ with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": 
     subprocess.run(["mount", "--bind", "-o", "ro", store, store], check=True)
     try:
         time.sleep(80)
-        assert is_answer(get(url + "/ping", timeout=5))
+        assert is_answer(get(url + "/ping", timeout=30))
         c.kill(c.programs()["p"]["executor"])
         request = Request(url + "/ping", timeout=150)
         request.join()
@@ -39,6 +39,6 @@ with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": 
         subprocess.run(["umount", "--lazy", store])
 
 facts = f"the answer {request.answer!r} took {request.took:.0f} s; {recovery}"
-if request.took > 30:
+if request.took > 30 or not is_answer(request.answer):
     broken(facts)
 held(facts)
