@@ -37,6 +37,7 @@ mod audit;
 mod lifeline;
 mod link;
 
+mod concurrency;
 mod connections;
 mod layers;
 mod log;

@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::control::Report;
-use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Pace, ToAnchor};
 use driftwood_protocol::round::Echo;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use driftwood_worker::LinkId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
+use crate::concurrency::Concurrency;
 use crate::log::Log;
 use crate::mail::{Mail, Mailbox, News, Outbox, Urgency};
 
@@ -49,6 +50,7 @@ pub struct Links {
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
     last_id: AtomicU64,
     has_leader: AtomicBool,
+    concurrency: Mutex<Concurrency>,
     /// Every link is pinged a whole number of periods after this, so that anchors keep in step.
     first_ping_at: OnceLock<Instant>,
 }
@@ -77,6 +79,22 @@ impl Links {
     /// Anchors are told, so that they know whom to ask the leader through.
     pub fn set_has_leader(&self, has_leader: bool) {
         self.has_leader.store(has_leader, Ordering::Relaxed);
+    }
+
+    fn pace(&self) -> Pace {
+        let mut concurrency = self.concurrency.lock();
+        concurrency.handle_ping(Instant::now());
+        concurrency.pace()
+    }
+
+    /// Counts an event from the middle of an answer, and says how soon what it causes is wanted.
+    fn count_event(&self, program: ProgramId, stream: StreamId) -> Urgency {
+        let mut concurrency = self.concurrency.lock();
+        concurrency.handle_event(program, stream);
+        match concurrency.pace() {
+            Pace::Gathered => Urgency::Gathered,
+            Pace::AtOnce => Urgency::AtOnce,
+        }
     }
 
     fn open(&self, anchor: Boot, link: Link) -> Registration<'_> {
@@ -160,7 +178,8 @@ impl Dialler {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
                     let has_leader = self.links.has_leader.load(Ordering::Relaxed);
-                    link.send(ToAnchor::Ping { echo: echo.poll(self.log.durable()), has_leader });
+                    let (echo, pace) = (echo.poll(self.log.durable()), self.links.pace());
+                    link.send(ToAnchor::Ping { echo, has_leader, pace });
                 }
                 first = inbound.recv() => {
                     silent_pings = 0;
@@ -181,7 +200,8 @@ impl Dialler {
                 (program, Mail::Frame(StreamId { anchor, serial }, frame, Urgency::AtOnce))
             }
             FromAnchor::Gathered(program, serial, frame) => {
-                (program, Mail::Frame(StreamId { anchor, serial }, frame, Urgency::Gathered))
+                let stream = StreamId { anchor, serial };
+                (program, Mail::Frame(stream, frame, self.links.count_event(program, stream)))
             }
             FromAnchor::Attached { program, epoch, seen, used } => {
                 (program, Mail::Attached { anchor, epoch, seen, used })

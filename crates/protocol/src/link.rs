@@ -68,6 +68,8 @@ pub enum ToAnchor {
         echo: Round,
         /// Whether it could pass on an `Inquire`.
         has_leader: bool,
+        /// How it wants the events of answers that are under way.
+        pace: Pace,
     },
     /// In place of `Hello`, makes the connection a lifeline to this boot. After one `Pong` nothing is
     /// sent on it, so no firewall has a packet to reject, and it ends when the anchor's process does.
@@ -83,9 +85,19 @@ pub enum ToAnchor {
     Probe(ProgramId, std::time::Duration),
 }
 
+/// When an anchor sends events from the middle of an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// At the link's next tick, as far as each program's `max_delay` allows.
+    #[default]
+    Gathered,
+    /// As they come. The executor has too few answers for a wait to save anything.
+    AtOnce,
+}
+
 impl ToAnchor {
     /// A `Ping` that claims nothing.
-    pub const PING: Self = Self::Ping { echo: Round(0), has_leader: false };
+    pub const PING: Self = Self::Ping { echo: Round(0), has_leader: false, pace: Pace::Gathered };
 
     /// The `Attach` for the incarnation of `spec` with that `epoch`.
     pub fn attach(spec: &Spec, epoch: Epoch, access: EncryptedAccess, holdings: Holdings) -> Self {

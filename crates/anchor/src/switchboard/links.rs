@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
-use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::link::{FromAnchor, Pace};
 use driftwood_protocol::round::Round;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
@@ -48,6 +48,7 @@ pub struct Link {
     echo: Round,
     is_doubted: bool,
     has_leader: bool,
+    pub pace: Pace,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.
@@ -132,9 +133,10 @@ impl Links {
         true
     }
 
-    pub fn handle_ping(&mut self, id: LinkId, echo: Round, has_leader: bool) {
+    pub fn handle_ping(&mut self, id: LinkId, echo: Round, has_leader: bool, pace: Pace) {
         if let Some(link) = self.open.get_mut(&id) {
             (link.echo, link.has_leader) = (echo.clamp(link.echo, self.round), has_leader);
+            link.pace = pace;
         }
         self.notify(id, FromAnchor::Pong(self.round));
     }

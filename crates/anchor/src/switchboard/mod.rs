@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use attach::Terms;
 use driftwood_protocol::control::UrlId;
-use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Pace, Retirement, ToAnchor};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Frame, ProgramId, Serial};
@@ -261,7 +261,9 @@ impl Switchboard {
             ToAnchor::Fates(fates) => {
                 fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))
             }
-            ToAnchor::Ping { echo, has_leader } => self.links.handle_ping(link, echo, has_leader),
+            ToAnchor::Ping { echo, has_leader, pace } => {
+                self.links.handle_ping(link, echo, has_leader, pace)
+            }
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None
@@ -570,7 +572,7 @@ impl Switchboard {
             && !stream.queued
             && let Some(link) = stream.link.and_then(|link| self.links.get(link))
         {
-            match stream.may_wait() {
+            match stream.may_wait().filter(|_| link.pace == Pace::Gathered) {
                 Some(_) if stream.awaits_tick => {}
                 Some(period) => {
                     stream.awaits_tick = true;

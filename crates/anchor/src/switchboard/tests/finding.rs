@@ -17,7 +17,10 @@ fn asked(board: &mut Switchboard) -> Vec<(ProgramId, bool)> {
 fn round(board: &mut Switchboard, links: &[LinkId]) -> Vec<Inquiry> {
     let inquiries = board.begin_round().inquiries;
     for &link in links {
-        board.handle_message(link, ToAnchor::Ping { echo: board.links.round(), has_leader: true });
+        board.handle_message(
+            link,
+            ToAnchor::Ping { echo: board.links.round(), has_leader: true, pace: Pace::Gathered },
+        );
     }
     inquiries
 }
@@ -193,7 +196,10 @@ fn few_links_at_a_time_relay_questions_and_only_those_whose_executors_have_a_lea
     assert_eq!(BTreeSet::from_iter(turns.concat()).len(), links.len());
 
     for &link in &links {
-        board.handle_message(link, ToAnchor::Ping { echo: Round(0), has_leader: link.0 == 200 });
+        board.handle_message(
+            link,
+            ToAnchor::Ping { echo: Round(0), has_leader: link.0 == 200, pace: Pace::Gathered },
+        );
     }
     (0..3).for_each(|_| assert_eq!(relays(&mut board, &[]), [LinkId(200)]));
     board.handle_leaders_answer(PROGRAM, Fate::Live);

@@ -134,6 +134,18 @@ fn the_middle_of_an_answer_waits_for_the_tick_and_a_user_never_does() {
 }
 
 #[test]
+fn nothing_waits_for_a_tick_while_the_executor_wants_events_at_once() {
+    let (mut board, _, model) = with_answer();
+    let ping = |pace| ToAnchor::Ping { echo: Default::default(), has_leader: true, pace };
+    for (pace, is_sent) in [(Pace::AtOnce, true), (Pace::Gathered, false)] {
+        board.handle_message(A, ping(pace));
+        received(&mut board, A);
+        board.with(model, |stream| stream.write(b"b"));
+        assert_eq!(received(&mut board, A).len(), usize::from(is_sent));
+    }
+}
+
+#[test]
 fn an_end_a_download_and_the_answer_to_a_new_question_do_not_wait() {
     let causes: [fn(&mut Switchboard, Slot); 3] = [
         |board, model| board.with(model, |stream| stream.end(Ending::Clean)),
