@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorSettings, BoundSecret, UrlKey};
+use driftwood_tasks::Scheduler;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
@@ -19,7 +20,6 @@ use crate::budget::idle_connections_max;
 use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
 use crate::ingress::{Front, IdleUsers};
-use crate::scheduler::Scheduler;
 use crate::switchboard::{Phase, Slot, Stream, Switchboard};
 use crate::wire::Wire;
 use crate::{Domain, Options};

@@ -11,6 +11,7 @@ use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::round::Round;
 use driftwood_protocol::timeouts::{KEEPALIVE, LIFELINE_AGE_MAX, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange};
+use driftwood_tasks::yield_turn;
 use driftwood_tls::Role;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,7 +20,6 @@ use crate::egress;
 use crate::handover::Stage;
 use crate::hub::{Hub, Port};
 use crate::rhythm::Rhythm;
-use crate::scheduler::yield_turn;
 use crate::switchboard::LinkId;
 
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.

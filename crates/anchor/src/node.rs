@@ -17,6 +17,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
+use driftwood_tasks::Scheduler;
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -26,7 +27,6 @@ use crate::budget::{DESCRIPTORS_DEFAULT, idle_connections_max};
 use crate::egress::{LOCAL_PORTS_DEFAULT, Upstreams};
 use crate::handover::{Frozen, Handover, Stage};
 use crate::hub::Hub;
-use crate::scheduler::Scheduler;
 use crate::switchboard::Phase;
 use crate::{
     Domain, FilteredTcp, LINGER_DEFAULT, Monitor, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT, Trust,
@@ -215,7 +215,7 @@ impl Anchor {
     /// Lets it spread over this many cores when one is not enough. Otherwise it starts no thread,
     /// and on a single-threaded runtime it is deterministic.
     pub fn spread_over(&self, cores: NonZeroUsize) -> Result<(), Error> {
-        self.hub.scheduler.spawn_helpers(cores.get() - 1).map_err(Error::Thread)
+        self.hub.scheduler.spawn_helpers(cores.get() - 1, || ()).map_err(Error::Thread)
     }
 
     /// Keeps `outside` up to date with the cluster's own ports, as the controller lists them.

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use driftwood_net::{Listener, Network, SendQueue, Socket};
+use driftwood_tasks::yield_turn;
 use driftwood_tls::Roles;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::scheduler::yield_turn;
 use crate::wire::Wire;
 
 const READ_BYTES: usize = 16 << 10;

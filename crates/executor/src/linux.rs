@@ -3,7 +3,8 @@
 //! | Thread | Runs |
 //! |---|---|
 //! | `heartbeat` | Heartbeats, and the connection to the controller. |
-//! | `io`, up to four | Links, the log's writer and every incarnation: all that an event passes through. |
+//! | `io` | Links, the log's writer and every incarnation: all that an event passes through. |
+//! | `io-helper`, up to three | Incarnations, while `io` is behind with them. |
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
 //! | `usage` | Measuring what the executor and its workers use, and what the machine has left. |
 //! | `background` | Merging and verifying layers. |
@@ -18,6 +19,7 @@ use driftwood_image::Buffer;
 use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use driftwood_sandbox::be_nice;
+use driftwood_tasks::Scheduler;
 use driftwood_worker::SystemWorld;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -48,7 +50,8 @@ pub struct Linux {
     cores: usize,
     usage: Arc<Mutex<Usage>>,
     heartbeat: Handle,
-    io: &'static Runtime,
+    io: Handle,
+    incarnations: Arc<Scheduler>,
     main: Handle,
     background: &'static Runtime,
 }
@@ -69,20 +72,16 @@ impl Linux {
             .on_thread_start(|| be_nice(BACKGROUND_NICENESS))
             .build()?;
         let cores = std::thread::available_parallelism()?.get();
-        let io = Builder::new_multi_thread()
-            .worker_threads(cores.div_ceil(CORES_PER_IO_THREAD).min(IO_THREADS_MAX))
-            .thread_name("io")
-            .on_thread_start(|| be_nice(IO_NICENESS))
-            .enable_all()
-            .build()?;
+        let (io, incarnations) = start_io(cores.div_ceil(CORES_PER_IO_THREAD).min(IO_THREADS_MAX))?;
         let heartbeat = start_heartbeat_runtime()?;
-        for runtime in [&Handle::current(), background.handle(), io.handle(), &heartbeat] {
+        for runtime in [&Handle::current(), background.handle(), &io, &heartbeat] {
             keep_blocking_thread(runtime.clone());
         }
         Ok(Self {
             cores,
             usage: watch_usage(capacity_bytes)?,
-            io: Box::leak(Box::new(io)),
+            io,
+            incarnations,
             heartbeat,
             main: Handle::current(),
             background: Box::leak(Box::new(background)),
@@ -140,7 +139,11 @@ impl Platform for Linux {
     }
 
     fn io_runtime(&self) -> Handle {
-        self.io.handle().clone()
+        self.io.clone()
+    }
+
+    fn spawn_incarnation(&self, task: BoxFuture<'static, ()>) -> Box<dyn Send + Sync> {
+        Box::new(self.incarnations.spawn_owned(task))
     }
 }
 
@@ -166,6 +169,25 @@ fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
         }
     })?;
     Ok(latest)
+}
+
+/// Starts a runtime on one of so many `threads`. The others only help with its scheduler's tasks.
+fn start_io(threads: usize) -> io::Result<(Handle, Arc<Scheduler>)> {
+    let prepare = || be_nice(IO_NICENESS);
+    let runtime = Builder::new_current_thread()
+        .thread_name("io-job")
+        .on_thread_start(prepare)
+        .enable_all()
+        .build()?;
+    let (handle, scheduler) = (runtime.handle().clone(), Scheduler::new());
+    handle.spawn(scheduler.clone().run_primary());
+    std::thread::Builder::new().name("io".into()).spawn(move || {
+        prepare();
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    let _runtime = handle.enter();
+    scheduler.spawn_helpers(threads - 1, prepare)?;
+    Ok((handle.clone(), scheduler))
 }
 
 /// Starts a runtime with one thread, and returns once that is prepared.

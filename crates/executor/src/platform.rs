@@ -10,6 +10,7 @@ use driftwood_runtime::World;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Clocks, entropy, memory and threads. Workers must read the same uptime as the executor does.
 pub trait Platform: World + 'static {
@@ -42,6 +43,12 @@ pub trait Platform: World + 'static {
     /// takes long may run on it.
     fn io_runtime(&self) -> Handle {
         Handle::current()
+    }
+
+    /// Runs one program's task with that runtime's sockets and timers, for as long as the result is kept.
+    /// The task may have no Tokio budget, so it must yield by itself.
+    fn spawn_incarnation(&self, task: BoxFuture<'static, ()>) -> Box<dyn Send + Sync> {
+        Box::new(AbortOnDropHandle::new(self.io_runtime().spawn(task)))
     }
 }
 

@@ -52,7 +52,7 @@ struct Slot {
     gauges: Arc<Gauges>,
     /// What the gauges showed at the last tick.
     counted: Usage,
-    _task: AbortOnDropHandle<()>,
+    _task: Box<dyn Send + Sync>,
 }
 
 /// Owns every task of one boot, so dropping it ends them all.
@@ -363,7 +363,7 @@ impl Supervisor {
             Driver::new(assignment, preparation, limits, anchors, ports, shared, mail).run().await;
         };
         let run = self.drivers.follow(id.program, run.instrument(span));
-        let task = AbortOnDropHandle::new(self.ports.platform.io_runtime().spawn(run));
+        let task = self.ports.platform.spawn_incarnation(Box::pin(run));
         let slot = Slot { id, app, mailbox, gauges, counted: Usage::default(), _task: task };
         self.slots.insert(id.program, slot);
     }

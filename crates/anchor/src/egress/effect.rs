@@ -19,6 +19,7 @@ use driftwood_http::{Doubt, Malformed, Notice, Outcome, ResponseReader, StatusCo
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, FormatLevel, Retry};
+use driftwood_tasks::yield_turn;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -34,7 +35,6 @@ use crate::handover::Task;
 use crate::hub::Port;
 use crate::metrics::FAILED_EFFECTS;
 use crate::outside;
-use crate::scheduler::yield_turn;
 use crate::switchboard::{Demand, Output};
 use crate::wire::Wire;
 

@@ -16,6 +16,7 @@ use driftwood_http::{Notice, Request, StatusCode, may_have_ended};
 use driftwood_net::{Listener, Socket, pre_auth};
 use driftwood_protocol::control::{AnchorSettings, UrlId};
 use driftwood_protocol::stream::Opening;
+use driftwood_tasks::yield_turn;
 use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
 pub use host_paths::refuse as refuse_host_paths;
@@ -26,7 +27,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
-use crate::scheduler::yield_turn;
 use crate::session::Session;
 use crate::site::Recipient;
 use crate::switchboard::{Phase, Refusal};

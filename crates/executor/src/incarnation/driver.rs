@@ -13,6 +13,7 @@ use driftwood_protocol::holding::Moment;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Position, Spec};
+use driftwood_tasks::yield_turn;
 use driftwood_worker::{Anchors, Depth, Event};
 use futures::FutureExt;
 use tokio::runtime::Handle;
@@ -38,6 +39,9 @@ use crate::progress::{PROBE_EVERY, Watch};
 use crate::restore::{Bequest, Preparation, Replica, RestoreError, Restorer, Trial};
 use crate::scheduled_worker::ScheduledWorker;
 use crate::scheduler::{LARGE_BYTES, Ticket, Work};
+
+/// After this many inputs in a row, other programs get the thread.
+const INPUTS_PER_TURN: usize = 32;
 
 /// The parts of an executor that its incarnations act through.
 pub struct Ports {
@@ -178,7 +182,7 @@ impl Driver {
     }
 
     async fn run_until_ended(&mut self) {
-        let mut now = self.ports.clock.uptime();
+        let (mut now, mut inputs) = (self.ports.clock.uptime(), 0);
         while !self.incarnation.has_ended() {
             self.incarnation
                 .set_conditions(self.ownership.standing(), self.ports.platform.memory());
@@ -187,10 +191,11 @@ impl Driver {
             }
             self.act();
             self.set_alarm(now);
-            let input = poll_fn(|cx| self.poll_input(cx)).await;
-            now = self.ports.clock.uptime();
-            self.incarnation.set_wall(now, self.ports.platform.wall());
-            input.into_iter().for_each(|input| self.incarnation.handle(now, input));
+            if inputs >= INPUTS_PER_TURN {
+                inputs = 0;
+                yield_turn().await;
+            }
+            now = poll_fn(|cx| self.poll_inputs(cx, &mut inputs)).await;
         }
         self.act();
         // In case a copy that has gone bad is why it ended.
@@ -203,6 +208,26 @@ impl Driver {
         if deadline < self.alarm_at || self.alarm_at <= now || self.alarm.is_elapsed() {
             self.alarm_at = deadline;
             self.alarm.as_mut().reset(self.ports.clock.instant(deadline));
+        }
+    }
+
+    /// Handles one input, or all that a worker says of one time slice, and returns the time.
+    /// `in_a_row` counts them since the task last waited.
+    fn poll_inputs(&mut self, cx: &mut Context<'_>, in_a_row: &mut usize) -> Poll<Duration> {
+        let Poll::Ready(mut input) = self.poll_input(cx) else {
+            *in_a_row = 0;
+            return Poll::Pending;
+        };
+        let now = self.ports.clock.uptime();
+        self.incarnation.set_wall(now, self.ports.platform.wall());
+        loop {
+            *in_a_row += 1;
+            let has_more = matches!(input, Some(Input::Event(Event::Chunk(_) | Event::Frame(..))));
+            input.into_iter().for_each(|input| self.incarnation.handle(now, input));
+            match (has_more && *in_a_row < INPUTS_PER_TURN).then(|| self.poll_worker(cx)) {
+                Some(Poll::Ready(next)) => input = next,
+                _ => return Poll::Ready(now),
+            }
         }
     }
 

@@ -5,17 +5,18 @@
 //! own pool wakes one whenever two tasks are ready.
 //!
 //! These tasks have no Tokio budget: one that could go on for long must [`yield_turn`].
+//!
+//! This crate must not know what the tasks do.
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
 
 use async_executor::Executor;
+pub use async_executor::Task;
 use parking_lot::{Condvar, Mutex};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
@@ -24,6 +25,7 @@ const BATCH_TASKS: usize = 64;
 
 type Tasks = Executor<'static>;
 
+/// One queue of tasks, for a primary thread and its helpers.
 pub struct Scheduler {
     /// `None` once stopped.
     tasks: Mutex<Option<Arc<Tasks>>>,
@@ -36,19 +38,28 @@ impl Scheduler {
         Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), help_needed: Condvar::new() })
     }
 
-    pub fn spawn_helpers(self: &Arc<Self>, count: usize) -> io::Result<()> {
+    /// Starts threads that call `prepare` and then wait to be needed. They use the current runtime's
+    /// sockets and timers.
+    pub fn spawn_helpers(self: &Arc<Self>, count: usize, prepare: fn()) -> io::Result<()> {
         for _ in 0..count {
             let (scheduler, runtime) = (self.clone(), Handle::current());
-            let thread = std::thread::Builder::new().name("anchor-helper".into());
-            thread.spawn(move || scheduler.help(&runtime))?;
+            let thread = std::thread::Builder::new().name("io-helper".into());
+            thread.spawn(move || {
+                prepare();
+                scheduler.help(&runtime);
+            })?;
         }
         Ok(())
     }
 
+    /// Runs `task` to its end.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        if let Some(tasks) = &*self.tasks.lock() {
-            tasks.spawn(task).detach();
-        }
+        self.spawn_owned(task).into_iter().for_each(Task::detach);
+    }
+
+    /// Runs `task` for as long as the result is kept. There is none once the scheduler has stopped.
+    pub fn spawn_owned(&self, task: impl Future<Output = ()> + Send + 'static) -> Option<Task<()>> {
+        self.tasks.lock().as_ref().map(|tasks| tasks.spawn(task))
     }
 
     /// Ends the helper threads. All tasks are dropped once the `run_primary` future is dropped too.
@@ -58,6 +69,7 @@ impl Scheduler {
         drop(tasks);
     }
 
+    /// Runs the tasks, on whichever thread polls this.
     pub async fn run_primary(self: Arc<Self>) {
         let Some(tasks) = self.tasks.lock().clone() else { return };
         unconstrained(async {
@@ -96,22 +108,6 @@ impl Scheduler {
     }
 }
 
-/// The runtime on which an anchor is cheapest. It is correct on any.
-///
-/// Its one thread waits on its sockets at most once per `pace`, and otherwise sleeps, so that
-/// nothing can wake it. Events gather meanwhile, and then share one poll and one write per link. An
-/// event that follows a lull finds the thread waiting on the sockets, and is not held up at all.
-pub fn paced_runtime(pace: Duration) -> io::Result<Runtime> {
-    thread_local!(static LAST_PARKED: Cell<Option<Instant>> = const { Cell::new(None) });
-    let rest = move || {
-        if let Some(rest) = LAST_PARKED.get().and_then(|last| pace.checked_sub(last.elapsed())) {
-            std::thread::sleep(rest);
-        }
-        LAST_PARKED.set(Some(Instant::now()));
-    };
-    Builder::new_current_thread().enable_all().on_thread_park(rest).build()
-}
-
 /// Goes to the back of the run queue.
 pub async fn yield_turn() {
     let mut waited = false;
@@ -135,12 +131,12 @@ mod tests {
 
     fn scheduler() -> Arc<Scheduler> {
         let scheduler = Scheduler::new();
-        scheduler.spawn_helpers(3).unwrap();
+        scheduler.spawn_helpers(3, || ()).unwrap();
         scheduler
     }
 
     fn is_helper() -> bool {
-        std::thread::current().name() == Some("anchor-helper")
+        std::thread::current().name() == Some("io-helper")
     }
 
     #[tokio::test]
