@@ -31,7 +31,7 @@ use super::machine::Incarnation;
 use crate::holder::{Backlog, Ownership, Peers};
 use crate::link::Links;
 use crate::log::forwarding::Route;
-use crate::log::{Log, Output};
+use crate::log::{Log, Output, Tick};
 use crate::long_sleep;
 use crate::mail::{Mail, News, Outbox, Urgency};
 use crate::platform::{Clock, Platform};
@@ -99,6 +99,8 @@ pub struct Driver {
     jobs: JoinSet<Done>,
     ownership: Ownership,
     route: Route,
+    /// The tick at whose end the worker's answer is looked for.
+    tick: Option<Tick>,
     /// Turns the chain's changes into inputs.
     _watching: AbortOnDropHandle<()>,
     /// The newest capture that the worker has been given, to load its missing pages from.
@@ -142,6 +144,7 @@ impl Driver {
             synced,
             preparation,
             restore: None,
+            tick: None,
             worker: None,
             successor: None,
             bequest: None,
@@ -241,6 +244,7 @@ impl Driver {
                     let _runtime = self.ports.jobs.enter();
                     self.ownership.set_standbys(std::mem::take(standbys), &self.ports.peers);
                 }
+                Mail::Frame(.., Urgency::Gathered) if self.tick.is_none() => self.join_tick(cx),
                 Mail::Upgrade(.., bequest) => self.bequest = bequest.take(),
                 _ => {}
             }
@@ -260,10 +264,24 @@ impl Driver {
         if let Poll::Ready(input) = self.poll_restore(cx) {
             return Poll::Ready(Some(input));
         }
+        let is_awaited = self.incarnation.awaits_gathered_answer();
+        let is_leaving = self.tick.as_ref().is_some_and(|tick| !is_awaited || tick.has_ended());
+        if let Some(worker) = self.worker.as_mut().filter(|_| is_leaving) {
+            worker.allow_silent_answer(false);
+        }
         if let Poll::Ready(input) = self.poll_worker(cx) {
             return Poll::Ready(input);
         }
+        // Only now has all that the worker said reached the log.
+        self.tick.take_if(|_| is_leaving);
         self.alarm.as_mut().poll(cx).map(|()| None)
+    }
+
+    fn join_tick(&mut self, cx: &Context<'_>) {
+        if let Some(worker) = &mut self.worker {
+            worker.allow_silent_answer(true);
+            self.tick = Some(self.ports.log.join_tick(cx.waker()));
+        }
     }
 
     fn handle_done(&mut self, done: Done) -> Option<Input> {

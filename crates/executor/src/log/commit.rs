@@ -1,6 +1,7 @@
 //! Group commit: which records share an entry, when it is appended, and what waits for it.
 
 use std::collections::VecDeque;
+use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::Position;
@@ -9,6 +10,7 @@ use driftwood_protocol::timeouts::{EXECUTOR_GATHERS, LOG_REFRESH};
 
 use super::batch::Batch;
 use super::gate::OutputGate;
+use super::ticks::Ticks;
 use crate::mail::Urgency;
 
 /// A batch this large is closed at once, which keeps entries within the journal's limit.
@@ -39,6 +41,9 @@ pub struct GroupCommit<O> {
     /// How long `open` may gather, however urgent it is.
     gap: Duration,
     gate: OutputGate<O>,
+    ticks: Ticks,
+    /// Whether `open` is wanted as soon as a tick's answers are in it.
+    awaits_tick: bool,
 }
 
 impl<O> Default for GroupCommit<O> {
@@ -51,6 +56,8 @@ impl<O> Default for GroupCommit<O> {
             appended_at: Duration::ZERO,
             gap: Duration::ZERO,
             gate: OutputGate::default(),
+            ticks: Ticks::default(),
+            awaits_tick: false,
         }
     }
 }
@@ -88,6 +95,24 @@ impl<O> GroupCommit<O> {
         self.next.next()
     }
 
+    /// See [`Ticks::join`].
+    pub fn join_tick(&mut self, now: Duration, waker: Waker) -> Duration {
+        self.ticks.join(now, waker)
+    }
+
+    pub fn leave_tick(&mut self, now: Duration, tick: Duration) {
+        if self.ticks.leave(tick) && self.awaits_tick {
+            self.want(now, Urgency::AtOnce);
+        }
+    }
+
+    /// Ends the tick if it is due, and says whom to wake for that.
+    pub fn end_tick(&mut self, now: Duration, to_wake: &mut Vec<Waker>) {
+        if self.ticks.handle_timeout(now, to_wake) && self.awaits_tick {
+            self.want(now, Urgency::AtOnce);
+        }
+    }
+
     /// No record made from now on lies before this.
     pub fn next(&self) -> Position {
         self.next
@@ -109,15 +134,20 @@ impl<O> GroupCommit<O> {
 
     /// The next batch to append.
     pub fn poll_batch(&mut self, now: Duration) -> Option<Batch> {
-        self.deadline().filter(|deadline| *deadline <= now)?;
+        self.batch_due_at().filter(|deadline| *deadline <= now)?;
         let batch = self.full.pop_front().unwrap_or_else(|| self.close());
         self.appended_at = now;
         self.gap = GAP_MAX.min(GAP_PER_CHUNK * batch.chunks());
         Some(batch)
     }
 
-    /// When the next batch is due, unless that waits for a commit.
+    /// When to end a tick or poll for a batch.
     pub fn deadline(&self) -> Option<Duration> {
+        self.batch_due_at().into_iter().chain(self.ticks.deadline()).min()
+    }
+
+    /// Nothing, if the next batch waits for a commit.
+    fn batch_due_at(&self) -> Option<Duration> {
         let (wanted_at, gap) = match self.next.0 - self.durable().0 {
             _ if !self.full.is_empty() => return Some(Duration::ZERO),
             0 => (self.wanted_at.unwrap_or(self.appended_at + LOG_REFRESH), self.gap),
@@ -135,6 +165,11 @@ impl<O> GroupCommit<O> {
     fn want(&mut self, now: Duration, urgency: Urgency) {
         let at = match urgency {
             Urgency::Whenever => now + UNHURRIED,
+            Urgency::Gathered if self.ticks.is_under_way() => {
+                self.awaits_tick = true;
+                now + UNHURRIED
+            }
+            // It has missed its tick, and others may have too.
             Urgency::Gathered => now + EXECUTOR_GATHERS,
             Urgency::AtOnce => now,
         };
@@ -143,7 +178,7 @@ impl<O> GroupCommit<O> {
 
     fn close(&mut self) -> Batch {
         self.next = self.next.next();
-        self.wanted_at = None;
+        (self.wanted_at, self.awaits_tick) = (None, false);
         std::mem::take(&mut self.open)
     }
 }
@@ -217,6 +252,31 @@ mod tests {
         assert_eq!(commit.deadline(), Some(EXECUTOR_GATHERS));
         commit.hold(SPACING, "first token", Urgency::AtOnce);
         assert_eq!(commit.deadline(), Some(SPACING));
+    }
+
+    #[test]
+    fn a_ticks_entry_goes_once_the_tick_has_ended_and_all_have_looked_for_their_answers() {
+        for answered_early in 1..=3 {
+            let (mut commit, mut woken) = (GroupCommit::default(), Vec::new());
+            let ticks =
+                [START, START, SPACING].map(|at| commit.join_tick(at, Waker::noop().clone()));
+            assert_eq!(ticks, [EXECUTOR_GATHERS; 3]);
+            let answer = |commit: &mut GroupCommit<()>, now| {
+                assert!(commit.poll_batch(now).is_none());
+                commit.record(now, ANYONE, 0, b"token");
+                commit.hold(now, (), Urgency::Gathered);
+                commit.leave_tick(now, EXECUTOR_GATHERS);
+            };
+            (0..answered_early).for_each(|_| answer(&mut commit, SPACING));
+            commit.end_tick(SPACING, &mut woken);
+            assert!(woken.is_empty() && commit.deadline() == Some(EXECUTOR_GATHERS));
+
+            let late = 3 * EXECUTOR_GATHERS;
+            commit.end_tick(late, &mut woken);
+            assert_eq!(woken.len(), 3);
+            (answered_early..3).for_each(|_| answer(&mut commit, late));
+            assert_eq!(commit.poll_batch(late).map(|batch| batch.chunks()), Some(3));
+        }
     }
 
     #[test]

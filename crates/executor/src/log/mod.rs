@@ -5,9 +5,11 @@ mod commit;
 pub mod forwarding;
 mod gate;
 pub mod tail;
+mod ticks;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_journal::{Contact, LogWriter, Sealed};
@@ -41,6 +43,24 @@ impl Output {
             Self::Anchor(link, message) => link.send(message),
             Self::Call(call) => call(),
         }
+    }
+}
+
+/// A place among those whom the present [tick](ticks)'s entry waits for, until it is dropped.
+pub struct Tick {
+    log: Arc<Log>,
+    ends_at: Duration,
+}
+
+impl Tick {
+    pub fn has_ended(&self) -> bool {
+        self.ends_at <= self.log.clock.uptime()
+    }
+}
+
+impl Drop for Tick {
+    fn drop(&mut self) {
+        self.log.update(|commit, now| commit.leave_tick(now, self.ends_at));
     }
 }
 
@@ -78,6 +98,12 @@ impl Log {
     /// Holds `output` until every chunk so far is durable.
     pub fn hold(&self, output: Output, urgency: Urgency) {
         self.update(|commit, now| commit.hold(now, output, urgency));
+    }
+
+    /// Has `waker` woken at the end of the present tick, which begins now if there is none.
+    pub fn join_tick(self: &Arc<Self>, waker: &Waker) -> Tick {
+        let ends_at = self.update(|commit, now| commit.join_tick(now, waker.clone()));
+        Tick { log: self.clone(), ends_at }
     }
 
     /// Holds all later output until an entry is durable that has yet to be appended.
@@ -129,7 +155,7 @@ impl Log {
     pub async fn write(&self, mut writer: LogWriter, meters: &Meters) -> Sealed {
         self.started.notified().await;
         let mut encoder = Encoder::default();
-        let (mut batches, mut outputs) = (Vec::new(), Vec::new());
+        let (mut batches, mut outputs, mut wakers) = (Vec::new(), Vec::new(), Vec::new());
         let (mut in_flight, mut durable) =
             (VecDeque::<(Position, Duration, Batch)>::new(), Vec::new());
         let mut timeout = std::pin::pin!(sleep(Duration::ZERO));
@@ -157,11 +183,13 @@ impl Log {
                 let mut commit = self.commit.lock();
                 // Read under the lock, so that no record in a batch is younger than its stamp.
                 let now = self.clock.uptime();
+                commit.end_tick(now, &mut wakers);
                 batches.extend(std::iter::from_fn(|| commit.poll_batch(now)));
                 outputs.extend(std::iter::from_fn(|| commit.poll_release()));
                 (now, commit.deadline().unwrap_or(Duration::MAX))
             };
             timeout.as_mut().reset(self.clock.instant(poll_at));
+            wakers.drain(..).for_each(Waker::wake);
             outputs.drain(..).for_each(Output::release);
             for (position, written_at, batch) in durable.drain(..) {
                 self.forwarder.handle_durable(position, written_at, batch.into_chunks());

@@ -15,8 +15,8 @@ use rustix::io::retry_on_intr;
 use super::priority::{JOB_NICENESS, Priority};
 use super::world::thread_cpu;
 use super::{Load, SystemWorld, slices};
-use crate::Event;
 use crate::runner::{Done, Job, Runner};
+use crate::{Command, Event};
 
 /// When memory runs out, the kernel should kill a worker and not the executor.
 const OOM_SCORE_ADJUSTMENT: &str = "500";
@@ -85,9 +85,9 @@ fn work(
     })?;
 
     let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
-    let mut priority = Priority::new(SystemWorld.uptime());
+    let (mut priority, mut wait) = (Priority::new(SystemWorld.uptime()), Wait::No);
     loop {
-        read_commands(channel, &mut runner)?;
+        read_commands(channel, &mut runner, wait)?;
         for outcome in jobs.finished.try_iter() {
             runner.handle_done(outcome.unwrap_or_else(|panic| resume_unwind(panic)));
         }
@@ -115,24 +115,33 @@ fn work(
         priority
             .poll_niceness(SystemWorld.uptime(), runner.is_computing())
             .inspect(|it| be_nice(*it));
+        let is_in_slot = channel.flush_to_slot();
         // An executor that is behind with this program's records holds it up here.
         channel.flush(Wait::Yes)?;
 
-        if !runner.is_busy() {
+        wait = Wait::No;
+        if runner.is_busy() {
+            continue;
+        } else if is_in_slot && !runner.has_job() {
+            wait = Wait::Yes;
+        } else {
             jobs.wait_with(channel)?;
         }
     }
 }
 
 /// Hands the runner every command that has arrived.
-fn read_commands(channel: &mut Channel, runner: &mut Runner) -> io::Result<()> {
+fn read_commands(channel: &mut Channel, runner: &mut Runner, mut wait: Wait) -> io::Result<()> {
     loop {
-        let is_emptied = match channel.read(Wait::No) {
+        let is_emptied = match channel.read(std::mem::replace(&mut wait, Wait::No)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
             read => read?,
         };
         while let Some(command) = channel.pop()? {
-            runner.handle_command(command);
+            match command {
+                Command::ReplySlot(file) => channel.set_slot(&file)?,
+                command => runner.handle_command(command),
+            }
         }
         if is_emptied {
             return Ok(());
@@ -168,7 +177,7 @@ impl Jobs {
     }
 
     /// Waits until a job has finished or `channel` can be read. A thread that blocked in a read instead
-    /// would also be woken, for nothing, each time that the executor took its events.
+    /// would also be woken, for nothing, each time that the executor took its events from the socket.
     fn wait_with(&self, channel: &Channel) -> io::Result<()> {
         let mut either =
             [PollFd::new(channel, PollFlags::IN), PollFd::new(&*self.signal, PollFlags::IN)];

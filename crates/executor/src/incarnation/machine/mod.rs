@@ -281,6 +281,11 @@ impl Incarnation {
         matches!(self.state, State::Live(_)) && self.limiter.is_paused()
     }
 
+    /// Whether the worker owes an answer, and only to events that have gathered.
+    pub fn awaits_gathered_answer(&self) -> bool {
+        matches!(self.asked, Some((_, Urgency::Gathered)))
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(self.state, State::Ended)
     }
