@@ -30,6 +30,8 @@ public final class ZeroedJournal implements FileChannelProvider {
     /** BookKeeper takes no notice of a file whose name does not end in ".txn". */
     private static final String SPARE = "spare";
     private static final int STRIDE_BYTES = 256 << 10;
+    /** The kernel caches a file in pieces as large as its writes, and each sync walks a whole piece. */
+    private static final int WRITE_BYTES = 4 << 10;
     /** After each stride the disk is left to the real log for this many times as long. */
     private static final int PAUSE_FACTOR = 4;
 
@@ -88,11 +90,13 @@ public final class ZeroedJournal implements FileChannelProvider {
     }
 
     private static void fill(Path spare, long bytes, int pauseFactor) throws IOException {
-        ByteBuffer zeros = ByteBuffer.allocate(STRIDE_BYTES);
+        ByteBuffer zeros = ByteBuffer.allocate(WRITE_BYTES);
         try (FileChannel file = FileChannel.open(spare, CREATE, TRUNCATE_EXISTING, WRITE)) {
             while (file.position() < bytes) {
                 long began = System.nanoTime();
-                file.write(zeros.clear());
+                for (int written = 0; written < STRIDE_BYTES; ) {
+                    written += file.write(zeros.clear());
+                }
                 if (pauseFactor > 0) {
                     file.force(false);
                     LockSupport.parkNanos((System.nanoTime() - began) * pauseFactor);
