@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
 
 use crate::budget::idle_connections_max;
+use crate::door::{Directory, KeySets};
 use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
 use crate::ingress::{Front, IdleUsers};
@@ -34,6 +35,8 @@ pub struct Hub {
     pub scheduler: Arc<Scheduler>,
     pub upstreams: Upstreams,
     pub children: Children,
+    pub directory: Directory,
+    pub key_sets: KeySets,
     pub gate: Gate,
     /// Whether it has gone for a while without a link to any executor.
     pub is_cut_off: AtomicBool,
@@ -62,6 +65,8 @@ impl Hub {
             scheduler,
             upstreams,
             children: Children::default(),
+            directory: Directory::default(),
+            key_sets: KeySets::new(options.jwks_hosts),
             gate: Gate::new(stage),
             is_cut_off: AtomicBool::new(false),
             settings: Mutex::default(),
@@ -100,6 +105,7 @@ impl Hub {
     }
 
     pub fn adopt(&self, settings: AnchorSettings) {
+        self.key_sets.retain(&settings.logins);
         *self.settings.lock() = Arc::new(settings);
         _ = self.has_settings.set(());
     }

@@ -16,6 +16,7 @@
 //! makes a `handover` instead, and stays the same boot.
 
 mod budget;
+mod door;
 mod egress;
 mod handover;
 mod hub;

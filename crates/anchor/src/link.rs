@@ -110,6 +110,9 @@ async fn read_loop(
                 if matches!(message, ToAnchor::Ping { .. }) {
                     *pinged_at.lock() = Instant::now();
                 }
+                if let ToAnchor::Named(name, holder) = &message {
+                    hub.directory.handle_executors_answer(name, *holder);
+                }
                 let dial = hub.switchboard().handle_message(link, message);
                 if let Some(dial) = dial {
                     egress::open(Port::new(hub.clone(), dial.slot), dial.opening);

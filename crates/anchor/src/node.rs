@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
-    AnchorOrder, AnchorReport, AnchorSettings, Hello, LIST_ITEMS_MAX, Role,
+    AnchorOrder, AnchorReport, AnchorSettings, Hello, HostPattern, LIST_ITEMS_MAX, Role,
 };
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
@@ -78,6 +78,8 @@ pub struct Options {
     pub public_url: Option<PublicUrl>,
     /// Those who are believed when they say whom they connect for.
     pub proxies: Vec<Proxies>,
+    /// The hosts from which apps' `jwks` may be fetched although they are private, or have no TLS.
+    pub jwks_hosts: Vec<HostPattern>,
     /// How long a peer may take no output at all, once its program has finished with it.
     pub linger: Duration,
     /// The memory that all programs share for requests that have not been sent yet. They share as much
@@ -96,6 +98,7 @@ impl Default for Options {
             domain: None,
             public_url: None,
             proxies: Vec::new(),
+            jwks_hosts: Vec::new(),
             linger: LINGER_DEFAULT,
             request_bytes: REQUEST_BYTES_DEFAULT,
             local_ports: LOCAL_PORTS_DEFAULT,
@@ -277,6 +280,7 @@ impl Anchor {
         };
         let (reports, reported) = mpsc::unbounded_channel();
         self.hub.children.report_to(reports.clone());
+        self.hub.directory.report_to(reports.clone());
         let (ordered, orders) = mpsc::channel(16);
         let hub = self.hub.clone();
         self.tasks.spawn(async move {
@@ -326,10 +330,12 @@ impl Anchor {
                     UplinkEvent::Connected => {
                         has_leader = true;
                         self.hub.switchboard().handle_new_leader();
+                        self.hub.directory.set_has_leader(true);
                     }
                     UplinkEvent::Disconnected => {
                         has_leader = false;
                         self.hub.switchboard().allow_unlisted();
+                        self.hub.directory.set_has_leader(false);
                     }
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
                     UplinkEvent::Message(AnchorOrder::Access(program, access)) => {
@@ -342,6 +348,12 @@ impl Anchor {
                     }
                     UplinkEvent::Message(AnchorOrder::Child(id, answer)) => {
                         self.hub.children.handle_answer(id, answer);
+                    }
+                    UplinkEvent::Message(AnchorOrder::LookedUp(number, answer)) => {
+                        self.hub.directory.handle_leaders_answer(number, answer);
+                    }
+                    UplinkEvent::Message(AnchorOrder::Ticket(number, answer)) => {
+                        self.hub.directory.handle_ticket(number, answer);
                     }
                     UplinkEvent::Message(AnchorOrder::Evicted) => return Err(Error::Evicted),
                     UplinkEvent::Refused(mismatch) => return Err(Error::Refused(mismatch)),
@@ -425,6 +437,7 @@ impl Anchor {
         if !round.witnessed.is_empty() {
             report(AnchorReport::Witness(round.witnessed));
         }
+        round.forgotten.iter().for_each(|program| self.hub.directory.forget(*program));
         round.forgotten.into_iter().for_each(|program| self.hub.children.forget(program));
         let full = self.hub.switchboard().poll_turning_away();
         if !full.is_empty() {

@@ -36,7 +36,7 @@ pub use controller::{Config, Controller, Stopped, Stores};
 pub use custody::{MetadataDisks, SecondCluster, confirmed_generation};
 pub use handle::{Handle, Leadership};
 pub use leader_term::announce;
-pub use manifest::{Manifest, check_args, check_env, check_name};
+pub use manifest::{Manifest, check_args, check_env, check_name, check_program_name};
 pub use metadata_writer::cluster_format;
 pub use older_cluster::wait_until_raised;
 pub use records::{App, Unreadable};

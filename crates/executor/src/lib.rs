@@ -14,8 +14,10 @@
 //! send its chains, nor decide where a program runs or what may be deleted.
 
 // Each module uses only those above it.
+mod disuse;
 mod flapping;
 mod idlers;
+mod names;
 mod paging;
 mod platform;
 

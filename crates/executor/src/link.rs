@@ -1,6 +1,6 @@
 //! The link to one anchor, which all programs share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use crate::concurrency::Concurrency;
 use crate::log::Log;
 use crate::mail::{Mail, Mailbox, News, Outbox, Urgency};
+use crate::names::Names;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
@@ -48,6 +49,9 @@ impl Link {
 pub struct Links {
     open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
+    pub names: Mutex<Names>,
+    /// Those of the programs that have attached anywhere since they were registered.
+    attached: Mutex<BTreeSet<ProgramId>>,
     last_id: AtomicU64,
     has_leader: AtomicBool,
     concurrency: Mutex<Concurrency>,
@@ -74,6 +78,13 @@ impl Links {
 
     pub fn unregister(&self, program: ProgramId) {
         self.mailboxes.write().remove(&program);
+        self.names.lock().forget(program);
+        self.attached.lock().remove(&program);
+    }
+
+    /// Whether any peer can have reached the program's present incarnation.
+    pub fn has_attached(&self, program: ProgramId) -> bool {
+        self.attached.lock().contains(&program)
     }
 
     /// Anchors are told, so that they know whom to ask the leader through.
@@ -204,11 +215,19 @@ impl Dialler {
                 (program, Mail::Frame(stream, frame, self.links.count_event(program, stream)))
             }
             FromAnchor::Attached { program, epoch, seen, used } => {
+                self.links.attached.lock().extend(directory.get(&program).map(|_| program));
                 (program, Mail::Attached { anchor, epoch, seen, used })
             }
             FromAnchor::Seek(programs) => {
                 let here = programs.iter().filter_map(|program| directory.get(program));
                 return here.for_each(|mailbox| _ = mailbox.send(Mail::Sought(anchor)));
+            }
+            FromAnchor::SeekName(name) => {
+                let holder = self.links.names.lock().holder(&name);
+                if let Some((holder, (_, link))) = holder.zip(self.links.current(anchor)) {
+                    link.send(ToAnchor::Named(name, holder));
+                }
+                return;
             }
             FromAnchor::Inquire(inquiries) => {
                 return self.outbox.report(Report::Inquire(anchor, inquiries));

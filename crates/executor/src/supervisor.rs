@@ -9,10 +9,12 @@ use driftwood_journal::Journal;
 use driftwood_protocol::audit::{Check, Object};
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{
-    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Vitals, micros,
+    Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
+    micros,
 };
 use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -21,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::connections::Connections;
+use crate::disuse::IdleTimes;
 use crate::holder::Holders;
 use crate::idlers::{Idlers, Pressure};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage};
@@ -66,6 +69,7 @@ pub struct Supervisor {
     anchors: Anchors,
     roster: Roster,
     idlers: Idlers,
+    idle_times: IdleTimes,
     slots: BTreeMap<ProgramId, Slot>,
     /// Those whose gauges are read in each tick.
     active: BTreeSet<ProgramId>,
@@ -100,6 +104,7 @@ impl Supervisor {
             anchors: Anchors::default(),
             roster: Roster::default(),
             idlers: Idlers::new(executor.limits.store_only_after),
+            idle_times: IdleTimes::default(),
             slots: BTreeMap::new(),
             active: BTreeSet::new(),
             stirred: Stirred::default(),
@@ -128,7 +133,10 @@ impl Supervisor {
             }
             Order::Assign(assignment) => self.assign(assignment),
             Order::Saved(id, history) => self.handle_saved(id, history),
-            Order::Permit(id, permit) => self.post_to(id, Mail::Permit(permit)),
+            Order::Permit(id, permit) => {
+                self.ports.links.names.lock().handle_permit(id.program, &permit);
+                self.post_to(id, Mail::Permit(permit));
+            }
             Order::Release(id) => self.post_to(id, Mail::Release),
             Order::PutAway(id, checkpoint) => self.post_to(id, Mail::PutAway(checkpoint)),
             Order::ReadStoredConsole(request, past, from) => {
@@ -187,9 +195,11 @@ impl Supervisor {
         let report = match news {
             News::Status(id, status) => {
                 self.idlers.forget(id);
+                self.report_disuse(now, id, &status);
                 self.roster.handle_status(id, status)
             }
             News::Idle(id, timer) if self.slot(id).is_some() => {
+                self.idle_times.handle_idle(now, id, timer.is_some());
                 return self.idlers.handle_idle(now, id, timer);
             }
             News::Idle(..) => return,
@@ -268,8 +278,19 @@ impl Supervisor {
 
     fn offer_idlers(&mut self, now: Duration, memory: Memory) {
         let is_disk_tight = self.ports.restorer.layers.cache.is_nearly_full();
-        for id in self.idlers.poll_offers(now, Pressure { memory, is_disk_tight }) {
+        let offers = self.idlers.poll_offers(now, Pressure { memory, is_disk_tight });
+        for id in offers.into_iter().chain(self.idle_times.poll_offers(now)) {
             self.post_to(id, Mail::Offer);
+        }
+    }
+
+    fn report_disuse(&mut self, now: Duration, id: Incarnation, status: &Status) {
+        let idle_ms = self.idle_times.handle_status(now, id);
+        if matches!(status, Status::PutAway(..) | Status::Released(_) | Status::Upgraded(..))
+            && self.slot(id).is_some()
+        {
+            let is_throughout = !self.ports.links.has_attached(id.program);
+            self.report([Report::Unused(id, Disuse { idle_ms, is_throughout })]);
         }
     }
 
@@ -310,6 +331,7 @@ impl Supervisor {
         if self.ports.clock.set_format_level(cluster_info.format) {
             self.post_to_all(|| Mail::FormatLevel(cluster_info.format));
         }
+        self.idle_times.handle_lifetimes(cluster_info.idle_ms);
         self.ports.restorer.modules.trust(cluster_info.code_key);
         self.connections.handle_contacts(self.now(), cluster_info.anchors);
         self.announce_anchors();
@@ -344,6 +366,7 @@ impl Supervisor {
         self.report(reports);
         self.holders.own(id, &assignment.history);
         self.holders.set_lenders(id.program, assignment.holders.clone());
+        self.ports.links.names.lock().handle_assign(&assignment.spec, &assignment.permit);
         // An incarnation is started once: a second start would not know what the first has written.
         if self.slots.contains_key(&id.program) {
             assignment.history.bases().for_each(|base| self.post(id.program, Mail::Base(base)));
@@ -353,6 +376,7 @@ impl Supervisor {
         let ((mailbox, mail), gauges) =
             (mpsc::unbounded_channel(), Arc::new(Gauges::new(id.program, self.stirred.clone())));
         self.ports.links.register(id.program, mailbox.clone());
+        self.idle_times.handle_start(id, &assignment.spec.app);
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
         let app = assignment.spec.app.as_str().into();
         let preparation = self.preparations.remove(&id.program);
@@ -386,6 +410,7 @@ impl Supervisor {
             self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
             self.idlers.forget(id);
+            self.idle_times.forget(id);
             self.holders.release(id.program);
         }
     }

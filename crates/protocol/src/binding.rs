@@ -40,7 +40,8 @@ impl Binding {
 pub struct HostPattern(String);
 
 impl HostPattern {
-    fn matches(&self, to: &Target) -> bool {
+    /// Whether `to` is this host.
+    pub fn matches(&self, to: &Target) -> bool {
         let authority = to.authority();
         let host = authority.rsplit_once(':').map(|(host, _)| host);
         host == Some(&self.0) || authority == self.0 || to.to_string() == self.0

@@ -20,10 +20,12 @@ use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
 use crate::inquiry::{Fate, Inquiry};
-use crate::long_sleep::Resting;
+use crate::long_sleep::{Disuse, Resting};
+use crate::naming::{Denial, Holder, JwtAuth, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
+use crate::ticket::{IssuedTicket, Terms};
 use crate::upgrade::{NotUpgraded, Successor};
 use crate::{
     Boot, Checkpoint, ClockShift, ClusterId, Epoch, FormatLevel, FormatRange, History, KeyProgress,
@@ -299,6 +301,8 @@ pub struct ClusterInfo {
     pub format: FormatLevel,
     /// Whether the checkpoint store may be another cluster's too, so that nothing in it may be overwritten.
     pub is_custody_in_doubt: bool,
+    /// The apps whose programs are removed once they have been idle, and for how long.
+    pub idle_ms: BTreeMap<String, u64>,
 }
 
 /// How to use an anchor.
@@ -343,6 +347,8 @@ pub enum Report {
     WroteNothing(Incarnation),
     /// It could be a [long sleeper](crate::long_sleep). Repeated until `PutAway` comes, or it wakes.
     Storable(Incarnation),
+    /// Sent just before its last status. If this is lost, the program counts as used until then.
+    Unused(Incarnation, Disuse),
     /// The answer to `SaveConsole`, whether or not that could be done.
     ConsoleSaved(ProgramId),
     /// A replica of this incarnation has replayed its `Prepare`, or has failed to.
@@ -614,6 +620,10 @@ pub enum AnchorOrder {
     Fates(Vec<(ProgramId, Fate)>),
     /// The answer to the [`ChildRequest`] with this id.
     Child(u64, ChildAnswer),
+    /// The answer to `LookUp`.
+    LookedUp(u64, Result<Holder, Denial>),
+    /// The answer to `Ticket`.
+    Ticket(u64, Result<IssuedTicket, Denial>),
     /// It was declared dead, so it must reset its peers and exit.
     Evicted,
 }
@@ -631,6 +641,8 @@ pub struct AnchorSettings {
     pub drain_within_ms: Option<u64>,
     /// The cluster's own ports, which no program may reach: `host:port` or `*:port`.
     pub reserved: Vec<String>,
+    /// The apps that accept JWTs.
+    pub logins: BTreeMap<String, JwtAuth>,
 }
 
 /// What an anchor needs to know about one program, if it is not the default.
@@ -674,6 +686,10 @@ pub enum AnchorReport {
     TurningAway(Vec<ProgramId>),
     /// Repeated until it is answered.
     Child(ChildRequest),
+    /// Likewise, with a number for the answer to carry.
+    LookUp(u64, Lookup),
+    /// Likewise: this program wants a ticket for itself.
+    Ticket(u64, ProgramId, Terms),
 }
 
 /// What a program wants of a program of its own.

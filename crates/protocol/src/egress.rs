@@ -9,7 +9,7 @@ use crate::{EgressRule, Retry, Scheme, Target};
 /// No real name ends so. `http://APP.app.driftwood` leads to a program's children of that app.
 const OWN_DOMAIN: &str = ".driftwood";
 const APP_DOMAIN: &str = ".app.driftwood";
-/// Where a program sets its alarms. It needs no rule, and no request to it leaves the program.
+/// Where a program sets its alarms and gets its tickets. It needs no rule.
 const OWN_HOST: &str = "self.driftwood";
 const HOST_BYTES_MAX: usize = 253;
 const TAG_DIGITS: usize = 16;
@@ -55,10 +55,15 @@ impl EgressRule {
 
     /// Whether `allow` lets this request through. `target` is its path and query.
     pub fn allows(&self, method: &str, target: &str) -> bool {
-        let path = target.split('?').next().unwrap_or_default();
-        let mut patterns = self.allow.iter().filter_map(|text| RequestPattern::parse(text));
-        self.allow.is_empty() || is_plain(path) && patterns.any(|it| it.matches(method, path))
+        allows(&self.allow, method, target)
     }
+}
+
+/// Whether there are no [patterns](RequestPattern), or one matches. `target` is a path and a query.
+pub fn allows(patterns: &[String], method: &str, target: &str) -> bool {
+    let path = target.split('?').next().unwrap_or_default();
+    let mut parsed = patterns.iter().filter_map(|text| RequestPattern::parse(text));
+    patterns.is_empty() || is_plain(path) && parsed.any(|it| it.matches(method, path))
 }
 
 impl Target {

@@ -21,6 +21,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::inquiry::{Fate, Inquiry};
+use crate::naming::Holder;
 use crate::permit::{AccessVersion, EncryptedAccess};
 use crate::round::Round;
 use crate::stream::Progress;
@@ -83,6 +84,8 @@ pub enum ToAnchor {
     Fates(Vec<(ProgramId, Fate)>),
     /// The answer to `Probe`. It follows the output of all that came before that.
     Probe(ProgramId, std::time::Duration),
+    /// The answer to `SeekName`, from an executor that has the program.
+    Named(String, Holder),
 }
 
 /// When an anchor sends events from the middle of an answer.
@@ -145,6 +148,8 @@ pub enum FromAnchor {
     Inquire(Vec<Inquiry>),
     /// Times the frame before it, for a metric. It need not be answered.
     Probe(ProgramId, std::time::Duration),
+    /// Which program has this name? Only the executor that has it answers.
+    SeekName(String),
 }
 
 /// A program's side of the attach handshake.

@@ -33,3 +33,12 @@ pub struct Resting {
     /// How much it has written to stdout and stderr.
     pub console_end: Offset,
 }
+
+/// How long a program has done without peers, as one of its incarnations ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disuse {
+    /// How long it has been asleep with no stream and no timer.
+    pub idle_ms: u64,
+    /// Whether that incarnation never attached to an anchor, as when it was woken only to be upgraded.
+    pub is_throughout: bool,
+}

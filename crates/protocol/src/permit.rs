@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ProgramId;
 use crate::control::{Access, BoundSecret, UrlKey};
+use crate::naming::Tenure;
 
 /// The most effects that one release can refuse: as many as a program can have under way.
 pub const REFUSALS_MAX: usize = 256;
@@ -25,6 +26,9 @@ pub struct Permit {
     pub access: EncryptedAccess,
     /// Passed on to the program's host.
     pub hold: Hold,
+    /// Told to an anchor that seeks the program by its name.
+    #[serde(default)]
+    pub tenure: Tenure,
 }
 
 /// Names one state of a program's [access](crate::control::Access), and holds no secret.

@@ -23,6 +23,10 @@ pub enum StopPoint {
     PutAway,
     /// The leader has chosen an executor for a long sleeper, and has yet to save that.
     Waking,
+    /// The leader has made a program for a first request, and has yet to save it.
+    Creating,
+    /// It has saved one, and has yet to tell the anchor.
+    Created,
 }
 
 impl StopPoint {

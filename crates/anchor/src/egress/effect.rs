@@ -30,7 +30,7 @@ use super::request::{Grant, Outgoing};
 use super::resuming::{self, Break, Cursor, Events};
 use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
-use super::{dial_once, log_refusal, upstreams};
+use super::{dial_once, log_refusal, own_ticket, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
 use crate::metrics::FAILED_EFFECTS;
@@ -152,6 +152,9 @@ impl Attempt<'_> {
                         Some(app) => {
                             self.unless_cut(Box::pin(self.call(app, key, request, info))).await?
                         }
+                        None if self.rule.to.is_own_host() => {
+                            self.unless_cut(Box::pin(self.get_ticket(request, *info))).await?
+                        }
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
                     let upload = Upload::new(std::mem::take(request));
@@ -237,6 +240,13 @@ impl Attempt<'_> {
                 Some(wire)
             }
             Ok(Handled::Done(answer)) => self.answer(answer),
+            Err(notice) => self.refuse(&notice, info.for_head),
+        }
+    }
+
+    async fn get_ticket(&self, request: &[u8], info: RequestInfo) -> Option<Wire> {
+        match own_ticket::handle(self.port, request).await {
+            Ok(answer) => self.answer(&answer),
             Err(notice) => self.refuse(&notice, info.for_head),
         }
     }

@@ -5,6 +5,7 @@ mod answer;
 mod children;
 mod effect;
 mod local_ports;
+mod own_ticket;
 mod pool;
 mod public;
 mod reply;

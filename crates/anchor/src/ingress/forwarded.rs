@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::str::FromStr;
 
-use driftwood_http::{CALL_HEADER, Headers};
+use driftwood_http::Headers;
 use ipnet::IpNet;
 use url::Url;
 
@@ -61,8 +61,6 @@ pub struct Front {
 impl Front {
     /// Replaces all that a request from `peer` says about where it comes from.
     pub fn vouch(&self, headers: &mut Headers, peer: Option<IpAddr>) {
-        // A program that passes a user's headers on must not pass on a name that is one of its own calls'.
-        headers.remove(CALL_HEADER);
         let peer = peer.map(|peer| peer.to_canonical());
         // Each proxy adds to the end of a list, so that is the only part that a user cannot write.
         let claims = |name| -> Vec<String> {

@@ -1,5 +1,6 @@
 //! Accepts users' connections and routes each to its program.
 
+mod by_name;
 mod client_files;
 mod forwarded;
 mod host_paths;
@@ -12,16 +13,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use by_name::Authenticated;
 use driftwood_http::{Notice, Request, StatusCode, may_have_ended};
 use driftwood_net::{Listener, Socket, pre_auth};
 use driftwood_protocol::control::{AnchorSettings, UrlId};
+use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::Opening;
 use driftwood_tasks::yield_turn;
 use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
 pub use host_paths::refuse as refuse_host_paths;
 pub use idle::IdleUsers;
-use route::Route;
+use route::{Destination, Route};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -31,7 +34,7 @@ use crate::session::Session;
 use crate::site::Recipient;
 use crate::switchboard::{Phase, Refusal};
 use crate::wire::Wire;
-use crate::{outside, relay};
+use crate::{door, outside, relay};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Shorter than the pre-auth queue's timeout, which would end in a reset with no explanation.
@@ -44,6 +47,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 pub struct Visitor {
     pub wire: Wire,
     pub received: Vec<u8>,
+}
+
+impl Visitor {
+    /// Goes to the process that has replaced this one.
+    fn leave_by(self, exit: Option<Exit>) {
+        if let Some(exit) = exit {
+            _ = exit.send(self);
+        }
+    }
 }
 
 pub async fn listen(hub: Arc<Hub>, listener: Box<dyn Listener>, tls: Option<Acceptor>) {
@@ -85,25 +97,30 @@ async fn attend(
     let admission = tokio::select! {
         biased;
         () = hub.gate.until(Stage::HandedOver) => {
-            if let Some(exit) = exit {
-                _ = exit.send(visitor);
-            }
+            visitor.leave_by(exit);
             return Ok(());
         }
         admission = receive(hub, &mut visitor) => admission.ok(),
         () = sleep(IDLE_TIMEOUT) => None,
         () = displaced => None,
     };
-    let mut wire = visitor.wire;
     let admission = match admission {
         Some(Reception::Decided(admission)) => admission,
+        Some(Reception::ByName(user)) => {
+            by_name::admit(hub.clone(), visitor, exit, user);
+            return Ok(());
+        }
         Some(Reception::Resuming(route)) => tokio::select! {
             biased;
             () = hub.gate.until(Stage::HandedOver) => return Ok(()),
-            admission = timeout(IDLE_TIMEOUT, resuming::admit(hub, &mut wire, *route)) => admission??,
+            admission = timeout(IDLE_TIMEOUT, resuming::admit(hub, &mut visitor.wire, *route)) => admission??,
         },
-        None => return close(wire).await,
+        None => return close(visitor.wire).await,
     };
+    conclude(visitor.wire, admission).await
+}
+
+async fn conclude(mut wire: Wire, admission: Admission) -> io::Result<()> {
     let answer = match admission {
         Admission::Admitted(port, session) => {
             relay::start(port, wire, *session);
@@ -123,6 +140,8 @@ enum Reception {
     Decided(Admission),
     /// The user can resume, and has yet to say what it wants.
     Resuming(Box<Route>),
+    /// The user's program has yet to be found.
+    ByName(Box<Authenticated>),
 }
 
 enum Admission {
@@ -154,7 +173,9 @@ async fn receive(hub: &Arc<Hub>, visitor: &mut Visitor) -> io::Result<Reception>
         let message = "this anchor has not reached a controller yet; use another of the URLs";
         return Ok(refuse(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)));
     };
-    Ok(admit(hub, &settings, request, &visitor.received[length..]).await.unwrap_or_else(refuse))
+    Ok(admit(hub, &settings, request, visitor.received.split_at(length))
+        .await
+        .unwrap_or_else(refuse))
 }
 
 async fn read_until_head_may_end(Visitor { wire, received }: &mut Visitor) -> io::Result<()> {
@@ -180,28 +201,45 @@ async fn admit(
     hub: &Arc<Hub>,
     settings: &AnchorSettings,
     request: Request,
-    rest: &[u8],
+    (head, rest): (&[u8], &[u8]),
 ) -> Result<Reception, Notice> {
-    let route = Route::of(request, &settings.url_key, hub.domain.as_ref())?;
-    if resuming::is_asked_for(&route) {
-        // A user who is asked to move keeps its socket until another handshake succeeds.
-        let is_serving = hub.switchboard().phase() == Phase::Serving;
-        return is_serving
-            .then(|| Reception::Resuming(route.into()))
-            .ok_or_else(|| explain(Refusal::Draining));
-    }
-    let Route { url, site, request, body, wants_websocket, wants_reuse } = route;
-    if let Some(answer) = site.preflight(&request) {
+    let mut route = Route::of(request, &settings.url_key, hub.domain.as_ref())?;
+    if let Some(answer) = route.site.preflight(&route.request) {
         return Ok(Reception::Decided(Admission::Answered(answer)));
     }
-    let port = open_stream(hub, url, None).await.map_err(explain)?;
+    // Before any handshake: a user who is asked to move keeps its socket until another one succeeds.
+    if hub.switchboard().phase() != Phase::Serving {
+        return Err(explain(Refusal::Draining));
+    }
+    if resuming::is_asked_for(&route) {
+        return Ok(Reception::Resuming(route.into()));
+    }
+    match &route.to {
+        Destination::Url(url) => {
+            let port = open_stream(hub, *url, None).await.map_err(explain)?;
+            Ok(Reception::Decided(begin_session(port, route, rest)))
+        }
+        Destination::Name(address) => {
+            let checking = door::authenticate(hub, settings, address, &mut route.request);
+            // Boxed, or every idle connection's task would carry the room for it.
+            let proof = Box::pin(checking).await?;
+            let lookup = Lookup { name: address.name.clone(), proof, may_create: true };
+            let user = Authenticated { route, lookup, head_bytes: head.len() };
+            Ok(Reception::ByName(user.into()))
+        }
+    }
+}
+
+/// `rest` is what has followed the request's head so far.
+fn begin_session(port: Port, route: Route, rest: &[u8]) -> Admission {
+    let Route { site, request, body, wants_websocket, wants_reuse, .. } = route;
     let mut session = Session::user(site, &request, body, wants_websocket, wants_reuse);
     let head = request.encode();
     port.with(|stream| {
         stream.write(&head);
         session.handle_input(rest, stream);
     });
-    Ok(Reception::Decided(Admission::Admitted(port, Box::new(session))))
+    Admission::Admitted(port, Box::new(session))
 }
 
 async fn open_stream(

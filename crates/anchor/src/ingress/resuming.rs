@@ -5,7 +5,8 @@ use std::io;
 use std::sync::Arc;
 
 use driftwood_http::websocket::frame::TEXT;
-use driftwood_http::{Headers, Malformed, Notice, Request};
+use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
+use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_resuming::frames::{Decoder, accept_key};
 use driftwood_resuming::message::{self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL};
@@ -13,14 +14,13 @@ use ring::digest::{SHA256, digest};
 use tokio::io::AsyncWriteExt;
 
 use super::forwarded::is_claim;
-use super::route::Route;
-use super::{Admission, explain, open_stream};
-use crate::hub::Hub;
-use crate::outside;
+use super::route::{Destination, Route};
+use super::{Admission, by_name, explain, open_stream};
+use crate::hub::{Hub, Port};
 use crate::session::tunnel::{Tunnel, refusal};
 use crate::session::{POLICY_VIOLATION, Session};
-use crate::switchboard::Refusal;
 use crate::wire::Wire;
+use crate::{door, outside};
 
 /// A page must not be able to forge these, and the rest frame the request.
 const RESERVED: [&str; 11] = [
@@ -58,21 +58,39 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
         |it: Notice| Ok(Admission::Answered(refusal((POLICY_VIOLATION, it.status, &it.message))));
     let mut decoder = Decoder::new(MESSAGE_BYTES_MAX);
     let open = read_open(wire, &mut decoder).await?;
-    let (opening, open) = match open.and_then(|open| Ok((opening(&route, &open)?, open))) {
-        Ok(both) => both,
+    let open = match open {
+        Ok(open) => open,
         Err(problem) => return refuse(problem.into()),
     };
-    let port = match open_stream(hub, route.url, Some(opening)).await {
+    let port = match Box::pin(connect(hub, &route, &open)).await {
         Ok(port) => port,
         // Another anchor may take it.
-        Err(Refusal::Draining | Refusal::TooManyConnections) => {
+        Err(notice) if notice.status == StatusCode::SERVICE_UNAVAILABLE => {
             return Ok(Admission::Answered(Vec::new()));
         }
-        Err(refusal) => return refuse(explain(refusal)),
+        Err(notice) => return refuse(notice),
     };
     let mut session = Session::tunnel(Tunnel::new(route.site, decoder, &open));
     port.with(|stream| session.handle_input(&[], stream));
     Ok(Admission::Admitted(port, Box::new(session)))
+}
+
+/// A ticket or a JWT is checked only now. The method and the bearer are in `open`, and a page cannot read why
+/// a handshake has failed.
+async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open) -> Result<Port, Notice> {
+    let mut own = own_headers(&open.request)?;
+    route.site.sanitize_request(&mut own);
+    let mut head = merge(route.request.clone(), &open.request, &own);
+    match &route.to {
+        Destination::Url(url) => {
+            open_stream(hub, *url, Some(opening(&head, open)?)).await.map_err(explain)
+        }
+        Destination::Name(address) => {
+            let proof = door::authenticate(hub, &*hub.settings().await, address, &mut head).await?;
+            let lookup = Lookup { name: address.name.clone(), proof, may_create: open.is_new };
+            by_name::open(hub, &lookup, Some(opening(&head, open)?)).await
+        }
+    }
 }
 
 async fn read_open(wire: &mut Wire, decoder: &mut Decoder) -> io::Result<Result<Open, Malformed>> {
@@ -94,7 +112,7 @@ async fn read_open(wire: &mut Wire, decoder: &mut Decoder) -> io::Result<Result<
     }
 }
 
-fn opening(route: &Route, open: &Open) -> Result<Opening, Malformed> {
+fn opening(head: &Request, open: &Open) -> Result<Opening, Malformed> {
     let Open { ref secret, attempt, is_new, sent, received, ref request } = *open;
     if !(32..=128).contains(&secret.len()) {
         return Err(Malformed("`secret` must have 32 to 128 characters"));
@@ -108,9 +126,7 @@ fn opening(route: &Route, open: &Open) -> Result<Opening, Malformed> {
     let claim =
         Claim { name, attempt, is_new, input_from: sent, output_from: received, window_ms: 0 };
 
-    let mut own = own_headers(request)?;
-    route.site.sanitize_request(&mut own);
-    let head = merge(route.request.clone(), request, &own).encode();
+    let head = head.encode();
     match Request::parse(&head)? {
         Some((parsed, length)) if length == head.len() && parsed.method == request.method => {
             Ok(Opening::Resumable { claim, request: head.into() })

@@ -1,14 +1,25 @@
-//! Turns a request for `/<credential>/<rest>` into one for `/<rest>`, and finds whom it is for.
+//! Turns a request for `/<credential>/<rest>` or `/apps/APP/NAME/<rest>` into one for `/<rest>`, and finds whom it is for.
 
-use driftwood_http::{Body, Notice, Request, StatusCode, websocket};
+use driftwood_http::{Body, Notice, Request, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
 
 use super::host_paths;
+use crate::door::{Address, take_ticket};
 use crate::site::{Domain, Site};
+
+/// Only Driftwood may send a program a header whose name begins so. CGI cannot tell `_` from `-`.
+const OWN_HEADERS: [&str; 2] = ["driftwood-", "driftwood_"];
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Destination {
+    Url(UrlId),
+    /// Its credential has yet to be checked.
+    Name(Address),
+}
 
 #[derive(Debug)]
 pub struct Route {
-    pub url: UrlId,
+    pub to: Destination,
     pub site: Site,
     /// The request's head as the program sees it.
     pub request: Request,
@@ -20,18 +31,29 @@ pub struct Route {
 
 impl Route {
     pub fn of(mut request: Request, key: &UrlKey, domain: Option<&Domain>) -> Result<Self, Notice> {
-        let target = request.path_and_query()?;
-        let path = &target[1..];
-        let (credential, rest) = path.split_at(path.find(['/', '?']).unwrap_or(path.len()));
-        let url = key.verify(credential).ok_or_else(unknown_url)?;
+        let mut target = request.path_and_query()?;
+        let ticket = take_ticket(&mut target);
+        let (to, rest) = match Address::split(&target)? {
+            Some((name, rest)) => (Destination::Name(Address { name, ticket }), rest),
+            None => {
+                let path = &target[1..];
+                let (credential, rest) = path.split_at(path.find(['/', '?']).unwrap_or(path.len()));
+                (Destination::Url(key.verify(credential).ok_or_else(unknown_url)?), rest)
+            }
+        };
         let body = request.body()?;
         request.target = format!("/{}", rest.strip_prefix('/').unwrap_or(rest));
         host_paths::refuse(&request)?;
 
-        let site = Site::of(&request, url, key, domain)?;
+        let site = match &to {
+            Destination::Url(url) => Site::of(&request, *url, key, domain)?,
+            Destination::Name(address) => Site::named(&request, address.clone(), domain)?,
+        };
         let headers = &mut request.headers;
         site.sanitize_request(headers);
-        headers.remove(websocket::RESUMED);
+        headers.retain(|name, _| {
+            !OWN_HEADERS.iter().any(|it| name.to_ascii_lowercase().starts_with(it))
+        });
         let wants_websocket = headers.lists("upgrade", "websocket") && body.is_complete();
         let wants_reuse = request.minor_version > 0 && !headers.lists("connection", "close");
         if !wants_websocket {
@@ -42,7 +64,7 @@ impl Route {
             // Another protocol, such as `h2c`, would carry requests that nobody has checked.
             headers.set("Upgrade", "websocket");
         }
-        Ok(Self { url, site, request, body, wants_websocket, wants_reuse })
+        Ok(Self { to, site, request, body, wants_websocket, wants_reuse })
     }
 }
 
@@ -80,10 +102,10 @@ mod tests {
             let shown: String = credential.chars().take(kept).collect();
             let text = format!("GET {before}{shown}{after} HTTP/1.1\r\n\r\n");
             if let Ok(Some((request, _))) = Request::parse(text.as_bytes())
-                && let Ok(Route { url, request, .. }) = Route::of(request, &key, None)
+                && let Ok(Route { to, request, .. }) = Route::of(request, &key, None)
             {
                 let head = String::from_utf8(request.encode()).unwrap();
-                prop_assert!(url.program == ProgramId(1) && text.to_lowercase().contains(&credential));
+                prop_assert!(to == Destination::Url(ProgramId(1).into()) && text.to_lowercase().contains(&credential));
                 prop_assert!(head.starts_with("GET /") && !head.contains(&credential));
             }
         }

@@ -4,9 +4,10 @@
 use std::ops::Range;
 
 use driftwood_http::{Headers, Request};
-use driftwood_protocol::control::{UrlId, UrlKey};
 use percent_encoding::{AsciiSet, percent_encode};
 use url::{Position, Url};
+
+use super::Root;
 
 /// Says where the URLs are in a header's value.
 type Finder = fn(&[u8]) -> Vec<Range<usize>>;
@@ -22,14 +23,14 @@ pub fn requested(request: &Request) -> Url {
     host.and_then(at).or_else(|| at("unknown.invalid")).expect("any path makes a URL")
 }
 
-pub fn rewrite(headers: &mut Headers, base: &Url, key: &UrlKey, id: UrlId) {
+pub(super) fn rewrite(headers: &mut Headers, base: &Url, root: &Root) {
     for (name, find) in HEADERS {
         let values = Vec::from_iter(headers.values(name).map(Vec::from));
         headers.remove(name);
         for value in values {
             let (mut rewritten, mut copied) = (Vec::new(), 0);
             for place in find(&value) {
-                if let Some(url) = with_credential(&value[place.clone()], base, key, id) {
+                if let Some(url) = with_credential(&value[place.clone()], base, root) {
                     rewritten.extend([&value[copied..place.start], url.as_bytes()].concat());
                     copied = place.end;
                 }
@@ -41,7 +42,7 @@ pub fn rewrite(headers: &mut Headers, base: &Url, key: &UrlKey, id: UrlId) {
 
 /// The URL with the credential put in, or `None` if it leads elsewhere. It is resolved as a browser
 /// would, so that no spelling, such as `/\host`, carries the credential to another host.
-fn with_credential(written: &[u8], base: &Url, key: &UrlKey, id: UrlId) -> Option<String> {
+fn with_credential(written: &[u8], base: &Url, root: &Root) -> Option<String> {
     // A browser escapes each byte beyond ASCII, whatever encoding it may belong to.
     let written = percent_encode(written, &AsciiSet::EMPTY).to_string();
     let mut url = base.join(&written).ok()?;
@@ -56,16 +57,18 @@ fn with_credential(written: &[u8], base: &Url, key: &UrlKey, id: UrlId) -> Optio
     if url.host() != base.host() || !is_same_port {
         return None;
     }
-    if key.verify(url.path_segments()?.next()?).is_some() {
-        return None;
-    }
+    let rest = match root {
+        Root::Url(key, _) if key.verify(url.path_segments()?.next()?).is_some() => return None,
+        Root::Url(key, id) => format!("/{}{}", key.credential(*id), &url[Position::BeforePath..]),
+        Root::Name(address) => address.lead_to(url.clone()),
+    };
     // The program hears plaintext and writes `http:`, which would send the credential in the clear.
     if base.scheme() == "https" {
         url.set_scheme(secure_scheme).ok()?;
     }
     // Behind a proxy only the browser knows the scheme, so a relative reference stays one.
     let start = if Url::parse(&written).is_ok() { &url[..Position::BeforePath] } else { "" };
-    Some(format!("{start}/{}{}", key.credential(id), &url[Position::BeforePath..]))
+    Some(format!("{start}{rest}"))
 }
 
 fn whole(value: &[u8]) -> Vec<Range<usize>> {

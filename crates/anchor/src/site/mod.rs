@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `ANCHOR/CREDENTIAL/` | opaque, by a `sandbox` policy | none |
 //! | `LABEL.DOMAIN/CREDENTIAL/` | its own | its own |
+//! | `ANCHOR/apps/APP/NAME/` | opaque | none |
 
 mod cookies;
 mod domain;
@@ -16,9 +17,12 @@ mod recipient;
 pub use domain::Domain;
 use driftwood_http::{Headers, Notice, Request, Response, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
+use driftwood_protocol::naming::SHARED_LABEL;
 pub use recipient::Recipient;
 use serde::{Deserialize, Serialize};
 use url::Url;
+
+use crate::door::Address;
 
 /// All that an ordinary page may do, except `allow-same-origin`. A browser enforces every policy
 /// that it is sent, so one of the program's own can only take away.
@@ -43,20 +47,26 @@ const HOST_WIDE: [&str; 13] = [
     "use-as-dictionary",
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Origin {
     Opaque {
-        /// Whether the request comes from a page with an opaque origin, as the program's own have.
-        is_from_page: bool,
+        /// The origin of the page that the request comes from, if the anchor does the CORS for it.
+        page: Option<Vec<u8>>,
     },
-    Own,
+    Own(UrlKey, UrlId),
+}
+
+/// What comes before the program's own paths.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Root {
+    Url(UrlKey, UrlId),
+    Name(Address),
 }
 
 /// One program, as one request has reached it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Site {
-    key: UrlKey,
-    id: UrlId,
+    root: Root,
     origin: Origin,
     /// What the program takes to have been asked for.
     #[serde(rename = "requested")]
@@ -72,20 +82,43 @@ impl Site {
         key: &UrlKey,
         domain: Option<&Domain>,
     ) -> Result<Self, Notice> {
+        Self::new(request, Root::Url(key.clone(), id), domain)
+    }
+
+    /// Likewise, and the program's name.
+    pub fn named(
+        request: &Request,
+        address: Address,
+        domain: Option<&Domain>,
+    ) -> Result<Self, Notice> {
+        Self::new(request, Root::Name(address), domain)
+    }
+
+    fn new(request: &Request, root: Root, domain: Option<&Domain>) -> Result<Self, Notice> {
         let (headers, url) = (&request.headers, location::requested(request));
-        let origin = match domain.zip(url.host_str()).and_then(|(it, host)| it.label_of(host)) {
-            None => Origin::Opaque { is_from_page: headers.lists("origin", "null") },
-            Some(label) if label == key.label(id.program) => Origin::Own,
-            Some(_) => {
+        let label = domain.zip(url.host_str()).and_then(|(it, host)| it.label_of(host));
+        let origin = match (&root, label) {
+            // The program's own pages have that origin.
+            (Root::Url(..), None) => {
+                Origin::Opaque { page: headers.lists("origin", "null").then(|| b"null".into()) }
+            }
+            (Root::Url(key, id), Some(label)) if label == key.label(id.program) => {
+                Origin::Own(key.clone(), *id)
+            }
+            // No browser adds a ticket or a JWT by itself, so any page that has one may use it.
+            (Root::Name(_), None | Some(SHARED_LABEL)) => {
+                Origin::Opaque { page: headers.values("origin").next().map(Vec::from) }
+            }
+            (_, Some(_)) => {
                 let message = "this host name is not the program's; see `driftwood ps`";
                 return Err(Notice::new(StatusCode::MISDIRECTED_REQUEST, message));
             }
         };
-        if origin != Origin::Own && headers.contains("service-worker") {
+        if matches!(origin, Origin::Opaque { .. }) && headers.contains("service-worker") {
             let message = "a service worker needs an origin of its own: give the anchor --domain";
             return Err(Notice::new(StatusCode::FORBIDDEN, message));
         }
-        Ok(Self { key: key.clone(), id, origin, url, recipient: Recipient::of(request) })
+        Ok(Self { root, origin, url, recipient: Recipient::of(request) })
     }
 
     /// The anchor's own answer, in place of the program's.
@@ -93,15 +126,16 @@ impl Site {
         self.recipient.refuse(notice)
     }
 
-    /// The answer to a page that asks whether it may call its own program. To the browser that is
-    /// another origin now, but the program was not written to expect the question.
+    /// The answer to a page that asks whether it may call the program. To the browser that is
+    /// another origin, but the program was not written to expect the question.
     pub fn preflight(&self, request: &Request) -> Option<Vec<u8>> {
         let method = request.headers.values("access-control-request-method").next()?;
-        if request.method != "OPTIONS" || self.origin != (Origin::Opaque { is_from_page: true }) {
+        if request.method != "OPTIONS" || !matches!(self.origin, Origin::Opaque { page: Some(_) }) {
             return None;
         }
         let mut headers = Headers::default();
         headers.add("Access-Control-Allow-Methods", method);
+        headers.add("Access-Control-Max-Age", "600");
         for names in request.headers.values("access-control-request-headers") {
             headers.add("Access-Control-Allow-Headers", names);
         }
@@ -117,21 +151,23 @@ impl Site {
         // It may hold this program's URL, or that of another whose page links here.
         headers.remove("referer");
         // Proxies repeat the path, under many names.
-        let credential = self.key.credential(self.id);
-        let tag = credential.rsplit('-').next().unwrap_or_default();
-        // Cookies are judged one by one below, so that a script's cannot take the program's with it.
-        headers.retain(|name, value| {
-            name.eq_ignore_ascii_case("cookie")
-                || !String::from_utf8_lossy(value).to_lowercase().contains(tag)
-        });
+        if let Root::Url(key, id) = &self.root {
+            let credential = key.credential(*id);
+            let tag = credential.rsplit('-').next().unwrap_or_default();
+            // Cookies are judged one by one below, so that a script's cannot take the program's with it.
+            headers.retain(|name, value| {
+                name.eq_ignore_ascii_case("cookie")
+                    || !String::from_utf8_lossy(value).to_lowercase().contains(tag)
+            });
+        }
 
-        match self.origin {
-            Origin::Own => cookies::sanitize_request(headers, &self.key, self.id),
-            Origin::Opaque { is_from_page } => {
+        match &self.origin {
+            Origin::Own(key, id) => cookies::sanitize_request(headers, key, *id),
+            Origin::Opaque { page } => {
                 headers.remove("cookie");
                 // Servers refuse other origins because the browser adds its cookies to their
                 // requests. Here there are none, and whoever has the URL may do anything already.
-                if is_from_page {
+                if page.is_some() {
                     headers.remove("origin");
                     headers.remove("sec-fetch-site");
                 }
@@ -142,8 +178,8 @@ impl Site {
     /// For the answer that accepts a WebSocket, which no browser shows.
     pub fn sanitize_upgrade(&self, headers: &mut Headers) {
         HOST_WIDE.into_iter().for_each(|name| headers.remove(name));
-        match self.origin {
-            Origin::Own => cookies::sanitize_answer(headers, &self.url, &self.key, self.id),
+        match &self.origin {
+            Origin::Own(key, id) => cookies::sanitize_answer(headers, &self.url, key, *id),
             Origin::Opaque { .. } => {
                 headers.remove("set-cookie");
                 // A browser repeats a password to whoever at that origin names the same realm.
@@ -157,20 +193,20 @@ impl Site {
     /// For any other final answer.
     pub fn sanitize_answer(&self, Response { headers, .. }: &mut Response) {
         self.sanitize_upgrade(headers);
-        location::rewrite(headers, &self.url, &self.key, self.id);
-        match self.origin {
-            Origin::Own => {
+        location::rewrite(headers, &self.url, &self.root);
+        match &self.origin {
+            Origin::Own(..) => {
                 // With `no-referrer`, its forms would be posted with `Origin: null`.
                 headers.set("Referrer-Policy", "same-origin");
                 // Otherwise two pages could merge their origins by setting `document.domain`.
                 headers.set("Origin-Agent-Cluster", "?1");
             }
-            Origin::Opaque { is_from_page } => {
+            Origin::Opaque { page } => {
                 headers.set("Referrer-Policy", "no-referrer");
                 headers.add("Content-Security-Policy", SANDBOX);
                 headers.add("Vary", "Origin");
-                if is_from_page {
-                    headers.set("Access-Control-Allow-Origin", "null");
+                if let Some(page) = page {
+                    headers.set("Access-Control-Allow-Origin", page.clone());
                     headers.set("Access-Control-Allow-Credentials", "true");
                     headers.set("Access-Control-Expose-Headers", "*");
                 }

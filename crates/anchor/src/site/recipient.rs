@@ -37,6 +37,11 @@ impl Recipient {
             headers.add("Access-Control-Allow-Origin", origin.clone());
             headers.add("Access-Control-Allow-Credentials", "true");
         }
+        match status.as_u16() {
+            401 => headers.add("WWW-Authenticate", "Bearer"),
+            429 => headers.add("Retry-After", "1"),
+            _ => {}
+        }
         headers.add("Cache-Control", "no-store");
         headers.add("Connection", "close");
         let (status, body) = if self.is_event_source && status.is_server_error() {

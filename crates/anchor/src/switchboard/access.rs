@@ -16,6 +16,11 @@ impl Switchboard {
         }
     }
 
+    /// How often the program's URL is known to have been rotated.
+    pub fn url_generation(&self, id: ProgramId) -> u32 {
+        self.programs.get(&id).map_or(0, |program| program.url_generation)
+    }
+
     /// The program that has the stream, and its access.
     pub fn access(&self, slot: Slot) -> (ProgramId, EncryptedAccess) {
         let id = self.streams[slot.0].program;

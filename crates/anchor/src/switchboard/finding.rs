@@ -91,6 +91,16 @@ impl Switchboard {
         self.programs.get(&id).is_some_and(|program| program.link().is_some())
     }
 
+    /// The same, and that executor has lately shown that it is no zombie.
+    pub fn is_served(&self, id: ProgramId) -> bool {
+        self.programs.get(&id).and_then(Program::link).is_some_and(|it| self.links.is_trusted(it))
+    }
+
+    /// Asks every executor which program has this name.
+    pub fn seek_name(&mut self, name: &str) {
+        self.links.notify_all(&FromAnchor::SeekName(name.to_owned()));
+    }
+
     pub(super) fn handle_fate(&mut self, id: ProgramId, fate: Fate) {
         match fate {
             Fate::Live => {}

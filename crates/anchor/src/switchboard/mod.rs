@@ -264,6 +264,8 @@ impl Switchboard {
             ToAnchor::Ping { echo, has_leader, pace } => {
                 self.links.handle_ping(link, echo, has_leader, pace)
             }
+            // The link gives it to the directory.
+            ToAnchor::Named(..) => {}
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None

@@ -208,7 +208,10 @@ impl Executor {
     pub async fn next(&mut self) -> FromAnchor {
         loop {
             match self.link.as_mut().unwrap().from_anchor.recv().await.expect("the link closed") {
-                FromAnchor::Pong(_) | FromAnchor::Seek(_) | FromAnchor::Inquire(_) => {}
+                FromAnchor::Pong(_)
+                | FromAnchor::Seek(_)
+                | FromAnchor::SeekName(_)
+                | FromAnchor::Inquire(_) => {}
                 FromAnchor::Frame(program, ..) | FromAnchor::Gathered(program, ..)
                     if program != self.program => {}
                 FromAnchor::Gathered(program, serial, frame) => {

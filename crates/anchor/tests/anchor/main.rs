@@ -4,6 +4,7 @@ mod alpn;
 mod effects;
 mod executor;
 mod lifecycle;
+mod logins;
 mod outgoing_websockets;
 mod raw;
 mod refusals;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_anchor::{Anchor, Config, Error, Membership, OutsideTcp, Trust};
+use driftwood_anchor::{Anchor, Config, Error, Membership, Options, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, handshake};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, Greeting, Secret, Up,
@@ -104,7 +104,9 @@ impl Rig {
         let mut control = network.listen(&listen).await.unwrap();
         let (boot, advertise, cluster) = (ANCHOR, None, network.clone());
         let config = Config { boot, listen, link_listen, advertise, cluster, outside, trust };
-        let anchor = Anchor::bind(config).await.unwrap();
+        let jwks_hosts = vec!["127.0.0.1".parse().unwrap()];
+        let anchor =
+            Anchor::bind_with(config, Options { jwks_hosts, ..Options::default() }).await.unwrap();
         anchor.spread_over(threads.try_into().unwrap()).unwrap();
         let address = anchor.url().strip_prefix("ws://").unwrap().to_owned();
         let link_address = anchor.link_address().to_owned();

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use driftwood_net::SharedKey;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
+use driftwood_protocol::naming::escape;
+use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
 use futures::TryStreamExt;
@@ -21,7 +23,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
 use super::{END_HEADER, ENDED_HEADER, OFFSET_HEADER, Upload};
-use crate::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{
@@ -29,6 +30,7 @@ use crate::view::{
     ProgramView, SecretView,
 };
 use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
+use crate::{check_name, check_program_name};
 
 /// How long to retry when no controller listens, when none leads, and when a command is pending.
 const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
@@ -265,6 +267,11 @@ impl Client {
         self.act_on(name, "/rotate-url", Bytes::new()).await
     }
 
+    /// A ticket for a program, or for the one that a first request will create.
+    pub async fn ticket(&self, name: &str, asked: &TicketRequest) -> Result<IssuedTicket, Refusal> {
+        parse(&self.call(Method::POST, &program_path(name, "/tickets")?, to_json(asked)).await?)
+    }
+
     /// Removes a program that has ended.
     pub async fn remove(&self, program: impl Into<Target<'_>>) -> Result<(), Refusal> {
         let path = self.path_to(program.into(), "").await?;
@@ -356,9 +363,9 @@ impl Client {
 
     /// Deletes one program's secret.
     pub async fn remove_secret_of(&self, program: &str, name: &str) -> Result<(), Refusal> {
-        check_name("a secret", name).and(check_name("a program", program))?;
+        check_name("a secret", name).and(check_program_name(program))?;
         let id = self.resolve(program.into()).await?;
-        let path = format!("/v1/secrets/{name}?program={program}&id={id}");
+        let path = format!("/v1/secrets/{name}?program={}&id={id}", escape(program));
         self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
     }
 
@@ -518,7 +525,7 @@ impl Client {
 }
 
 fn program_path(name: &str, rest: &str) -> Result<String, Refusal> {
-    check_name("a program", name).map(|()| format!("/v1/programs/{name}{rest}"))
+    check_program_name(name).map(|()| format!("/v1/programs/{}{rest}", escape(name)))
 }
 
 fn parse<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T, Refusal> {

@@ -9,9 +9,10 @@
 //!   GET    /v1/temporary-token             opens this controller alone, until it ends
 //!   POST   /v1/apps                        an Upload
 //!   POST   /v1/programs                    Start
-//!   GET    /v1/programs/NAME               DELETE removes it
+//!   GET    /v1/programs/NAME               DELETE removes it; APP/NAME is escaped, as APP%2FNAME
 //!   POST   /v1/programs/NAME/migrate       Migrate; also /stop, and /retry with Retry
 //!   POST   /v1/programs/NAME/upgrade       Upgrade; also /fork with Fork, and /release with Release
+//!   POST   /v1/programs/NAME/tickets       TicketRequest
 //!   GET    /v1/programs/NAME/logs?from=N   bytes, placed by the headers named below
 //!   GET    /v1/programs/NAME/streams       its connections and effects
 //!   GET    /v1/programs/NAME/past          names /v1/objects/KEY and /v1/journal/LOG?from=N&to=N
@@ -113,6 +114,7 @@ pub fn router(
         .route("/v1/programs/{name}/stop", post(routes::stop))
         .route("/v1/programs/{name}/retry", post(routes::retry))
         .route("/v1/programs/{name}/rotate-url", post(routes::rotate_url))
+        .route("/v1/programs/{name}/tickets", post(routes::ticket))
         .route("/v1/programs/{name}/logs", get(logs::logs))
         .route("/v1/programs/{name}/streams", get(routes::streams))
         .route("/v1/programs/{name}/past", get(replay::past))

@@ -1,10 +1,13 @@
 //! From HTTP to [`Handle`](crate::Handle) and back.
 
+use std::time::SystemTime;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
+use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use http::StatusCode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -179,6 +182,20 @@ pub async fn rotate_url(
     Query(which): Query<Which>,
 ) -> Reply<ProgramView> {
     api.carry_out_on(&name, which, Command::RotateUrl(name.clone())).await
+}
+
+pub async fn ticket(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    body: Bytes,
+) -> Reply<IssuedTicket> {
+    let terms = parse::<TicketRequest>(&body)?.terms(SystemTime::now());
+    let terms = terms.map_err(|problem| RefusalKind::Invalid.because(problem))?;
+    match api.handle.command(which.only(Command::Ticket(name, terms))).await? {
+        Answer::Ticket(ticket) => Ok(Json(ticket)),
+        _ => Err(RefusalKind::Unavailable.because("the leader answered another question")),
+    }
 }
 
 pub async fn retry(

@@ -176,7 +176,11 @@ impl Cluster {
     }
 
     pub(super) fn permit(&self, id: ProgramId, record: &ProgramRecord) -> Permit {
-        Permit { access: self.encrypted_access(id), hold: record.hold.clone() }
+        Permit {
+            access: self.encrypted_access(id),
+            hold: record.hold.clone(),
+            tenure: record.tenure(id),
+        }
     }
 
     /// Tells the program's owner what has been saved.

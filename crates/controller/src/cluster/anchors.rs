@@ -28,6 +28,11 @@ impl Cluster {
             }
             AnchorReport::Witness(programs) => self.handle_witness(boot, programs),
             AnchorReport::Child(request) => self.handle_child_request(session, request),
+            AnchorReport::LookUp(number, lookup) => self.handle_lookup(session, number, lookup),
+            AnchorReport::Ticket(number, program, terms) => {
+                let order = AnchorOrder::Ticket(number, self.make_own_ticket(program, terms));
+                self.outputs.push_back(Output::AnchorOrder(session, order));
+            }
         }
     }
 
@@ -58,6 +63,7 @@ impl Cluster {
             executors: executors.map(|(&boot, _)| boot).collect(),
             drain_within_ms: deadline_ms.map(|at_ms| at_ms.saturating_sub(self.now_ms())),
             reserved: self.settings.record().ports.iter().cloned().collect(),
+            logins: self.logins(),
         }
     }
 

@@ -118,7 +118,11 @@ impl Cluster {
         let deployed =
             self.apps.deployed().get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
         let app = deployed.unwrap_or(&child.app).clone();
-        let mut name = format!("{}.{}", self.surviving(parent)?.spec.name, child.name);
+        // A child must not get a name in its parent's app's namespace, where users' JWTs would open it.
+        let mut name = match &self.surviving(parent)?.spec {
+            it if it.name.contains('/') => format!("{:.20}-{parent}.{}", it.app, child.name),
+            it => format!("{}.{}", it.name, child.name),
+        };
         if self.fleet.names().contains_key(&name) {
             name = format!("{name:.79}-{}", self.fleet.next_id());
         }

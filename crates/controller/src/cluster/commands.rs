@@ -11,13 +11,14 @@ use std::time::Duration;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
+use driftwood_protocol::ticket::{IssuedTicket, Terms};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
 use super::fleet::Program;
 use super::goals::Goal;
 use super::keys::CensusList;
 use super::{Census, Cluster, Expected, Output, RequestId, millis};
-use crate::manifest::{check_env, check_env_fits, check_name};
+use crate::manifest::{check_env, check_env_fits, check_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
@@ -29,6 +30,7 @@ const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
 
 /// A request to change the cluster. Programs and nodes are named as people name them.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "commands travel in a box")]
 pub enum Command {
     /// Keep this module in the store for a while, though no app uses it yet.
     Reserve(ModuleHash),
@@ -74,6 +76,8 @@ pub enum Command {
     RemoveProgramSecret(String, String),
     /// Give a program a new URL, and close the connections that were made with any other.
     RotateUrl(String),
+    /// Make a ticket for a program, or for the one that a first request will create.
+    Ticket(String, Terms),
     /// Read the program's stdout and stderr from an offset on.
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
@@ -96,6 +100,7 @@ impl Command {
             | Self::SetProgramSecret(name, ..)
             | Self::RemoveProgramSecret(name, _)
             | Self::RotateUrl(name)
+            | Self::Ticket(name, _)
             | Self::ReadConsole(name, _)
             | Self::ListStreams(name) => Some(name),
             _ => None,
@@ -114,6 +119,8 @@ pub enum Answer {
     ConsoleStored(ProgramId, String),
     /// A program's connections and effects.
     Streams(Vec<StreamView>),
+    /// A ticket.
+    Ticket(IssuedTicket),
 }
 
 impl Cluster {
@@ -192,6 +199,7 @@ impl Cluster {
                 self.remove_program_secret(&program, &name)
             }
             Command::RotateUrl(name) => self.rotate_url(&name),
+            Command::Ticket(name, terms) => self.make_ticket(name, terms),
             Command::ReadConsole(name, from) => {
                 let order = |program| Order::ReadConsole { request: request.0, program, from };
                 let id = self.ask_owner(&name, order)?;
@@ -240,8 +248,15 @@ impl Cluster {
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
         if self.apps.deployed().get(&name) != Some(&app) {
             self.use_module(&module);
+            let (logins, lifetimes) = (self.logins(), self.idle_lifetimes_ms());
             if let Some(old) = self.apps.deploy(app) {
                 self.release_module(&old.module);
+            }
+            if logins != self.logins() {
+                self.send_anchor_settings();
+            }
+            if lifetimes != self.idle_lifetimes_ms() {
+                self.send_cluster_info();
             }
             self.unsaved.urgently(Key::App(name.clone()));
             self.record_event(name.clone(), format!("was deployed as module {:.12}", module.0));
@@ -254,6 +269,7 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&start.name, start.request.as_ref())? {
             return Ok(id);
         }
+        check_namespace(&start.name, &start.app)?;
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
         check_env_fits(&start.env)?;
         let spec = self.apps.specify(&start)?;
@@ -269,7 +285,7 @@ impl Cluster {
         name: &str,
         request: Option<&String>,
     ) -> Result<Option<ProgramId>, Refusal> {
-        check_name("a program", name)?;
+        check_program_name(name)?;
         if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
             return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
         }
@@ -285,7 +301,8 @@ impl Cluster {
     pub(super) fn launch(&mut self, spec: Spec, record: ProgramRecord, owner: Boot) -> ProgramId {
         let id = spec.id;
         self.unsaved.urgently(Key::NextId);
-        let record = ProgramRecord { started_at_ms: self.now_ms(), ..record };
+        let reserved = self.door.reservations.tenure(&spec.name);
+        let record = ProgramRecord { started_at_ms: self.now_ms(), reserved, ..record };
         self.add_program(Program::new(spec, record));
         self.begin_incarnation(id, owner);
         id
@@ -317,10 +334,17 @@ impl Cluster {
         if !program.has_ended() && !program.removed {
             return Err(Pending.because(format!("`{name}` is still ending")));
         }
+        self.delete_program(id);
+        Ok(id)
+    }
+
+    /// It must have ended, and have no owner.
+    pub(super) fn delete_program(&mut self, id: ProgramId) {
+        let Some(program) = self.fleet.program(id) else { return };
+        self.door.reservations.handle_removal(&program.spec.name, &mut self.unsaved);
         self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
         self.review_standbys(id);
         self.unsaved.urgently(Key::Program(id));
-        Ok(id)
     }
 
     fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
@@ -488,5 +512,14 @@ impl Cluster {
             self.order(owner, question(id));
         }
         Ok(id)
+    }
+}
+
+/// An app's JWTs open whatever has a name of the form `APP/NAME`, so only its own programs may.
+pub(super) fn check_namespace(name: &str, app: &str) -> Result<(), Refusal> {
+    match name.split_once('/') {
+        Some((other, _)) if other != app => Err(Invalid
+            .because(format!("a program of `{app}` cannot have a name that begins `{other}/`"))),
+        _ => Ok(()),
     }
 }

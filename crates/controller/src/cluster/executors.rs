@@ -102,6 +102,7 @@ impl Cluster {
             {
                 self.split_span(incarnation.program, boot, at);
             }
+            Report::Unused(incarnation, disuse) => self.handle_disuse(boot, incarnation, disuse),
             Report::Storable(incarnation) => self.handle_storable(boot, incarnation),
             Report::ConsoleSaved(id) => self.handle_console_saved(id),
             Report::WroteNothing(incarnation) if self.fleet.is_current(boot, incarnation) => {
@@ -156,13 +157,15 @@ impl Cluster {
                 self.handle_reading(RequestId(request), Answer::Streams(streams));
             }
             Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
-            Report::Leaving => {
-                if let Some(executor) = self.fleet.executor_mut(boot) {
-                    executor.departure = Departure::Leaving;
-                }
-                self.record_event(self.name_of(boot), "is shutting down");
-            }
+            Report::Leaving => self.handle_leaving(boot),
         }
+    }
+
+    fn handle_leaving(&mut self, boot: Boot) {
+        if let Some(executor) = self.fleet.executor_mut(boot) {
+            executor.departure = Departure::Leaving;
+        }
+        self.record_event(self.name_of(boot), "is shutting down");
     }
 
     /// Tells a newly connected executor what it needs in order to take orders.
@@ -220,6 +223,7 @@ impl Cluster {
 
     fn cluster_info(&self) -> ClusterInfo {
         ClusterInfo {
+            idle_ms: self.idle_lifetimes_ms(),
             anchors: self.anchor_contacts(),
             code_key: self.leader.vault.code_key().clone(),
             keys: self.keys.saved().cloned(),

@@ -109,6 +109,7 @@ impl Follower {
             Record::Settings(settings) => self.settings = settings.unwrap_or_default(),
             Record::Boot(boot, record) => self.replace_boot(boot, record),
             Record::App(name, app) => self.cluster.apps.handle_stored(&name, app),
+            Record::Reservation(name, it) => self.cluster.door.reservations.set(name, it),
             Record::Access(id, access) => {
                 self.cluster.accesses.handle_stored(id, access);
                 self.unchecked.insert(id);

@@ -19,6 +19,7 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, ProgramId};
 use rand::Rng;
 
 use super::Cluster;
+use super::commands::check_namespace;
 use super::fleet::{Fleet, Program};
 use super::goals::Goal;
 use super::policies::recovery;
@@ -83,6 +84,7 @@ impl Cluster {
         }
         let question = self.leader.rng.random();
         let program = self.named_program(name)?;
+        check_namespace(&fork.name, &program.spec.app)?;
         let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
         let (parent, history) = (program.incarnation(), &program.record.history);
         if let Some(long_sleep) = program.long_sleep() {

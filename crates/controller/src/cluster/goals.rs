@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
 
 use super::fleet::Program;
 use super::forks::PendingFork;
 use super::policies::{evacuation, requests};
 use super::{Answer, Cluster, Output, RequestId};
-use crate::records::Key;
+use crate::records::{Key, NameDigest};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
 
@@ -38,6 +39,7 @@ pub enum Goal {
     Moved { id: ProgramId, from_epoch: Epoch, to: Option<String> },
     Upgraded { id: ProgramId, wait_ms: u64 },
     Fork(Box<PendingFork>),
+    Ticket(Box<Ticket>),
     Ended(ProgramId),
     Gone(ProgramId),
     Drained(String),
@@ -142,6 +144,7 @@ impl Cluster {
             }
             &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
+            Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Ended(id) => self.check_ended(id)?,
             Goal::Gone(id) => require(!self.fleet.contains(*id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,
@@ -167,7 +170,10 @@ impl Cluster {
         }
         let is_confirmed = waiter.confirmation.is_none_or(|it| self.unsaved.has_committed(it));
         require(is_confirmed, || "the metadata store has not confirmed it")?;
-        Ok(Answer::Done)
+        Ok(match &waiter.goal {
+            Goal::Ticket(ticket) => Answer::Ticket(self.url_builder().issue(ticket)),
+            _ => Answer::Done,
+        })
     }
 
     pub(super) fn surviving(&self, id: ProgramId) -> Result<&Program, Refusal> {

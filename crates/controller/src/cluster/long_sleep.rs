@@ -62,13 +62,17 @@ impl Cluster {
         if !self.fleet.program(id).is_some_and(|it| is_whole(it) && it.is_left_alone()) {
             return self.handle_released(owner, id, at);
         }
+        let idle_ms = self.fleet.program(id).map_or(0, |it| it.disuse.idle_ms);
         self.end_incarnation(id, Position(0)..at, Ending::PutAway);
         if self.policies.wakes.was_asked_for(id) {
             return self.reassign(id, None);
         }
         self.settings.save_clock(self.now, &mut self.unsaved);
         let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now);
-        self.fleet.change(id, |program| program.begin_long_sleep(long_sleep));
+        self.fleet.change(id, |program| {
+            program.begin_long_sleep(long_sleep);
+            program.note_idle_since(long_sleep.since_ms.saturating_sub(idle_ms));
+        });
         self.review_standbys(id);
     }
 }

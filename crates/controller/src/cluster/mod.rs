@@ -21,6 +21,7 @@ mod child_requests;
 mod children;
 mod commands;
 mod controllers;
+mod door;
 mod events;
 mod executors;
 mod failed_deletions;
@@ -273,6 +274,7 @@ pub struct Cluster {
     accesses: accesses::Accesses,
     families: families::Families,
     forks: forks::Forks,
+    door: door::Door,
 
     housekeeping: Housekeeping,
     audit: Audit,
@@ -307,6 +309,7 @@ impl Cluster {
             controllers: Controllers::default(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
+            door: door::Door::default(),
             waiters: BTreeMap::new(),
             progressed: false,
             policies: Policies::new(now),
@@ -372,6 +375,7 @@ impl Cluster {
         self.restate_some();
         self.askers.handle_tick(self.now);
         self.remove_dismissed();
+        self.tick_door();
         self.run_policies();
         self.keep_house(Housekeeping::handle_tick);
         if self.knows_node_states() {

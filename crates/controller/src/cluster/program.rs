@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use driftwood_protocol::clip::Clip;
-use driftwood_protocol::control::{Assignment, Order, Outcome, Status};
+use driftwood_protocol::control::{Assignment, Order, Outcome, Status, millis};
 use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
 use super::Cluster;
@@ -106,6 +106,9 @@ impl Cluster {
             crate::metrics::FAILURES.with_label_values(&[&spec.app]).inc();
         } else {
             self.release_module(&spec.module);
+            self.settings.save_clock(self.now, &mut self.unsaved);
+            let clock_ms = millis(self.settings.clock(self.now));
+            self.fleet.change(id, |it| it.record.unused_since_ms = Some(clock_ms));
         }
         self.review_standbys(id);
         self.record_event(spec.name.clone(), text);

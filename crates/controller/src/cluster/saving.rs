@@ -93,6 +93,9 @@ impl Cluster {
                 let record = self.apps.deployed().get(name).cloned().map(AppRecord::from);
                 (record.map(|it| self.leader.encrypt(&it)), Copy::Unneeded)
             }
+            &Key::Reservation(name) => {
+                (self.door.reservations.get(name).map(|it| encode(format, it)), Copy::Unneeded)
+            }
             &Key::Boot(boot) => {
                 let record = self.membership.boots().get(&boot);
                 (record.map(|it| encode(format, it)), Copy::Boot(boot, record.cloned()))
@@ -145,6 +148,7 @@ impl Cluster {
             self.send_anchor_settings();
         }
         self.announce_ends(ended);
+        self.advance_lookups();
     }
 
     /// Returns whether the boot has begun or ended.
@@ -189,7 +193,13 @@ impl Cluster {
 
     /// Tells everybody concerned how `new` differs from what was saved before. Returns `id` if it has just ended.
     fn program_saved(&mut self, id: ProgramId, new: ProgramRecord) -> Option<ProgramId> {
-        let old = self.fleet.change(id, |it| it.saved.replace(new.clone()))?.unwrap_or_default();
+        let old = self.fleet.change(id, |it| it.saved.replace(new.clone()))?;
+        if old.is_none() && new.reserved.is_some() {
+            self.door
+                .reservations
+                .handle_use(&self.fleet.program(id)?.spec.name, &mut self.unsaved);
+        }
+        let old = old.unwrap_or_default();
         let incarnation = new.incarnation(id);
         let is_same_incarnation = (old.epoch, old.owner()) == (new.epoch, new.owner());
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Role, UrlId, UrlKey};
+use driftwood_protocol::naming::{SHARED_LABEL, path_of};
 use driftwood_protocol::stream::Summary;
+use driftwood_protocol::ticket::{IssuedTicket, Ticket};
 use driftwood_protocol::{Boot, FormatLevel, FormatRange};
 
 use super::Cluster;
@@ -38,6 +40,21 @@ impl UrlBuilder {
         let id = UrlId { program: program.id, generation: program.url_generation };
         let urls = self.key.urls(self.anchors.values(), id);
         program.urls = self.anchors.keys().cloned().zip(urls).collect();
+    }
+
+    pub fn issue(&self, ticket: &Ticket) -> IssuedTicket {
+        let (path, text) = (path_of(&ticket.name), ticket.sign(&self.key));
+        let url =
+            |base: &str| format!("{}{path}/?ticket={text}", base.replacen('*', SHARED_LABEL, 1));
+        // Spreads webhooks over the anchors.
+        let chosen = usize::try_from(ticket.tenure.0).unwrap_or(0) % self.anchors.len().max(1);
+        IssuedTicket {
+            name: ticket.name.clone(),
+            expires_at_ms: ticket.terms.expires_at_ms,
+            url: self.anchors.values().nth(chosen).map(|base| url(base).replacen("ws", "http", 1)),
+            urls: self.anchors.iter().map(|(name, base)| (name.clone(), url(base))).collect(),
+            ticket: text,
+        }
     }
 }
 

@@ -42,7 +42,10 @@ impl Inbox {
                 _ = self.lists.try_send(list);
             }
             Incoming::Input(
-                list @ Input::AnchorReport(_, AnchorReport::Inquire(_) | AnchorReport::Witness(_)),
+                list @ Input::AnchorReport(
+                    _,
+                    AnchorReport::Inquire(_) | AnchorReport::Witness(_) | AnchorReport::LookUp(..),
+                ),
             ) => _ = self.lists.send(list).await,
             message => _ = self.messages.send(message).await,
         }

@@ -1,5 +1,6 @@
 //! `driftwood.toml`: what an app is made of and what it may do.
 
+mod door;
 mod mistakes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,9 +8,11 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use driftwood_protocol::egress::RequestPattern;
-use driftwood_protocol::{EgressRule, JournalMode, Spec, Target};
+use driftwood_protocol::naming;
+use driftwood_protocol::{EgressRule, JournalMode, Target};
 use serde::{Deserialize, Deserializer, de};
 
+pub use self::door::{Create, Ingress, Lifetime};
 use self::mistakes::{check_as_written, check_names_no_secret};
 use crate::view::{Refusal, RefusalKind};
 
@@ -20,7 +23,6 @@ const MEMORY_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=4 << 30;
 /// Nobody who reads text notices this.
 const MAX_DELAY_MS_DEFAULT: u64 = 15;
 const MAX_DELAY_MS_MAX: u64 = 1000;
-const RESUME_MS_MAX: u64 = 3_600_000;
 
 /// An app's description.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -53,21 +55,9 @@ pub struct Manifest {
     /// How users reach it.
     #[serde(default)]
     pub ingress: Ingress,
-}
-
-/// The `[ingress]` table.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Ingress {
-    /// How long the connection of a user who can resume waits for that user.
-    #[serde(rename = "resume", deserialize_with = "resume")]
-    pub resume_ms: u64,
-}
-
-impl Default for Ingress {
-    fn default() -> Self {
-        Self { resume_ms: Spec::default_resume_ms() }
-    }
+    /// When its programs are removed.
+    #[serde(default)]
+    pub lifetime: Lifetime,
 }
 
 impl FromStr for Manifest {
@@ -86,6 +76,7 @@ impl FromStr for Manifest {
         for (index, rule) in manifest.egress.iter().enumerate() {
             check_rule(rule, &manifest.egress[..index])?;
         }
+        manifest.ingress.check()?;
         check_as_written(text)?;
         Ok(manifest)
     }
@@ -205,6 +196,18 @@ pub fn check_name(of: &str, name: &str) -> Result<(), Refusal> {
     )))
 }
 
+/// A program's name is a plain one, or `APP/NAME`.
+pub fn check_program_name(name: &str) -> Result<(), Refusal> {
+    match name.split_once('/') {
+        None => check_name("a program", name),
+        Some((app, name)) if naming::is_name_in_app(name) => check_name("an app", app),
+        Some(_) => Err(invalid(format!(
+            "the NAME in APP/NAME must have 1 to {} bytes, and no control character",
+            naming::NAME_BYTES_MAX
+        ))),
+    }
+}
+
 /// Refuses variables that a program would not get as their author means them.
 pub fn check_env(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
     check_env_fits(env)?;
@@ -255,11 +258,6 @@ fn max_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
         .ok_or_else(|| de::Error::custom("max_delay must be a time from \"0ms\" to \"1s\""))
 }
 
-fn resume<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    millis_up_to(RESUME_MS_MAX, &String::deserialize(deserializer)?)
-        .ok_or_else(|| de::Error::custom("resume must be a time from \"0s\" to \"1h\""))
-}
-
 fn millis_up_to(most: u64, text: &str) -> Option<u64> {
     let time = humantime::parse_duration(text).ok()?;
     u64::try_from(time.as_millis()).ok().filter(|ms| *ms <= most)
@@ -302,6 +300,13 @@ mod tests {
             ("memory = 'lots'", "lots"),
             ("max_delay = '2s'", "to \"1s\""),
             ("[ingress]\nresume = '2h'", "to \"1h\""),
+            ("ingress.create = 'always'", "`never` or `on-first-request`"),
+            ("ingress.auth = { jwks = 'https://a/k' }", "missing field"),
+            (
+                "ingress.auth = { jwks = 'a/k', issuer = 'i', audience = 'a', name_claim = 'n' }",
+                "cannot be fetched",
+            ),
+            ("lifetime.idle = '0s'", "leave it out"),
             ("max_delay = '15'", "must be a time"),
             ("journal = 'loose'", "`pipelined` or `strict`"),
             ("[env]\n'A=B' = 'c'", "A=B"),

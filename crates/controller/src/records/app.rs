@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::{EgressRule, JournalMode, ModuleHash};
 use serde::{Deserialize, Serialize};
 
 use crate::Manifest;
-use crate::manifest::Ingress;
+use crate::manifest::{Create, Ingress, Lifetime};
 
 /// What new programs are started from.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +36,34 @@ pub struct AppRecord {
     resume_ms: u64,
     env: BTreeMap<String, String>,
     egress: Vec<EgressRule>,
+    /// Level 1 has none.
+    door: Option<DoorRecord>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct DoorRecord {
+    creates_on_request: bool,
+    creates_per_minute: u32,
+    auth: Option<JwtAuth>,
+    tickets: bool,
+    idle_ms: Option<u64>,
+    ended_ms: Option<u64>,
+}
+
+impl DoorRecord {
+    fn new(ingress: Ingress, Lifetime { idle_ms, ended_ms }: Lifetime) -> Self {
+        let Ingress { resume_ms: _, create, creates_per_minute, auth, tickets } = ingress;
+        let creates_on_request = create == Create::OnFirstRequest;
+        Self { creates_on_request, creates_per_minute, auth, tickets, idle_ms, ended_ms }
+    }
+
+    fn into_tables(self) -> (Ingress, Lifetime) {
+        let Self { creates_on_request, creates_per_minute, auth, tickets, idle_ms, ended_ms } =
+            self;
+        let create = if creates_on_request { Create::OnFirstRequest } else { Create::Never };
+        let ingress = Ingress { create, creates_per_minute, auth, tickets, ..Ingress::default() };
+        (ingress, Lifetime { idle_ms, ended_ms })
+    }
 }
 
 impl From<App> for AppRecord {
@@ -49,7 +78,8 @@ impl From<App> for AppRecord {
             max_delay_ms,
             env,
             egress,
-            ingress: Ingress { resume_ms },
+            ingress,
+            lifetime,
         } = manifest;
         Self {
             name,
@@ -62,7 +92,8 @@ impl From<App> for AppRecord {
             max_delay_ms,
             env,
             egress,
-            resume_ms,
+            resume_ms: ingress.resume_ms,
+            door: Some(DoorRecord::new(ingress, lifetime)),
         }
     }
 }
@@ -81,7 +112,9 @@ impl From<AppRecord> for App {
             env,
             egress,
             resume_ms,
+            door,
         } = record;
+        let (ingress, lifetime) = door.map(DoorRecord::into_tables).unwrap_or_default();
         let manifest = Manifest {
             name,
             module: module_path,
@@ -92,7 +125,8 @@ impl From<AppRecord> for App {
             max_delay_ms,
             env,
             egress,
-            ingress: Ingress { resume_ms },
+            ingress: Ingress { resume_ms, ..ingress },
+            lifetime,
         };
         Self { manifest, module }
     }

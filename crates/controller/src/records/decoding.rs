@@ -5,7 +5,8 @@ use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, AppRecord, BootRecord, Key, ProgramRecord, Secrets, Settings, decode, decrypt, split_level,
+    App, AppRecord, BootRecord, Key, NameDigest, ProgramRecord, Reservation, Secrets, Settings,
+    decode, decrypt, split_level,
 };
 use crate::Vault;
 
@@ -25,6 +26,7 @@ pub enum Record {
     Settings(Option<Settings>),
     Boot(Boot, Option<BootRecord>),
     App(String, Option<App>),
+    Reservation(NameDigest, Option<Reservation>),
     Access(ProgramId, Option<Access>),
     Program(ProgramId, Option<Box<(Spec, ProgramRecord)>>),
     Damage(Subject, Option<Vec<Object>>),
@@ -42,6 +44,7 @@ impl Stored<'_> {
             Key::Settings => Record::Settings(value.map(decode).transpose()?),
             Key::Boot(boot) => Record::Boot(boot, value.map(decode).transpose()?),
             Key::App(name) => Record::App(name, value.map(|it| app(it, vault)).transpose()?),
+            Key::Reservation(name) => Record::Reservation(name, value.map(decode).transpose()?),
             Key::Access(id) => Record::Access(id, value.map(|it| decrypt(it, vault)).transpose()?),
             Key::Program(id) => Record::Program(
                 id,

@@ -33,6 +33,11 @@ impl LongSleep {
         Some(Duration::from_millis(self.since_ms) + Duration::from_nanos(left_ns))
     }
 
+    /// Whether it has anything to do without a peer.
+    pub fn wakes_by_itself(&self) -> bool {
+        self.resting.timer_ns.is_some() || self.resting.alarm_ms.is_some()
+    }
+
     /// How far the program's own time has come.
     pub fn uptime_ns(&self, clock: Duration) -> u64 {
         let slept = clock.saturating_sub(Duration::from_millis(self.since_ms));

@@ -8,6 +8,7 @@
 //!   cluster/settings    Settings
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           AppRecord, encrypted
+//!   reserved/DIGEST     Reservation
 //!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
 //!   damage/SUBJECT      the Objects of a program or module that the checkpoint store lacks a good copy of
@@ -24,6 +25,7 @@ mod compression;
 mod decoding;
 mod family;
 mod long_sleep;
+mod reservation;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{BoundSecret, Hello, Incarnation, Outcome, UrlKey};
+use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{
     Boot, Epoch, FormatRange, History, ModuleHash, ProgramId, Term, Watermarks,
@@ -43,14 +46,15 @@ pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::LongSleep;
+pub use self::reservation::{NameDigest, Reservation};
 pub use self::value::{
     decode, decrypt, encode, encode_compactly, encrypt, encrypt_compactly, split_level, to_json,
 };
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 7] =
-    ["cluster", "boots", "apps", "specs", "programs", "access", "damage"];
+pub const DIRECTORIES: [&str; 8] =
+    ["cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage"];
 pub const LEASE_KEY: &str = "cluster/leader";
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
@@ -62,6 +66,8 @@ pub enum Key {
     Settings,
     Boot(Boot),
     App(String),
+    /// Before the program, so that a reservation never outlasts the program that has used it.
+    Reservation(NameDigest),
     /// Before the program, which would have the cluster's secrets without it.
     Access(ProgramId),
     Program(ProgramId),
@@ -77,6 +83,7 @@ impl Key {
             Self::Settings => "cluster/settings".into(),
             Self::Boot(boot) => format!("boots/{boot}"),
             Self::App(name) => format!("apps/{name}"),
+            Self::Reservation(name) => format!("reserved/{:032x}", name.0),
             Self::Program(id) => format!("programs/{id}"),
             Self::Access(id) => format!("access/{id}"),
             Self::Damage(Subject::Program(id)) => format!("damage/program-{id}"),
@@ -94,6 +101,9 @@ impl Key {
             ("cluster", "settings") => Self::Settings,
             ("boots", boot) => Self::Boot(Boot(u64::from_str_radix(boot, 16).ok()?)),
             ("apps", name) => Self::App(name.to_owned()),
+            ("reserved", name) => {
+                Self::Reservation(NameDigest(u128::from_str_radix(name, 16).ok()?))
+            }
             ("programs" | "specs", program) => Self::Program(id(program)?),
             ("access", program) => Self::Access(id(program)?),
             ("damage", subject) => Self::Damage(match subject.split_once('-')? {
@@ -232,6 +242,13 @@ pub struct ProgramRecord {
     /// Set while it is a long sleeper, whose history is one checkpoint and nothing else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub long_sleep: Option<LongSleep>,
+    /// That of the [`Reservation`] which it has used, if its name had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserved: Option<Tenure>,
+    /// By the cluster's clock: when it ended well, or since when it is known to have had no peer or timer.
+    /// It says nothing of the present incarnation, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unused_since_ms: Option<u64>,
 }
 
 impl ProgramRecord {
@@ -242,6 +259,10 @@ impl ProgramRecord {
     /// The owner, if there is one, and then the standbys.
     pub fn holders(&self) -> impl Iterator<Item = Boot> {
         self.owner().into_iter().chain(self.standbys.iter().copied())
+    }
+
+    pub fn tenure(&self, program: ProgramId) -> Tenure {
+        self.reserved.unwrap_or(Tenure(program.0))
     }
 
     pub fn incarnation(&self, program: ProgramId) -> Incarnation {
@@ -277,6 +298,7 @@ mod tests {
         check_json::<Settings>("settings");
         check_json::<BootRecord>("boot");
         check_json::<AppRecord>("app");
+        check_json::<Reservation>("reservation");
         check_json::<Spec>("spec");
         check_json::<ProgramRecord>("program");
         check_json::<Access>("access");

@@ -12,8 +12,18 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, Prog
 
 use crate::rig::{CLUSTER, Rig, until};
 
-const DIRECTORIES: [&str; 9] =
-    ["cluster", "boots", "apps", "specs", "programs", "access", "damage", "logs", "deleted-logs"];
+const DIRECTORIES: [&str; 10] = [
+    "cluster",
+    "boots",
+    "apps",
+    "reserved",
+    "specs",
+    "programs",
+    "access",
+    "damage",
+    "logs",
+    "deleted-logs",
+];
 
 async fn put(rig: &Rig, key: &str, value: impl Into<Bytes>) {
     let put = Op::Put { key: key.into(), value: value.into(), expect: Expect::Absent };

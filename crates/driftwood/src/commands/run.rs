@@ -102,6 +102,7 @@ impl Args {
             let (files, args, journal, env, egress) = Default::default();
             let (module, memory_bytes) = (self.file.clone(), 4 << 30);
             return Ok(Manifest {
+                lifetime: Default::default(),
                 name,
                 module,
                 files,

@@ -12,6 +12,7 @@ mod forks;
 mod holds;
 mod long_sleep;
 mod monitoring;
+mod names;
 mod outages;
 mod readers;
 mod resuming;

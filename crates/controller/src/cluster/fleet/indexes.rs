@@ -245,10 +245,13 @@ impl super::Fleet {
         self.indexes.to_pack.clone_from(&indexes.to_pack);
         assert_eq!(self.indexes, indexes);
         let (mut catalog, mut states) = (super::Catalog::default(), BTreeMap::new());
+        let mut unused = super::UnusedIndex::default();
         for program in self.each(self.names.values()) {
+            unused.replace(&program.spec, None, program.unused());
             catalog.insert(&program.spec, program.standing());
             *states.entry(self.state(program)).or_default() += 1;
         }
+        assert_eq!(self.unused, unused);
         assert_eq!((&self.catalog, self.states()), (&catalog, states));
         self.executors.values().zip(duties).for_each(|(it, before)| assert_eq!(it.duties, before));
     }

@@ -19,6 +19,7 @@ mod replica;
 mod site;
 mod standbys;
 mod strain;
+mod unused;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref, DerefMut};
@@ -38,6 +39,8 @@ pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
 pub use self::standbys::{Readiness, Standby};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
+pub use self::unused::Unused;
+use self::unused::UnusedIndex;
 use crate::view::Ending;
 
 pub struct Fleet {
@@ -49,6 +52,7 @@ pub struct Fleet {
     names: BTreeMap<String, ProgramId>,
     catalog: Catalog,
     stored_bytes: catalog::StoredBytes,
+    unused: UnusedIndex,
     /// The first that was never used.
     next_id: ProgramId,
     indexes: Indexes,
@@ -69,6 +73,7 @@ impl Fleet {
             names,
             catalog,
             stored_bytes: Default::default(),
+            unused: UnusedIndex::default(),
             next_id,
             indexes,
             extent,
@@ -288,7 +293,10 @@ impl Fleet {
         let (before, stood) = (Links::of(program), program.standing());
         let (catalog, stored_bytes) = (&mut self.catalog, &mut self.stored_bytes);
         let had_bytes = program.stored_bytes();
+        let (was_unused, unused) = (program.unused(), &mut self.unused);
         Some(ProgramMut {
+            was_unused,
+            unused,
             program,
             before,
             stood,
@@ -320,6 +328,7 @@ impl Fleet {
         self.names.insert(program.spec.name.clone(), program.id());
         self.catalog.insert(&program.spec, program.standing());
         self.stored_bytes.replace(&program.spec.app, 0, program.stored_bytes());
+        self.unused.replace(&program.spec, None, program.unused());
         match program.may_be_packed() {
             true => self.packed.insert(program),
             false => _ = self.programs.insert(program.id(), program),
@@ -331,6 +340,7 @@ impl Fleet {
         self.names.remove(&program.spec.name);
         self.catalog.remove(&program.spec, program.standing());
         self.stored_bytes.replace(&program.spec.app, program.stored_bytes(), 0);
+        self.unused.replace(&program.spec, program.unused(), None);
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
     }
@@ -344,6 +354,8 @@ pub struct ProgramMut<'a> {
     had_bytes: u64,
     catalog: &'a mut Catalog,
     stored_bytes: &'a mut catalog::StoredBytes,
+    was_unused: unused::Entry,
+    unused: &'a mut UnusedIndex,
     executors: &'a mut BTreeMap<Boot, Executor>,
     indexes: &'a mut Indexes,
 }
@@ -371,6 +383,7 @@ impl Drop for ProgramMut<'_> {
             self.catalog.remove(&self.program.spec, self.stood);
             self.catalog.insert(&self.program.spec, standing);
         }
+        self.unused.replace(&self.program.spec, self.was_unused, self.program.unused());
         self.indexes.to_pack.extend(self.program.long_sleep().map(|_| self.program.id()));
         self.indexes.relink(
             self.executors,

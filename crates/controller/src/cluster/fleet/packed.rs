@@ -8,6 +8,7 @@ use std::mem::take;
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
+use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::{Checkpoint, Epoch, ProgramId, Spec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ struct Own {
     request: Option<String>,
     child_of: Option<ChildOf>,
     started_by: Option<String>,
+    reserved: Option<Tenure>,
+    unused_since_ms: Option<u64>,
     /// The record's other fields as JSON, unless all have their defaults.
     rest: Option<Vec<u8>>,
 }
@@ -104,6 +107,8 @@ impl Packed {
             request: record.request.take(),
             child_of: record.child_of.take(),
             started_by: record.started_by.take(),
+            reserved: record.reserved.take(),
+            unused_since_ms: record.unused_since_ms.take(),
             rest: (record != ProgramRecord::default()).then(|| to_json(&record).into()),
         };
         let own = postcard::to_stdvec(&own).expect("it is plain data")[..].into();
@@ -139,6 +144,8 @@ impl Entry {
             request: own.request,
             child_of: own.child_of,
             started_by: own.started_by,
+            reserved: own.reserved,
+            unused_since_ms: own.unused_since_ms,
             ..rest.unwrap_or_default()
         };
         record.history.latest.checkpoint = own.checkpoint;

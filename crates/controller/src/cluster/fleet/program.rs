@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery, millis};
+use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, History, Position, ProgramId, Spec, Watermarks,
 };
@@ -38,6 +39,8 @@ pub struct Program {
     pub slow_replay: Option<String>,
     /// Whether its owner has said that the current incarnation has ended with no record.
     pub wrote_nothing: bool,
+    /// What its owner has said of its peers, as the current incarnation ended.
+    pub disuse: Disuse,
     /// When to look for an owner, while it waits for one.
     pub needs_owner_at: Option<Duration>,
     pub(super) standbys: Standbys,
@@ -93,6 +96,7 @@ impl Program {
             recovery: None,
             slow_replay: None,
             wrote_nothing: false,
+            disuse: Disuse::default(),
             needs_owner_at: None,
             standbys: Standbys::default(),
             asleep_since: None,
@@ -233,6 +237,9 @@ impl Program {
         self.note_sleep(false, now);
         (self.recovery, self.slow_replay, self.releasing) = (None, None, None);
         self.deferred = Deferred::default();
+        if !std::mem::take(&mut self.disuse).is_throughout {
+            self.record.unused_since_ms = None;
+        }
         let ProgramRecord { epoch, history, past, .. } = &mut self.record;
         history.close(kept, watermarks);
         if std::mem::take(&mut self.wrote_nothing) {
@@ -254,6 +261,13 @@ impl Program {
         self.record.history.latest.checkpoint = checkpoint;
         self.record.long_sleep = Some(long_sleep);
         (self.placement_failure, self.give_ups, self.refusals) = (None, None, None);
+    }
+
+    /// It has just become a long sleeper, and had been idle since then at the latest.
+    pub fn note_idle_since(&mut self, clock_ms: u64) {
+        let ProgramRecord { long_sleep, unused_since_ms, .. } = &mut self.record;
+        let is_idle = long_sleep.as_ref().is_some_and(|it| !it.wakes_by_itself());
+        *unused_since_ms = is_idle.then(|| unused_since_ms.unwrap_or(clock_ms));
     }
 
     /// `clock` is the cluster's.

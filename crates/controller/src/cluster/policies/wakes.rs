@@ -38,6 +38,11 @@ impl Wakes {
         self.lately.iter_mut().for_each(|period| _ = period.remove(&id));
     }
 
+    /// Whether a peer waits for this long sleeper.
+    pub fn is_queued(&self, id: ProgramId) -> bool {
+        self.queued.contains(&id)
+    }
+
     pub fn was_asked_for(&self, id: ProgramId) -> bool {
         self.lately.iter().any(|period| period.contains(&id))
     }

@@ -41,12 +41,17 @@ impl World {
         assert!(self.is_away(name));
     }
 
+    pub fn put_away_with_alarm(&mut self, name: &str) {
+        self.fall_asleep(name);
+        self.conclude_sleep(name, Resting { alarm_ms: Some(1 << 50), ..RESTING });
+    }
+
     pub fn is_away(&self, name: &str) -> bool {
         let program = self.inspect(name).program;
         (program.state, program.executor) == (ProgramState::Sleeping, None)
     }
 
-    fn ask_for(&mut self, name: &str) {
+    pub fn ask_for(&mut self, name: &str) {
         let (session, id) = (self.node("a0").session.unwrap(), self.incarnation(name).program);
         let inquiry = Inquiry { program: id, url_generation: 0, has_peers: true, last_user: 1 };
         self.input(Input::AnchorReport(session, AnchorReport::Inquire(vec![inquiry])));

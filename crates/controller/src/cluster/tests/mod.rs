@@ -7,6 +7,7 @@ mod chaos;
 mod children;
 mod commands;
 mod custody;
+mod door;
 mod failover;
 mod families;
 mod following;

@@ -366,7 +366,8 @@ impl World {
                         self.node(&name).fates.extend(all.iter().filter(|it| it.1 != Fate::Live));
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
-                    AnchorOrder::Access(..) => {}
+                    AnchorOrder::LookedUp(_, answer) => self.node(&name).looked_up.push(answer),
+                    AnchorOrder::Access(..) | AnchorOrder::Ticket(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }

@@ -12,6 +12,7 @@ mod programs;
 mod ps;
 mod release;
 mod secret;
+mod ticket;
 mod top;
 mod upgrade;
 
@@ -46,7 +47,8 @@ pub enum Command {
     /// Run a failed or diverged program again, from the state that was kept, and with its app's
     /// latest `memory` if that is more
     Retry(programs::Named),
-    /// Give a program a new URL. The old one stops working, and its connections are closed
+    Ticket(ticket::Args),
+    /// Give a program a new URL. The old one and its tickets stop working, and its connections are closed
     RotateUrl(programs::Named),
     /// Delete a program that has ended, and its data
     Rm {
@@ -100,6 +102,7 @@ impl Command {
             Self::Release(args) => args.run(client).await,
             Self::Stop(it) => it.format.print(&client.stop(&it.name).await?, programs::sentence),
             Self::Retry(it) => it.format.print(&client.retry(&it.name).await?, programs::sentence),
+            Self::Ticket(args) => args.run(client).await,
             Self::RotateUrl(it) => {
                 it.format.print(&client.rotate_url(&it.name).await?, programs::sentence_and_urls)
             }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use driftwood_controller::check_program_name;
 use driftwood_runtime::Program;
 
 use self::download::Past;
@@ -39,7 +40,7 @@ impl Args {
     /// Prints the program's output again, and then the verdict.
     pub fn run(self, cluster: &Discovery) -> anyhow::Result<()> {
         let is_file = self.subject.is_file() || self.module.is_some();
-        match self.subject.to_str().filter(|name| !is_file && !name.contains('/')) {
+        match self.subject.to_str().filter(|name| !is_file && check_program_name(name).is_ok()) {
             Some(name) => self.replay_program(cluster, name),
             None => self.replay_file(&self.subject),
         }

@@ -17,6 +17,7 @@ use driftwood_anchor::{
     Reserved, Trust, paced_runtime,
 };
 use driftwood_protocol::Boot;
+use driftwood_protocol::control::HostPattern;
 use driftwood_tls::{Acceptor, Credentials};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -70,6 +71,10 @@ pub struct Args {
     /// Also trust upstream servers that are signed by a certificate in this PEM file
     #[arg(long, env = "DRIFTWOOD_UPSTREAM_CA", value_name = "FILE")]
     upstream_ca: Vec<PathBuf>,
+    /// Hosts from which apps' `jwks` may be fetched although they are private, or have no TLS: HOST or
+    /// HOST:PORT, with commas between
+    #[arg(long, env = "DRIFTWOOD_JWKS_HOSTS", value_name = "HOST", value_delimiter = ',')]
+    jwks_hosts: Vec<HostPattern>,
     /// Ports that no egress rule may lead to, beside the cluster's own: HOST:PORT or *:PORT, with
     /// commas between
     #[arg(long, env = "DRIFTWOOD_RESERVED", value_name = "HOST:PORT", value_delimiter = ',')]
@@ -208,6 +213,7 @@ impl Args {
             domain: self.domain.clone(),
             public_url: self.public_url.clone(),
             proxies: self.trusted_proxies.clone(),
+            jwks_hosts: self.jwks_hosts.clone(),
             linger: Duration::from_secs(self.linger_s),
             request_bytes: self.requests_mib.saturating_mul(1 << 20),
             local_ports: local_ports().unwrap_or(LOCAL_PORTS_DEFAULT),

@@ -157,6 +157,10 @@ impl Incarnation {
 fn is_granted(spec: &Spec, frame: &Frame) -> bool {
     let Frame::Open(opening) = frame else { return true };
     match &**opening {
+        // It can only ask for a ticket, on which the leader decides.
+        Opening::Effect { rule, .. } if rule.to.is_own_host() => {
+            *rule == EgressRule::new(driftwood_protocol::Target::own_host())
+        }
         Opening::Raw(rule) | Opening::Effect { rule, .. } => {
             EgressRule::select(&spec.egress, &rule.to.host, rule.to.port).any(|it| it == *rule)
         }

@@ -89,7 +89,7 @@ impl Recorder {
                 StatusCode::NOT_FOUND,
                 format!(
                     "self.driftwood has no `{method:.20} {path:.200}`: it has `GET /alarms`, \
-                     and `PUT`, `GET` and `DELETE /alarms/ID`"
+                     `PUT`, `GET` and `DELETE /alarms/ID`, and `POST /tickets`"
                 ),
             )),
         }

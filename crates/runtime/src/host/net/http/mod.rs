@@ -493,7 +493,8 @@ impl Connection {
             return self.refusal.take().or(proceed).map(Answer::Local);
         };
         self.waiting_bytes -= request.bytes.len() + REQUEST_OVERHEAD_BYTES;
-        if self.rule.to.is_own_host() {
+        // A ticket is asked for as an effect, since no worker may have the key that signs it.
+        if self.rule.to.is_own_host() && !request.bytes.starts_with(b"POST /tickets ") {
             return Some(Answer::Asked(request.bytes));
         }
         self.sdk_try = Try::of(&request.bytes, &self.rule, keys.interface);

@@ -1,0 +1,222 @@
+//! Finds out which program has a name, and has the leader make programs' own tickets.
+//!
+//! A name is remembered only for as long as the switchboard has a record of its program, so a long sleeper
+//! takes nothing here. It is believed only while that program is attached, since the name may be another's
+//! as soon as the program has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use driftwood_http::{Notice, StatusCode};
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::{AnchorReport, UrlId};
+use driftwood_protocol::naming::{Denial, Holder, Lookup, Match};
+use driftwood_protocol::ticket::{IssuedTicket, Terms};
+use driftwood_protocol::timeouts::INQUIRY_PERIOD;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::explain;
+use crate::hub::Hub;
+
+/// Executors are asked once the leader has had so long, which is several times what a creation takes.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(200);
+/// As long as a failover may stall a user.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Directory(Mutex<State>);
+
+/// Each question belongs to a user's connection or to an effect, which bounds them.
+#[derive(Default)]
+struct State {
+    reports: Option<mpsc::UnboundedSender<AnchorReport>>,
+    has_leader: bool,
+    last_number: u64,
+    lookups: BTreeMap<u64, (Lookup, oneshot::Sender<Result<Holder, Denial>>)>,
+    lookups_by_name: BTreeSet<(String, u64)>,
+    tickets: BTreeMap<u64, oneshot::Sender<Result<IssuedTicket, Denial>>>,
+    holders: BTreeMap<String, Holder>,
+    names: BTreeMap<ProgramId, String>,
+}
+
+/// Withdraws a question when it is dropped.
+struct Question<'a>(&'a Directory, u64);
+
+/// The users' side.
+impl Directory {
+    /// The program that `lookup` opens, with the URL that its proof is worth. Cancel safe.
+    pub async fn find(&self, hub: &Hub, lookup: &Lookup) -> Result<Holder, Notice> {
+        let remembered = self.0.lock().holders.get(&lookup.name).copied();
+        let mut holder = match remembered {
+            Some(it) if is_answer(it, lookup) && hub.switchboard().is_served(it.url.program) => it,
+            _ => self.ask(hub, lookup).await?,
+        };
+        let UrlId { program, generation } = &mut holder.url;
+        *generation = hub.switchboard().url_generation(*program).max(*generation);
+        match holder.check(lookup.proof) {
+            Match::Opens(url) => Ok(Holder { url, ..holder }),
+            Match::Revoked | Match::Outdated => Err(explain(Denial::revoked())),
+        }
+    }
+
+    /// Call it while the program has a stream here, so that [`Self::forget`] is yet to come.
+    pub fn remember(&self, name: &str, holder: Holder) {
+        let state = &mut *self.0.lock();
+        if state.holders.get(name).is_none_or(|known| known.tenure < holder.tenure) {
+            state.holders.insert(name.to_owned(), holder);
+            state.names.insert(holder.url.program, name.to_owned());
+        }
+    }
+
+    async fn ask(&self, hub: &Hub, lookup: &Lookup) -> Result<Holder, Notice> {
+        let (question, (sender, mut answer)) = (self.new_question()?, oneshot::channel());
+        let (name, number) = (&lookup.name, question.1);
+        let mut pause = {
+            let mut state = self.0.lock();
+            state.lookups.insert(number, (lookup.clone(), sender));
+            state.lookups_by_name.insert((name.clone(), number));
+            if state.has_leader { LEADER_TIMEOUT } else { Duration::ZERO }
+        };
+        let deadline = Instant::now() + LOOKUP_TIMEOUT;
+        while Instant::now() < deadline {
+            self.0.lock().report(AnchorReport::LookUp(number, lookup.clone()));
+            if let Ok(Ok(answer)) = timeout(pause, &mut answer).await {
+                return answer.map_err(explain);
+            }
+            pause = INQUIRY_PERIOD;
+            let is_first = self.0.lock().lookups_for(name).next() == Some(number);
+            if is_first {
+                hub.switchboard().seek_name(name);
+            }
+        }
+        let message = "the program cannot be found or started just now; see `driftwood status`";
+        Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
+    }
+
+    /// Waits for as long as there is no leader. Cancel safe.
+    pub async fn ticket(&self, program: ProgramId, terms: Terms) -> Result<IssuedTicket, Notice> {
+        let (question, (sender, mut answer)) = (self.new_question()?, oneshot::channel());
+        self.0.lock().tickets.insert(question.1, sender);
+        loop {
+            self.0.lock().report(AnchorReport::Ticket(question.1, program, terms.clone()));
+            if let Ok(answer) = timeout(INQUIRY_PERIOD, &mut answer).await {
+                return answer.expect("only this withdraws the question").map_err(explain);
+            }
+        }
+    }
+
+    fn new_question(&self) -> Result<Question<'_>, Notice> {
+        let mut state = self.0.lock();
+        if state.reports.is_none() {
+            let message = "only in a cluster do programs have names and tickets";
+            return Err(Notice::new(StatusCode::NOT_IMPLEMENTED, message));
+        }
+        state.last_number += 1;
+        Ok(Question(self, state.last_number))
+    }
+}
+
+/// The cluster's side.
+impl Directory {
+    pub fn report_to(&self, reports: mpsc::UnboundedSender<AnchorReport>) {
+        self.0.lock().reports = Some(reports);
+    }
+
+    /// The last leader may have taken questions with it.
+    pub fn set_has_leader(&self, has_leader: bool) {
+        let mut state = self.0.lock();
+        state.has_leader = has_leader;
+        for (number, (lookup, _)) in &state.lookups {
+            state.report(AnchorReport::LookUp(*number, lookup.clone()));
+        }
+    }
+
+    pub fn handle_leaders_answer(&self, number: u64, answer: Result<Holder, Denial>) {
+        self.0.lock().answer(number, answer);
+    }
+
+    pub fn handle_executors_answer(&self, name: &str, holder: Holder) {
+        let mut state = self.0.lock();
+        for number in Vec::from_iter(state.lookups_for(name)) {
+            state.answer(number, Ok(holder));
+        }
+    }
+
+    pub fn handle_ticket(&self, number: u64, answer: Result<IssuedTicket, Denial>) {
+        if let Some(sender) = self.0.lock().tickets.remove(&number) {
+            _ = sender.send(answer);
+        }
+    }
+
+    /// The switchboard has forgotten `program`.
+    pub fn forget(&self, program: ProgramId) {
+        let state = &mut *self.0.lock();
+        if let Some(name) = state.names.remove(&program)
+            && state.holders.get(&name).is_some_and(|it| it.url.program == program)
+        {
+            state.holders.remove(&name);
+        }
+    }
+}
+
+impl State {
+    fn report(&self, report: AnchorReport) {
+        if let Some(reports) = self.reports.as_ref().filter(|_| self.has_leader) {
+            _ = reports.send(report);
+        }
+    }
+
+    fn lookups_for(&self, name: &str) -> impl Iterator<Item = u64> {
+        let all = (name.to_owned(), 0)..=(name.to_owned(), u64::MAX);
+        self.lookups_by_name.range(all).map(|(_, number)| *number)
+    }
+
+    fn answer(&mut self, number: u64, answer: Result<Holder, Denial>) {
+        let Some((lookup, _)) = self.lookups.get(&number) else { return };
+        if answer.as_ref().ok().is_none_or(|holder| is_answer(*holder, lookup))
+            && let Some(sender) = self.withdraw(number)
+        {
+            _ = sender.send(answer);
+        }
+    }
+
+    fn withdraw(&mut self, number: u64) -> Option<oneshot::Sender<Result<Holder, Denial>>> {
+        let (lookup, sender) = self.lookups.remove(&number)?;
+        self.lookups_by_name.remove(&(lookup.name, number));
+        Some(sender)
+    }
+}
+
+/// A zombie, or a deposed leader, may name a program that has been removed.
+fn is_answer(holder: Holder, lookup: &Lookup) -> bool {
+    holder.check(lookup.proof) != Match::Outdated
+}
+
+impl Drop for Question<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        state.withdraw(self.1);
+        state.tickets.remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::naming::Tenure;
+
+    use super::*;
+
+    #[test]
+    fn a_name_goes_with_its_latest_program_and_nothing_stays_behind() {
+        let directory = Directory::default();
+        let holder = |id| Holder { url: ProgramId(id).into(), tenure: Tenure(id) };
+        [1, 2, 1].into_iter().for_each(|id| directory.remember("chat/a", holder(id)));
+        directory.forget(ProgramId(1));
+        assert_eq!(directory.0.lock().holders["chat/a"], holder(2));
+        directory.forget(ProgramId(2));
+        let state = directory.0.lock();
+        assert!(state.holders.is_empty() && state.names.is_empty());
+    }
+}

@@ -1,0 +1,193 @@
+//! Fetches and keeps the public keys that sign apps' JWTs.
+//!
+//! An app's author chooses the URL, so it is fetched as under a wildcard rule: from public addresses only.
+//! Strangers choose when, by naming a key that is not known, so fetches keep a distance.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_http::{Notice, ResponseReader, StatusCode};
+use driftwood_protocol::control::HostPattern;
+use driftwood_protocol::naming::JwtAuth;
+use driftwood_protocol::{EgressRule, ProgramId, Target};
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{DecodingKey, Header};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+use url::{Position, Url};
+
+use crate::hub::Hub;
+use crate::resolver::Asker;
+use crate::wire::Wire;
+
+const FETCH_GAP: Duration = Duration::from_secs(2);
+/// Two fetches fit in the time that a connection has to authenticate.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request this long after the last fetch begins another, and one that long after waits for it.
+const REFRESH_AFTER: Duration = Duration::from_mins(1);
+const WAIT_AFTER: Duration = Duration::from_mins(5);
+/// How long keys stay in use while every fetch fails.
+const KEPT_FOR: Duration = Duration::from_hours(24);
+const ANSWER_BYTES_MAX: u64 = 256 << 10;
+/// A token that names no key is tried with so many.
+const CANDIDATES_MAX: usize = 4;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+pub struct KeySets {
+    /// Those that the operator has exempted from the rules for a wildcard.
+    trusted_hosts: Vec<HostPattern>,
+    by_url: Mutex<BTreeMap<String, watch::Sender<KeySet>>>,
+}
+
+#[derive(Default)]
+struct KeySet {
+    keys: Vec<Jwk>,
+    /// When the last fetch began that has succeeded, and the last that has ended at all.
+    fetched_at: Option<Instant>,
+    tried_at: Option<Instant>,
+    is_fetching: bool,
+}
+
+impl KeySets {
+    pub fn new(trusted_hosts: Vec<HostPattern>) -> Self {
+        Self { trusted_hosts, by_url: Mutex::default() }
+    }
+
+    pub fn retain(&self, logins: &BTreeMap<String, JwtAuth>) {
+        self.by_url.lock().retain(|url, _| logins.values().any(|it| it.jwks == *url));
+    }
+
+    /// The keys that may have signed a token. If there are none, a fetch has just confirmed that.
+    pub async fn find(
+        &self,
+        hub: &Arc<Hub>,
+        app: &str,
+        url: &str,
+        token: &Header,
+    ) -> Result<Vec<DecodingKey>, Notice> {
+        let asked_at = Instant::now();
+        let shared = self.by_url.lock().entry(url.to_owned()).or_default().clone();
+        let mut changes = shared.subscribe();
+        loop {
+            let (keys, tried_at, fetched_at) = {
+                let set = changes.borrow_and_update();
+                (set.candidates(token), set.tried_at, set.fetched_at)
+            };
+            let age = tried_at.map_or(Duration::MAX, |at| asked_at.saturating_duration_since(at));
+            if age.is_zero() && keys.is_empty() && fetched_at != tried_at {
+                let message = "the app's `jwks` cannot be fetched; the anchor's log says why";
+                return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
+            }
+            let is_settled = age.is_zero() || !keys.is_empty() && age < WAIT_AFTER;
+            if !is_settled || age >= REFRESH_AFTER {
+                refresh(hub, app, url, &shared);
+            }
+            if is_settled {
+                return Ok(keys);
+            }
+            _ = changes.changed().await;
+        }
+    }
+
+    fn rule(&self, url: &Url) -> Result<EgressRule, Failure> {
+        let to: Target = url[..Position::BeforePath].parse()?;
+        let is_trusted = self.trusted_hosts.iter().any(|it| it.matches(&to));
+        if !is_trusted && !to.scheme.is_encrypted() {
+            return Err("it has no TLS".into());
+        }
+        Ok(EgressRule { public_only: !is_trusted, ..EgressRule::new(to) })
+    }
+}
+
+impl KeySet {
+    fn candidates(&self, token: &Header) -> Vec<DecodingKey> {
+        let is_usable = self.fetched_at.is_some_and(|at| at.elapsed() < KEPT_FOR);
+        let fits = |Jwk { common, .. }: &&Jwk| {
+            is_usable
+                && (token.kid.is_none() || common.key_id.is_none() || common.key_id == token.kid)
+                && common.key_algorithm.is_none_or(|it| it == token.alg.into())
+                && common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature)
+        };
+        let keys = self.keys.iter().filter(fits).filter_map(|it| DecodingKey::from_jwk(it).ok());
+        keys.filter(|it| it.family() == token.alg.family()).take(CANDIDATES_MAX).collect()
+    }
+}
+
+/// Begins a fetch, unless one is under way. It is a task of its own, since the user may leave.
+fn refresh(hub: &Arc<Hub>, app: &str, url: &str, set: &watch::Sender<KeySet>) {
+    if !set.send_if_modified(|it| !std::mem::replace(&mut it.is_fetching, true)) {
+        return;
+    }
+    let (hub, app, url, set) = (hub.clone(), app.to_owned(), url.to_owned(), set.clone());
+    let due_at = set.borrow().tried_at.map(|at| at + FETCH_GAP);
+    hub.clone().scheduler.spawn(async move {
+        if let Some(due_at) = due_at {
+            sleep_until(due_at).await;
+        }
+        let began_at = Some(Instant::now());
+        let fetched = timeout(FETCH_TIMEOUT, Box::pin(fetch(&hub, &app, &url))).await;
+        let fetched = fetched.unwrap_or_else(|_| Err("it does not answer".into()));
+        if let Err(error) = &fetched {
+            let advice = "a host that is private or has no TLS must be in --jwks-hosts";
+            tracing::warn!(app, url, %error, "cannot fetch a `jwks`; {advice}");
+        }
+        set.send_modify(|set| {
+            (set.tried_at, set.is_fetching) = (began_at, false);
+            if let Ok(keys) = fetched {
+                (set.keys, set.fetched_at) = (keys, began_at);
+            }
+        });
+    });
+}
+
+/// A key of a kind that is not known here spoils no other.
+async fn fetch(hub: &Hub, app: &str, url: &str) -> Result<Vec<Jwk>, Failure> {
+    #[derive(Deserialize)]
+    struct Document {
+        keys: Vec<serde_json::Value>,
+    }
+    let url = Url::parse(url)?;
+    let rule = hub.key_sets.rule(&url)?;
+    let mut wire = hub.upstreams.dial(&rule, Asker { program: ProgramId::default(), app }).await?;
+    let request = format!(
+        "GET {} HTTP/1.1\r\nHost: {}\r\nAccept: application/json, */*\r\nUser-Agent: driftwood\r\n\
+         Connection: close\r\n\r\n",
+        &url[Position::BeforePath..Position::AfterQuery],
+        &url[Position::BeforeHost..Position::AfterPort],
+    );
+    wire.write_all(request.as_bytes()).await?;
+    wire.flush().await?;
+    let Document { keys } = serde_json::from_slice(&read_answer(wire).await?)?;
+    Ok(keys.into_iter().filter_map(|key| serde_json::from_value(key).ok()).collect())
+}
+
+async fn read_answer(wire: Wire) -> Result<Vec<u8>, Failure> {
+    let (mut wire, mut reader) = (wire.take(ANSWER_BYTES_MAX), ResponseReader::default());
+    let (mut buffer, mut content) = (vec![0; 8 << 10], Vec::new());
+    let head = loop {
+        match reader.poll_head()? {
+            Some(head) if head.is_interim() => {}
+            Some(head) if head.status == 200 => break head,
+            Some(head) => return Err(format!("it answered {}", head.status).into()),
+            None => match wire.read(&mut buffer).await? {
+                0 => return Err("it closed the connection".into()),
+                count => reader.push(&buffer[..count]),
+            },
+        }
+    };
+    let (mut body, mut piece) = (head.body(false)?, reader.rest());
+    loop {
+        body.decode(piece, usize::MAX, |bytes| content.extend_from_slice(bytes))?;
+        // What has been cut short is no JSON.
+        match if body.is_complete() { 0 } else { wire.read(&mut buffer).await? } {
+            0 => return Ok(content),
+            count => piece = &buffer[..count],
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Admits a user whose ticket or JWT has been checked, once it is known which program has the name.
+
+use std::sync::Arc;
+
+use driftwood_http::{Notice, StatusCode};
+use driftwood_protocol::naming::{Denial, Lookup};
+use driftwood_protocol::stream::Opening;
+
+use super::route::Route;
+use super::{Admission, Visitor, begin_session, conclude, explain, open_stream};
+use crate::door;
+use crate::handover::{Exit, Stage};
+use crate::hub::{Hub, Port};
+use crate::switchboard::Refusal;
+
+pub struct Authenticated {
+    pub route: Route,
+    pub lookup: Lookup,
+    /// How much of what the visitor has sent is the request's head.
+    pub head_bytes: usize,
+}
+
+/// The wait may outlast an election, so the user leaves the queue of strangers, and takes a place among the
+/// idle connections. A successor is given the request unread.
+pub fn admit(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>, user: Box<Authenticated>) {
+    hub.clone().scheduler.spawn(async move {
+        let Authenticated { route, lookup, head_bytes } = *user;
+        let opened = tokio::select! {
+            biased;
+            () = hub.gate.until(Stage::HandedOver) => return visitor.leave_by(exit),
+            opened = open(&hub, &lookup, None) => opened,
+            () = hub.idle_users.until_displaced() => {
+                let message = "too many users wait at this anchor; try again later";
+                Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
+            }
+        };
+        drop(exit);
+        let admission = match opened {
+            Ok(port) => begin_session(port, route, &visitor.received[head_bytes..]),
+            Err(notice) => Admission::Answered(route.site.refuse(&notice)),
+        };
+        _ = conclude(visitor.wire, admission).await;
+    });
+}
+
+/// Cancel safe.
+pub async fn open(
+    hub: &Arc<Hub>,
+    lookup: &Lookup,
+    opening: Option<Opening>,
+) -> Result<Port, Notice> {
+    let holder = hub.directory.find(hub, lookup).await?;
+    let port = open_stream(hub, holder.url, opening).await.map_err(|refusal| match refusal {
+        Refusal::UrlRotated => door::explain(Denial::revoked()),
+        refusal => explain(refusal),
+    })?;
+    hub.directory.remember(&lookup.name, holder);
+    Ok(port)
+}

@@ -1,0 +1,142 @@
+//! Tells anchors which program has a name, and creates it for a first request.
+//!
+//! A program is named only once it is saved, so every leader after this one has it too. A refusal waits for a
+//! commit as well, since a leader that has been deposed without knowing it lacks its successor's programs.
+
+use std::collections::VecDeque;
+
+use driftwood_protocol::control::{AnchorOrder, UrlId};
+use driftwood_protocol::naming::{Denial, Holder, Lookup, Match, Proof};
+use driftwood_protocol::stop_point::StopPoint;
+
+use crate::cluster::fleet::Program;
+use crate::cluster::{Cluster, Output, SessionId};
+use crate::manifest::{Create, check_program_name};
+use crate::view::RefusalKind::{NotFound, Overloaded, Unavailable};
+use crate::view::{Refusal, Start};
+
+/// Any more are dropped, and their anchors ask again.
+const WAITING_MAX: usize = 16_384;
+
+/// Lookups in the order of the commits that they wait for.
+#[derive(Default)]
+pub struct Waiting(VecDeque<(u64, Question)>);
+
+struct Question {
+    session: SessionId,
+    number: u64,
+    lookup: Lookup,
+}
+
+enum Finding {
+    Is(Holder),
+    Denied(Denial),
+    /// The name's program is being created or removed.
+    Unsaved,
+    /// No executor can take a new program just now. The anchor asks again.
+    Unplaced,
+}
+
+impl Cluster {
+    pub(in crate::cluster) fn handle_lookup(
+        &mut self,
+        session: SessionId,
+        number: u64,
+        lookup: Lookup,
+    ) {
+        let question = Question { session, number, lookup };
+        match check_program_name(&question.lookup.name) {
+            Ok(()) => self.advance_lookup(question, false),
+            Err(refusal) => self.answer_lookup(&question, Err(refusal.into())),
+        }
+    }
+
+    /// Call it after each commit.
+    pub(in crate::cluster) fn advance_lookups(&mut self) {
+        while let Some((_, question)) =
+            self.door.lookups.0.pop_front_if(|(commit, _)| self.unsaved.has_committed(*commit))
+        {
+            self.advance_lookup(question, true);
+        }
+    }
+
+    fn advance_lookup(&mut self, question: Question, is_confirmed: bool) {
+        match self.look_up(&question.lookup) {
+            Finding::Is(holder) => {
+                if is_confirmed {
+                    StopPoint::Created.reach(&question.lookup.name);
+                }
+                // Its lifetime must not run out before the anchor's next message.
+                if let Match::Opens(url) = holder.check(question.lookup.proof) {
+                    self.handle_demand(&[url.program]);
+                }
+                self.answer_lookup(&question, Ok(holder));
+            }
+            Finding::Denied(denial) if is_confirmed => self.answer_lookup(&question, Err(denial)),
+            Finding::Denied(_) | Finding::Unsaved if self.door.lookups.0.len() < WAITING_MAX => {
+                self.door.lookups.0.push_back((self.unsaved.confirm_leadership(), question));
+            }
+            _ => {}
+        }
+    }
+
+    fn answer_lookup(&mut self, question: &Question, answer: Result<Holder, Denial>) {
+        let order = AnchorOrder::LookedUp(question.number, answer);
+        self.outputs.push_back(Output::AnchorOrder(question.session, order));
+    }
+
+    fn look_up(&mut self, lookup: &Lookup) -> Finding {
+        match self.fleet.named(&lookup.name) {
+            Some(program) => self.holder(program).map_or(Finding::Unsaved, Finding::Is),
+            None => self.create(lookup).unwrap_or_else(Finding::Denied),
+        }
+    }
+
+    /// Nothing while the program is being created or removed.
+    pub(super) fn holder(&self, program: &Program) -> Option<Holder> {
+        let (id, saved) = (program.id(), program.saved.as_ref().filter(|_| !program.removed)?);
+        let url = UrlId { program: id, generation: self.accesses.saved_version(id).url_generation };
+        Some(Holder { url, tenure: saved.tenure(id) })
+    }
+
+    fn create(&mut self, Lookup { name, proof, may_create }: &Lookup) -> Result<Finding, Denial> {
+        let subject = match *proof {
+            Proof::Login(subject) => Some(subject),
+            Proof::Ticket(tenure, _) if self.door.reservations.tenure(name) == Some(tenure) => None,
+            Proof::Ticket(..) => return self.check_all_names_known().and(Err(Denial::revoked())),
+        };
+        let app = name.split_once('/').and_then(|(app, _)| self.apps.deployed().get(app));
+        let manifest = app.map(|it| &it.manifest);
+        let manifest = manifest
+            .filter(|it| *may_create && it.ingress.create == Create::OnFirstRequest)
+            .ok_or_else(|| NotFound.because("no program has this name"))?;
+        self.check_all_names_known()?;
+        let (app, per_minute) = (manifest.name.clone(), manifest.ingress.creates_per_minute);
+        if subject.is_some_and(|it| !self.door.creators.may_create(it, per_minute, self.now)) {
+            let why =
+                format!("one user may create {per_minute} programs a minute; try again later");
+            return Err(Overloaded.because(why).into());
+        }
+        let start = Start { app, name: name.clone(), ..Start::default() };
+        if self.check_metadata().and_then(|()| self.start(start)).is_err() {
+            return Ok(Finding::Unplaced);
+        }
+        if let Some(subject) = subject {
+            self.door.creators.handle_creation(subject, per_minute, self.now);
+        }
+        StopPoint::Creating.reach(name);
+        Ok(Finding::Unsaved)
+    }
+
+    /// A user must not be given an empty program in place of one whose record is damaged.
+    fn check_all_names_known(&self) -> Result<(), Denial> {
+        let why = "the cluster has records that it cannot read, and one may be this program's";
+        self.unreadable.is_empty().then_some(()).ok_or_else(|| Unavailable.because(why).into())
+    }
+}
+
+impl From<Refusal> for Denial {
+    fn from(refusal: Refusal) -> Self {
+        Self { status: refusal.kind.status().into(), message: refusal.error }
+    }
+}

@@ -1,0 +1,94 @@
+//! The names that have tickets, and no program yet.
+//!
+//! Such a ticket creates a program only while its reservation stands, and the name's next program uses that
+//! up. So a ticket can never make a second one, and nothing need be kept of a program that has been removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_protocol::naming::Tenure;
+
+use crate::cluster::unsaved::Unsaved;
+use crate::records::{Key, NameDigest, Reservation};
+use crate::view::Refusal;
+use crate::view::RefusalKind::Overloaded;
+
+const RESERVATIONS_MAX: usize = 1_000_000;
+/// Anchors decide when a ticket has expired, and their clocks may be behind ours.
+const GRACE_MS: u64 = 3_600_000;
+const EXPIRED_PER_TICK: usize = 64;
+
+#[derive(Default)]
+pub struct Reservations {
+    all: BTreeMap<NameDigest, Reservation>,
+    by_expiry: BTreeSet<(u64, NameDigest)>,
+}
+
+impl Reservations {
+    pub fn get(&self, name: NameDigest) -> Option<&Reservation> {
+        self.all.get(&name)
+    }
+
+    pub fn tenure(&self, name: &str) -> Option<Tenure> {
+        self.get(NameDigest::of(name)).map(|it| it.tenure)
+    }
+
+    /// Changes one without saving it, as a follower does.
+    pub fn set(&mut self, name: NameDigest, reservation: Option<Reservation>) {
+        if let Some(old) = self.all.remove(&name) {
+            self.by_expiry.remove(&(old.until_ms, name));
+        }
+        self.all.extend(reservation.map(|it| (name, it)));
+        self.by_expiry.extend(reservation.map(|it| (it.until_ms, name)));
+    }
+
+    /// Makes the reservation that is `wanted`, or prolongs the one that the name has.
+    pub fn reserve(
+        &mut self,
+        name: &str,
+        wanted: Reservation,
+        unsaved: &mut Unsaved,
+    ) -> Result<Tenure, Refusal> {
+        let name = NameDigest::of(name);
+        if self.all.len() >= RESERVATIONS_MAX && self.get(name).is_none() {
+            return Err(Overloaded
+                .because(format!("{RESERVATIONS_MAX} names have tickets and no program"))
+                .help("make tickets with a shorter `ttl`, or start their programs first"));
+        }
+        let Reservation { tenure, until_ms } = *self.get(name).unwrap_or(&wanted);
+        self.set(name, Some(Reservation { tenure, until_ms: until_ms.max(wanted.until_ms) }));
+        unsaved.urgently(Key::Reservation(name));
+        Ok(tenure)
+    }
+
+    /// The name's program has been saved.
+    pub fn handle_use(&mut self, name: &str, unsaved: &mut Unsaved) {
+        self.delete(NameDigest::of(name), unsaved);
+    }
+
+    /// The name's program is about to be deleted, which must not be saved before this is.
+    pub fn handle_removal(&mut self, name: &str, unsaved: &mut Unsaved) {
+        let name = NameDigest::of(name);
+        self.delete(name, unsaved);
+        if unsaved.contains(&Key::Reservation(name)) {
+            unsaved.urgently(Key::Reservation(name));
+        }
+    }
+
+    pub fn handle_tick(&mut self, now_ms: u64, unsaved: &mut Unsaved) {
+        for _ in 0..EXPIRED_PER_TICK {
+            match self.by_expiry.first() {
+                Some(&(until_ms, name)) if until_ms.saturating_add(GRACE_MS) <= now_ms => {
+                    self.delete(name, unsaved);
+                }
+                _ => break,
+            }
+        }
+    }
+
+    fn delete(&mut self, name: NameDigest, unsaved: &mut Unsaved) {
+        if self.all.contains_key(&name) {
+            self.set(name, None);
+            unsaved.routinely(Key::Reservation(name));
+        }
+    }
+}

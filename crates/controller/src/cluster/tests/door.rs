@@ -1,0 +1,233 @@
+//! Programs by name: first requests, tickets and lifetimes.
+
+use driftwood_protocol::ModuleHash;
+use driftwood_protocol::control::{AnchorReport, Outcome, Report, millis};
+use driftwood_protocol::long_sleep::Disuse;
+use driftwood_protocol::naming::{Lookup, Match, Proof};
+use driftwood_protocol::ticket::{Terms, Ticket};
+
+use super::world::*;
+use crate::cluster::{Answer, Command, Input};
+use crate::records::App;
+use crate::view::{Fork, RefusalKind};
+
+const CREATING: &str = "ingress.create = 'on-first-request'\n";
+const LOGIN: Proof = Proof::Login(1);
+
+fn world(settings: &str) -> World {
+    let mut world = World::new(3, 3);
+    world.configure(settings);
+    world
+}
+
+impl World {
+    fn configure(&mut self, settings: &str) {
+        let manifest = format!("name = 'chat'\nmodule = 'chat.wasm'\n{settings}").parse().unwrap();
+        self.command(Command::Deploy(App { manifest, module: ModuleHash("one".into()) })).unwrap();
+    }
+
+    fn ticket(&mut self, name: &str) -> Result<Proof, RefusalKind> {
+        let terms = Terms { expires_at_ms: millis(self.now + secs(60)), ..Terms::default() };
+        let answer = self.command(Command::Ticket(name.into(), terms)).map_err(|it| it.kind)?;
+        let Answer::Ticket(issued) = answer else { panic!("{answer:?}") };
+        let ticket = Ticket::verify(&issued.ticket, &self.node("a0").settings.url_key).unwrap();
+        Ok(Proof::Ticket(ticket.tenure, ticket.generation))
+    }
+
+    fn look_up(&mut self, anchor: &str, name: &str, proof: Proof) {
+        let lookup = Lookup { name: name.into(), proof, may_create: true };
+        let session = self.node(anchor).session.unwrap();
+        self.input(Input::AnchorReport(session, AnchorReport::LookUp(0, lookup)));
+    }
+
+    /// The id of the program that a user reaches, or the status that it gets.
+    fn visit(&mut self, name: &str, proof: Proof) -> Result<u64, u16> {
+        self.look_up("a0", name, proof);
+        match self.node("a0").looked_up.pop().unwrap().map_err(|it| it.status)?.check(proof) {
+            Match::Opens(url) => Ok(url.program.0),
+            Match::Revoked => Err(401),
+            Match::Outdated => panic!("the leader is behind"),
+        }
+    }
+
+    fn stop_and_remove(&mut self, name: &str) {
+        self.command(Command::Stop(name.into())).unwrap();
+        self.command(Command::Remove(name.into())).unwrap();
+    }
+
+    fn names(&self) -> String {
+        Vec::from_iter(self.cluster.programs().into_iter().map(|it| it.name)).join(" ")
+    }
+
+    fn report_disuse(&mut self, name: &str, idle_s: u64, is_throughout: bool) {
+        let disuse = Disuse { idle_ms: idle_s * 1_000, is_throughout };
+        self.report(&self.owner(name), Report::Unused(self.incarnation(name), disuse));
+    }
+}
+
+#[test]
+fn no_anchor_is_told_of_a_program_or_refused_before_the_next_leader_would_say_the_same() {
+    let mut world = world(CREATING);
+    let ticket = world.ticket("chat/a").unwrap();
+    world.is_metadata_down = true;
+    world.look_up("a0", "chat/a", ticket);
+    world.look_up("a1", "chat/a", LOGIN);
+    world.look_up("a1", "other/a", LOGIN);
+    assert!(world.nodes.values().all(|node| node.looked_up.is_empty()));
+
+    world.elect();
+    world.is_metadata_down = false;
+    world.pass(secs(1));
+    assert_eq!(world.visit("chat/b", LOGIN), Ok(1));
+    assert_eq!(world.visit("chat/a", LOGIN), Ok(2));
+    world.elect();
+    assert_eq!((world.visit("chat/a", ticket), &*world.names()), (Ok(2), "chat/a chat/b"));
+}
+
+#[test]
+fn a_ticket_neither_creates_nor_opens_a_later_program_of_its_name() {
+    for is_leader_lost in [[false, false], [false, true], [true, true]] {
+        let mut world = world(CREATING);
+        let early = world.ticket("chat/a").unwrap();
+        assert_eq!((&*world.names(), world.visit("chat/a", early)), ("", Ok(1)));
+        is_leader_lost[0].then(|| world.elect());
+        let late = world.ticket("chat/a").unwrap();
+        world.stop_and_remove("chat/a");
+        is_leader_lost[1].then(|| world.elect());
+        assert_eq!([early, late].map(|it| world.visit("chat/a", it)), [Err(401); 2]);
+
+        let next = world.ticket("chat/a").unwrap();
+        world.pass(secs(1));
+        assert_eq!((world.visit("chat/a", early), &*world.names()), (Err(401), ""));
+        assert_eq!([next, early].map(|it| world.visit("chat/a", it)), [Ok(2), Err(401)]);
+    }
+}
+
+#[test]
+fn a_ticket_outlasts_a_long_sleep_and_a_rotation_revokes_it_without_a_wake() {
+    let mut world = world(CREATING);
+    let ticket = world.ticket("chat/a").unwrap();
+    world.start("p0").unwrap();
+    world.start("chat/a").unwrap();
+    world.put_away("chat/a", None);
+    world.pass(secs(1));
+    assert_eq!((world.visit("chat/a", ticket), world.is_away("chat/a")), (Ok(2), false));
+
+    world.pass(secs(2));
+    world.put_away("chat/a", None);
+    world.command(Command::RotateUrl("chat/a".into())).unwrap();
+    assert_eq!((world.visit("chat/a", ticket), world.is_away("chat/a")), (Err(401), true));
+    let fresh = world.ticket("chat/a").unwrap();
+    assert_eq!([fresh, LOGIN].map(|it| world.visit("chat/a", it)), [Ok(2); 2]);
+}
+
+#[test]
+fn a_reservation_goes_once_it_is_used_or_its_tickets_have_expired() {
+    let mut world = world(CREATING);
+    let count =
+        |world: &World| world.metadata.keys().filter(|it| it.starts_with("reserved/")).count();
+    let (used, _) = (world.ticket("chat/a").unwrap(), world.ticket("chat/b"));
+    world.visit("chat/a", used).unwrap();
+    world.pass(secs(60));
+    assert_eq!(count(&world), 1);
+    world.now += secs(3_600);
+    world.elect();
+    world.pass(secs(1));
+    assert_eq!(count(&world), 0);
+}
+
+#[test]
+fn only_an_app_that_says_so_creates_and_only_its_own_programs_have_its_names() {
+    let mut world = world("");
+    world.start("a").unwrap();
+    assert_eq!(world.visit("chat/a", LOGIN), Err(404));
+    assert_eq!(world.ticket("chat/a"), Err(RefusalKind::NotFound));
+    assert_eq!(world.start("other/a").unwrap_err().kind, RefusalKind::Invalid);
+    let fork = Command::Fork("a".into(), Fork { name: "other/a".into(), ..Fork::default() });
+    assert_eq!(world.command(fork).unwrap_err().kind, RefusalKind::Invalid);
+    world.start("chat/a").unwrap();
+    assert_eq!(world.visit("chat/a", LOGIN), Ok(2));
+}
+
+#[test]
+fn one_user_creates_only_so_many_programs_in_a_minute() {
+    let mut world = world(&format!("{CREATING}ingress.creates_per_minute = 2"));
+    let names = ["chat/a", "chat/b", "chat/c", "chat/a"];
+    assert_eq!(names.map(|it| world.visit(it, LOGIN)), [Ok(1), Ok(2), Err(429), Ok(1)]);
+    assert_eq!(world.visit("chat/d", Proof::Login(2)), Ok(3));
+    world.pass(secs(30));
+    assert_eq!(["chat/c", "chat/e"].map(|it| world.visit(it, LOGIN)), [Ok(4), Err(429)]);
+}
+
+#[test]
+fn a_lifetime_removes_only_programs_that_are_idle_or_have_ended_well_and_none_early() {
+    let mut world = world("");
+    for name in ["awake", "exited", "failed", "idle", "timer", "visited"] {
+        world.start(name).unwrap();
+    }
+    world.pass(secs(200));
+    world.end("exited", Outcome::Exited(0));
+    world.end("failed", Outcome::Failed("trap".into()));
+    [("idle", None), ("timer", Some(999)), ("visited", None)]
+        .into_iter()
+        .for_each(|(name, timer)| world.put_away(name, timer));
+    world.configure("lifetime = { idle = '100s', ended = '50s' }");
+    world.pass(secs(49));
+    world.elect();
+    world.ask_for("visited");
+    assert_eq!(world.names(), "awake exited failed idle timer visited");
+
+    world.pass(secs(50));
+    world.put_away("visited", None);
+    assert_eq!(world.names(), "awake failed idle timer visited");
+    world.pass(secs(4));
+    assert_eq!(world.names(), "awake failed timer visited");
+    world.configure("");
+    world.pass(secs(200));
+    assert_eq!(world.names(), "awake failed timer visited");
+    world.cluster.fleet.check_indexes();
+}
+
+#[test]
+fn idle_time_counts_from_the_executors_word_and_through_a_wake_that_served_nobody() {
+    let mut world = world("lifetime.idle = '100s'");
+    world.start("a").unwrap();
+    world.pass(secs(40));
+    world.report_disuse("a", 30, false);
+    world.put_away("a", None);
+    world.pass(secs(30));
+    world.command(migrate("a", "e1")).unwrap();
+    world.report_disuse("a", 0, true);
+    world.put_away("a", None);
+    world.pass(secs(39));
+    assert_eq!(world.names(), "a");
+    world.pass(secs(2));
+    assert_eq!(world.names(), "");
+}
+
+#[test]
+fn a_program_with_an_alarm_is_not_idle() {
+    let mut world = world("lifetime.idle = '10s'");
+    world.start("a").unwrap();
+    world.put_away_with_alarm("a");
+    world.pass(secs(60));
+    assert_eq!(world.names(), "a");
+}
+
+#[test]
+fn a_program_whose_user_waits_for_an_executor_is_not_idle() {
+    let mut world = world("lifetime.idle = '10s'");
+    world.start("chat/a").unwrap();
+    world.put_away("chat/a", None);
+    world.kill(&["e0", "e1", "e2"]);
+    world.visit("chat/a", LOGIN).unwrap();
+    world.pass(secs(20));
+    assert_eq!(world.names(), "chat/a");
+
+    // The next leader must give the anchor time to ask again.
+    world.elect();
+    world.pass(secs(1));
+    world.ask_for("chat/a");
+    world.pass(secs(20));
+    assert_eq!(world.names(), "chat/a");
+}
