@@ -84,6 +84,13 @@ fn in_node_the_client_behaves_as_the_standard_ones_and_outlives_its_sockets() ->
     browse("client.mjs", &cluster).map(drop)
 }
 
+#[test]
+fn the_guide_leads_from_a_template_to_a_product_with_logins_reconnects_and_a_webhook() -> Result<()>
+{
+    let cluster = Cluster::builder(DRIFTWOOD).set("DRIFTWOOD_JWKS_HOSTS", "127.0.0.1").up()?;
+    browse("product.mjs", &cluster).map(drop)
+}
+
 fn browse_two_programs(script: &str, builder: ClusterBuilder) -> Result<()> {
     let (module, cluster) = (guest::build_wasm("crates/lab/probe")?, builder.anchors(1).up()?);
     cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
