@@ -63,8 +63,9 @@ impl Handle {
         let mut programs = Vec::new();
         loop {
             let asked = query.clone();
-            let (mut page, url_builder) =
+            let (page, url_builder) =
                 self.read(move |it| (it.page(&asked), it.url_builder())).await?;
+            let mut page = page?;
             if query.urls != Some(false) {
                 page.programs.iter_mut().for_each(|program| url_builder.fill_in(program));
             }
@@ -128,7 +129,7 @@ impl Handle {
         self.read(move |cluster| cluster.events_after(serial)).await
     }
 
-    async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Cluster) -> T + Send + 'static,
     ) -> Result<T, Refusal> {

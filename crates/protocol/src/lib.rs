@@ -10,6 +10,7 @@ pub mod clip;
 pub mod console;
 pub mod control;
 pub mod disk_room;
+pub mod edition;
 pub mod egress;
 pub mod envelope;
 pub mod feed;

@@ -2,7 +2,7 @@
 
 use driftwood_component::Import;
 use driftwood_protocol::envelope::Unreadable;
-use driftwood_protocol::{FormatLevel, ModuleHash};
+use driftwood_protocol::{FormatLevel, ModuleHash, edition};
 use sha2::{Digest, Sha256};
 use wasm_encoder::Section;
 use wasmparser::types::{EntityType, Types};
@@ -84,12 +84,12 @@ pub fn module_hash(module: &[u8]) -> ModuleHash {
     ModuleHash(format!("{:x}", Sha256::digest(module)))
 }
 
-/// The same for two modules that differ only in their files, given the same `engine`'s fingerprint.
+/// The same for two modules that differ only in their files or edition, given the same `engine`'s fingerprint.
 pub(crate) fn code_digest(module: &[u8], engine: &str) -> Result<[u8; 32], LoadError> {
     let mut digest = Sha256::new_with_prefix(engine);
     for payload in Parser::new(0).parse_all(module) {
         let payload = payload.map_err(invalid)?;
-        let is_files = matches!(&payload, Payload::CustomSection(it) if it.name() == SECTION);
+        let is_files = matches!(&payload, Payload::CustomSection(it) if [SECTION, edition::SECTION].contains(&it.name()));
         if let Some((id, range)) = payload.as_section().filter(|_| !is_files) {
             digest.update([id]);
             digest.update((range.len() as u64).to_le_bytes());

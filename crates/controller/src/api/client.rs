@@ -214,6 +214,12 @@ impl Client {
         parse(&self.call(Method::POST, "/v1/apps", body.into()).await?)
     }
 
+    /// Removes an app that has no programs.
+    pub async fn remove_app(&self, app: &str) -> Result<(), Refusal> {
+        check_name("an app", app)?;
+        self.call(Method::DELETE, &format!("/v1/apps/{app}"), Bytes::new()).await.map(drop)
+    }
+
     /// Returns once the program is live, or has ended.
     pub async fn start(&self, mut start: Start) -> Result<ProgramView, Refusal> {
         start.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
@@ -252,14 +258,13 @@ impl Client {
     }
 
     /// Returns once the program has ended.
-    pub async fn stop(&self, name: &str) -> Result<ProgramView, Refusal> {
-        self.act_on(name, "/stop", Bytes::new()).await
+    pub async fn stop(&self, program: impl Into<Target<'_>>) -> Result<ProgramView, Refusal> {
+        self.act_on(program, "/stop", Bytes::new()).await
     }
 
     /// Returns once a failed or diverged program is live, or has ended again.
-    pub async fn retry(&self, name: &str) -> Result<ProgramView, Refusal> {
-        let program = self.inspect(name).await?.program;
-        self.act_on(&program, "/retry", to_json(&Retry { from_epoch: Some(program.epoch) })).await
+    pub async fn retry(&self, program: &ProgramView) -> Result<ProgramView, Refusal> {
+        self.act_on(program, "/retry", to_json(&Retry { from_epoch: Some(program.epoch) })).await
     }
 
     /// Gives a program a new URL. The old one opens nothing any more, and its connections are closed.

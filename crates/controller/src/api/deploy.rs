@@ -9,6 +9,7 @@ use driftwood_protocol::ModuleHash;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
+use crate::cluster::Cluster;
 use crate::view::{AppView, Refusal, RefusalKind};
 use crate::{App, Command, Manifest};
 
@@ -65,11 +66,16 @@ async fn store_module(
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
     let (compiler, admitted) = (api.compiler.clone(), api.compile_queue.admit().await);
-    let (hash, module) = off_thread(move || compiler.prepare(&wasm, files)).await?;
+    let (edition, in_use) = api.handle.read(Cluster::edition).await?;
+    let (hash, module) = off_thread(move || {
+        let (hash, mut module) = compiler.prepare(&wasm, files)?;
+        Ok((edition.mark(&mut module, |it| in_use.contains(it)).unwrap_or(hash), module))
+    })
+    .await?;
     drop(admitted);
     let module = Bytes::from(module);
     let _turn = (api.compile_queue.lock(&hash).await, api.compile_queue.admit().await);
-    api.handle.command(Command::Reserve(hash.clone())).await?;
+    api.handle.command(Command::Reserve(hash.clone(), edition)).await?;
 
     let unavailable =
         |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));

@@ -5,10 +5,11 @@
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
-use axum::extract::{Query, Request, State};
+use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
+use http::Uri;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 
@@ -18,15 +19,19 @@ use crate::view::{ProgramQuery, ProgramView, Refusal};
 
 pub(super) async fn page(
     State(api): State<Api>,
-    Query(query): Query<ProgramQuery>,
+    uri: Uri,
 ) -> Result<Json<Vec<ProgramView>>, Refusal> {
-    api.handle.programs(query).await.map(Json)
+    api.handle.programs(parse(&uri)?).await.map(Json)
+}
+
+fn parse(uri: &Uri) -> Result<ProgramQuery, Refusal> {
+    serde_html_form::from_str(uri.query().unwrap_or_default())
+        .map_err(|error| Invalid.because(format!("cannot read the query: {error}")))
 }
 
 /// If a later page fails, the body breaks off before its closing bracket, so it cannot pass for the whole list.
 pub(super) async fn in_pages(request: Request, next: Next) -> Result<Response, Refusal> {
-    let Query(query) = Query::<ProgramQuery>::try_from_uri(request.uri())
-        .map_err(|error| Invalid.because(error.body_text()))?;
+    let query = parse(request.uri())?;
     if query == query.first_page() {
         return Ok(next.run(request).await);
     }

@@ -105,6 +105,7 @@ pub fn router(
     Router::new()
         .route("/v1/events", get(routes::events))
         .route("/v1/apps", upload.get(routes::apps))
+        .route("/v1/apps/{name}", delete(routes::remove_app))
         .route("/v1/programs", post(routes::start))
         .route("/v1/programs/{name}", get(routes::inspect).delete(routes::remove))
         .route("/v1/programs/{name}/migrate", post(routes::migrate))

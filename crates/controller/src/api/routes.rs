@@ -89,6 +89,10 @@ pub async fn apps(State(api): State<Api>) -> Reply<Vec<AppView>> {
     api.handle.apps().await.map(Json)
 }
 
+pub async fn remove_app(State(api): State<Api>, Path(name): Path<String>) -> Done {
+    api.carry_out(Command::RemoveApp(name)).await
+}
+
 pub async fn start(State(api): State<Api>, body: Bytes) -> Reply<ProgramView> {
     let start: Start = parse(&body)?;
     api.carry_out_on(&start.name.clone(), Which { id: None }, Command::Start(start)).await

@@ -44,6 +44,12 @@ impl Apps {
         self.deployed.insert(app.manifest.name.clone(), app)
     }
 
+    pub fn remove(&mut self, name: &str) -> Result<App, Refusal> {
+        self.deployed.remove(name).ok_or_else(|| {
+            NotFound.because(format!("there is no app `{name}`")).help("see `driftwood apps`")
+        })
+    }
+
     /// Returns whether that is its first.
     pub fn add_user(&mut self, module: &ModuleHash) -> bool {
         *self.modules.entry(module.clone()).and_modify(|users| *users += 1).or_insert(1) == 1

@@ -126,7 +126,8 @@ impl Cluster {
         if self.fleet.names().contains_key(&name) {
             name = format!("{name:.79}-{}", self.fleet.next_id());
         }
-        let id = self.start(Start { app, name, env: env.clone(), ..Start::default() })?;
+        let labels = self.surviving(parent)?.record.labels.clone();
+        let id = self.start(Start { app, name, env: env.clone(), labels, ..Start::default() })?;
         self.change_record(id, |it| it.started_by = Some((*key).to_owned()));
         self.adopt_child(parent, child, id);
         Ok(())

@@ -11,6 +11,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
+use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
@@ -24,6 +25,8 @@ use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
 use crate::view::{Release, StreamView, Upgrade};
 
+/// The caller deploys again, which gives the module a new name.
+const COLLECTED_MEANWHILE: &str = "unused modules may have been deleted during the deploy";
 const REQUEST_BYTES_MAX: usize = 100;
 const UPGRADE_WAIT: Duration = Duration::from_secs(120);
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
@@ -32,8 +35,10 @@ const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "commands travel in a box")]
 pub enum Command {
-    /// Keep this module in the store for a while, though no app uses it yet.
-    Reserve(ModuleHash),
+    /// Keep this module in the store for a while, though no app uses it yet. It was named in this edition.
+    Reserve(ModuleHash, Edition),
+    /// Forget an app that has no programs.
+    RemoveApp(String),
     /// Done once every live executor has loaded the module, which is in the store.
     Deploy(App),
     /// Done once the program is live or has ended.
@@ -141,7 +146,8 @@ impl Cluster {
                 self.check_name_is_its(id, &command)?;
                 self.begin(request, *command)
             }
-            Command::Reserve(module) => Ok(Goal::Reserved(module)),
+            Command::Reserve(module, edition) => self.reserve(module, edition),
+            Command::RemoveApp(name) => self.remove_app(name),
             Command::Deploy(app) => self.deploy(app),
             Command::Start(start) => {
                 check_env(&start.env).and_then(|()| self.start(start)).map(Goal::Live)
@@ -242,7 +248,36 @@ impl Cluster {
         Goal::Saved(Key::Secrets)
     }
 
+    fn reserve(&mut self, module: ModuleHash, edition: Edition) -> Result<Goal, Refusal> {
+        if edition != self.settings.record().edition {
+            return Err(Pending.because(COLLECTED_MEANWHILE));
+        }
+        self.unused_modules.reserve(module, self.now);
+        Ok(Goal::Confirmed)
+    }
+
+    fn remove_app(&mut self, name: String) -> Result<Goal, Refusal> {
+        if let count @ 1.. = self.fleet.states_of(&name).values().sum::<usize>() {
+            let help = format!("run `driftwood stop --app {name}` and `driftwood rm --app {name}`");
+            return Err(Conflict
+                .because(format!("`{name}` still has programs: {count}"))
+                .help(help));
+        }
+        let App { manifest, module } = self.apps.remove(&name)?;
+        self.release_module(&module, Key::App(name.clone()));
+        self.unsaved.urgently(Key::App(name.clone()));
+        self.record_event(name.clone(), "was removed, as an app");
+        self.send_anchor_settings();
+        let has_changed = self.secrets.bind(&crate::Manifest { egress: Vec::new(), ..manifest })?;
+        self.save_secrets(has_changed);
+        Ok(Goal::Deployed(name))
+    }
+
     fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
+        if !self.may_use_module(&app.module) {
+            return Err(Pending.because(COLLECTED_MEANWHILE));
+        }
+        self.unused_modules.handle_deployed(&app.module);
         let has_changed = self.secrets.bind(&app.manifest)?;
         self.save_secrets(has_changed);
         let (name, module) = (app.manifest.name.clone(), app.module.clone());
@@ -250,7 +285,7 @@ impl Cluster {
             self.use_module(&module);
             let (logins, lifetimes) = (self.logins(), self.idle_lifetimes_ms());
             if let Some(old) = self.apps.deploy(app) {
-                self.release_module(&old.module);
+                self.release_module(&old.module, Key::App(name.clone()));
             }
             if logins != self.logins() {
                 self.send_anchor_settings();
@@ -272,10 +307,15 @@ impl Cluster {
         check_namespace(&start.name, &start.app)?;
         start.env.insert(Spec::NAME_VARIABLE.into(), start.name.clone());
         check_env_fits(&start.env)?;
+        crate::view::check_labels(&start.labels)?;
         let spec = self.apps.specify(&start)?;
         let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };
-        let record = ProgramRecord { request: start.request, ..ProgramRecord::default() };
+        let record = ProgramRecord {
+            request: start.request,
+            labels: start.labels,
+            ..ProgramRecord::default()
+        };
         Ok(self.launch(spec, record, owner))
     }
 

@@ -190,6 +190,7 @@ impl Cluster {
             parents.for_program(self.fleet.next_id(), self.leader.random_uid(), fork.name.clone());
         let mut record =
             ProgramRecord { request: fork.request.clone(), ..ProgramRecord::default() };
+        record.labels.clone_from(&self.surviving(parent.program)?.record.labels);
         if is_held {
             record.hold = Hold::Held;
         }

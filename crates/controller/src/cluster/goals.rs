@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::ticket::Ticket;
-use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
+use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
 use super::fleet::Program;
 use super::forks::PendingFork;
@@ -33,11 +33,19 @@ pub struct Waiter {
 pub enum Goal {
     Saved(Key),
     AccessInForce(ProgramId),
-    Reserved(ModuleHash),
+    /// Only that this controller still leads.
+    Confirmed,
     Deployed(String),
     Live(ProgramId),
-    Moved { id: ProgramId, from_epoch: Epoch, to: Option<String> },
-    Upgraded { id: ProgramId, wait_ms: u64 },
+    Moved {
+        id: ProgramId,
+        from_epoch: Epoch,
+        to: Option<String>,
+    },
+    Upgraded {
+        id: ProgramId,
+        wait_ms: u64,
+    },
     Fork(Box<PendingFork>),
     Ticket(Box<Ticket>),
     Ended(ProgramId),
@@ -127,13 +135,7 @@ impl Cluster {
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
-            Goal::Reserved(module) => {
-                self.housekeeping.touch_module(module, self.now);
-                require(
-                    !self.housekeeping.is_deleting(module),
-                    || "its old copy is being deleted",
-                )?;
-            }
+            Goal::Confirmed => {}
             Goal::Deployed(app) => self.check_deployed(app)?,
             &Goal::Live(id) => {
                 let program = self.surviving(id)?;

@@ -1,4 +1,4 @@
-//! Deletes what no history names: parts of logs, whole logs, layers and machine code.
+//! Deletes what no history names: parts of logs, whole logs, layers and modules.
 //!
 //! The stores cannot fence a deposed leader, so a job must be harmless however late it runs. Each
 //! therefore rests on something *saved* that no later leader can undo: a boot's end, a watermark, a
@@ -13,7 +13,6 @@ use std::time::Duration;
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag, Watermarks};
 
 use super::anchor_states::AnchorStates;
-use super::apps::Apps;
 use super::failed_deletions::FailedDeletions;
 use super::fleet::{Fleet, Program};
 use super::forks::Forks;
@@ -38,7 +37,6 @@ const ORPHAN_GRACE: Duration = Duration::from_secs(120);
 /// Lets one cleanup cover several of a program's checkpoints.
 const COLLECT_DELAY: Duration = Duration::from_secs(5);
 const PURGE_AGAIN_AFTER: Duration = Duration::from_secs(30);
-const MODULE_GRACE: Duration = Duration::from_secs(900);
 /// How long after its end an executor's boot is remembered, and cleaned up after. A later zombie is
 /// still fenced by the journal, and cleans up after itself.
 const ZOMBIES_LAST: Duration = Duration::from_secs(900);
@@ -62,8 +60,6 @@ pub struct Housekeeping {
     collecting: BTreeSet<ProgramId>,
     /// How many layers the last scan found of each program that has not been looked at since.
     scanned: BTreeMap<ProgramId, usize>,
-    /// When each module that may be unused was last wanted.
-    modules: BTreeMap<ModuleHash, Duration>,
     /// What is left of this round.
     queue: VecDeque<Job>,
     running: Vec<Job>,
@@ -80,7 +76,6 @@ pub struct Facts<'a> {
     pub now: Duration,
     pub fleet: &'a Fleet,
     pub forks: &'a Forks,
-    pub apps: &'a Apps,
     pub membership: &'a Membership,
     pub anchors: &'a AnchorStates,
     pub knows_all_records: bool,
@@ -104,6 +99,8 @@ pub enum Decision {
     EndBoot(Boot),
     RaiseWatermarks(Boot, Watermarks),
     ForgetBoot(Boot),
+    /// The store has these, of which some may be unused.
+    ReviewModules(BTreeSet<ModuleHash>),
     /// A write to the checkpoint store has succeeded.
     StoreWorks,
     /// Custody has been gained or lost, which executors must know.
@@ -132,7 +129,6 @@ impl Housekeeping {
             cleanups: BTreeSet::new(),
             collecting: BTreeSet::new(),
             scanned: BTreeMap::new(),
-            modules: BTreeMap::new(),
             queue: VecDeque::new(),
             running: Vec::new(),
             decisions: VecDeque::new(),
@@ -163,19 +159,14 @@ impl Housekeeping {
         self.logs.entry(boot).or_insert(Log { known_since: now, trimmed_to: None });
     }
 
-    pub fn touch_module(&mut self, module: &ModuleHash, now: Duration) {
-        self.modules.insert(module.clone(), now);
+    pub fn delete_module(&mut self, module: ModuleHash) {
+        self.queue.push_back(Job::DeleteModule(module));
     }
 
     pub fn collect_soon(&mut self, id: ProgramId, now: Duration) {
         if self.collecting.insert(id) {
             self.cleanups.insert((now + COLLECT_DELAY, id));
         }
-    }
-
-    pub fn is_deleting(&self, module: &ModuleHash) -> bool {
-        let mut jobs = self.running.iter().chain(&self.queue);
-        jobs.any(|job| matches!(job, Job::DeleteMachineCode(target) if target == module))
     }
 }
 
@@ -217,7 +208,6 @@ impl Housekeeping {
             self.queue.push_back(Job::Repair);
             self.plan_sweeps(facts);
             self.plan_listings(facts);
-            self.plan_modules(facts);
             self.forget_old_boots(facts);
         }
         self.review_scanned(facts);
@@ -358,18 +348,6 @@ impl Housekeeping {
         }
     }
 
-    fn plan_modules(&mut self, facts: &Facts) {
-        let Housekeeping { modules, queue, .. } = self;
-        modules.retain(|module, wanted_at| {
-            let is_unused = !facts.apps.modules().contains_key(module);
-            let is_stale = facts.now > *wanted_at + MODULE_GRACE;
-            if is_unused && is_stale {
-                queue.push_back(Job::DeleteMachineCode(module.clone()));
-            }
-            is_unused && !is_stale
-        });
-    }
-
     /// Each name's latest boot stays, since it is what shows the node as down.
     fn forget_old_boots(&mut self, facts: &Facts) {
         if !self.has_listed_logs {
@@ -419,7 +397,9 @@ impl Housekeeping {
                 logs.into_iter().for_each(|boot| self.know_log(boot, facts.now));
             }
             (_, Some(Finding::Objects(layers, modules))) => {
-                self.handle_store_scan(layers, modules, facts)
+                self.decisions.push_back(Decision::ReviewModules(modules));
+                self.scanned = layers;
+                self.review_scanned(facts);
             }
             (_, Some(Finding::Degraded(count))) => self.degraded_ledgers = count,
             (Job::Trim(boot, keep), Some(_)) => {
@@ -455,19 +435,6 @@ impl Housekeeping {
                 self.decisions.push_back(Decision::SearchStore);
             }
         }
-    }
-
-    fn handle_store_scan(
-        &mut self,
-        layers: BTreeMap<ProgramId, usize>,
-        modules: BTreeSet<ModuleHash>,
-        facts: &Facts,
-    ) {
-        for module in modules {
-            self.modules.entry(module).or_insert(facts.now);
-        }
-        self.scanned = layers;
-        self.review_scanned(facts);
     }
 
     fn review_scanned(&mut self, facts: &Facts) {

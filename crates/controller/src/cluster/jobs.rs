@@ -33,8 +33,8 @@ pub enum Job {
     Collect(ProgramId, Layers),
     /// Delete everything of a program that was removed.
     Purge(ProgramId),
-    /// The module itself stays. Its name can come back into use, and it could not be made again.
-    DeleteMachineCode(ModuleHash),
+    /// With its machine code.
+    DeleteModule(ModuleHash),
 }
 
 impl Job {
@@ -70,6 +70,6 @@ pub enum Finding {
     Raise(Raise),
     /// How many ledgers are still short of a copy.
     Degraded(usize),
-    /// How many layers each program with any object has, and which modules have machine code.
+    /// How many layers each program with any object has, and which modules have any.
     Objects(BTreeMap<ProgramId, usize>, BTreeSet<ModuleHash>),
 }

@@ -56,6 +56,7 @@ mod standbys;
 #[cfg(test)]
 mod tests;
 mod unsaved;
+mod unused_modules;
 mod upgrades;
 mod usage;
 mod views;
@@ -277,6 +278,7 @@ pub struct Cluster {
     door: door::Door,
 
     housekeeping: Housekeeping,
+    unused_modules: unused_modules::UnusedModules,
     audit: Audit,
 }
 
@@ -314,6 +316,7 @@ impl Cluster {
             progressed: false,
             policies: Policies::new(now),
             housekeeping: Housekeeping::new(now, tag),
+            unused_modules: Default::default(),
             events: Events::default(),
         }
     }
@@ -377,6 +380,11 @@ impl Cluster {
         self.remove_dismissed();
         self.tick_door();
         self.run_policies();
+        if self.unreadable.is_empty() && self.housekeeping.has_custody() {
+            let Self { now, ref apps, ref mut settings, ref mut unsaved, .. } = *self;
+            let unused = self.unused_modules.handle_tick(now, apps, settings, unsaved);
+            unused.into_iter().for_each(|module| self.housekeeping.delete_module(module));
+        }
         self.keep_house(Housekeeping::handle_tick);
         if self.knows_node_states() {
             self.run_audit(Audit::handle_tick);
@@ -404,9 +412,8 @@ impl Cluster {
     fn keep_house(&mut self, step: impl FnOnce(&mut Housekeeping, &Facts)) {
         let (knows_all_records, can_commit) =
             (self.unreadable.is_empty(), self.metadata_outage().is_none());
-        let Self { now, ref fleet, ref forks, ref apps, ref membership, ref anchors, .. } = *self;
-        let facts =
-            Facts { now, fleet, forks, apps, membership, anchors, knows_all_records, can_commit };
+        let Self { now, ref fleet, ref forks, ref membership, ref anchors, .. } = *self;
+        let facts = Facts { now, fleet, forks, membership, anchors, knows_all_records, can_commit };
         step(&mut self.housekeeping, &facts);
         while let Some(decision) = self.housekeeping.poll_decision() {
             match decision {
@@ -416,6 +423,7 @@ impl Cluster {
                     self.membership.raise_watermarks(boot, to, &mut self.unsaved)
                 }
                 Decision::ForgetBoot(boot) => self.membership.forget_boot(boot, &mut self.unsaved),
+                Decision::ReviewModules(modules) => self.unused_modules.handle_scan(modules),
                 Decision::StoreWorks => self.fleet.handle_store_written(now),
                 Decision::TellOfCustody => self.send_cluster_info(),
                 Decision::SearchStore => self.audit.handle_setback(),

@@ -105,10 +105,10 @@ impl Cluster {
         if program.needs_module() {
             crate::metrics::FAILURES.with_label_values(&[&spec.app]).inc();
         } else {
-            self.release_module(&spec.module);
             self.settings.save_clock(self.now, &mut self.unsaved);
             let clock_ms = millis(self.settings.clock(self.now));
             self.fleet.change(id, |it| it.record.unused_since_ms = Some(clock_ms));
+            self.release_module(&spec.module, Key::Program(id));
         }
         self.review_standbys(id);
         self.record_event(spec.name.clone(), text);
@@ -337,9 +337,13 @@ impl Cluster {
         }
     }
 
-    pub(super) fn release_module(&mut self, module: &ModuleHash) {
+    pub(super) fn may_use_module(&self, module: &ModuleHash) -> bool {
+        self.unused_modules.may_use(module, &self.apps, &self.settings)
+    }
+
+    pub(super) fn release_module(&mut self, module: &ModuleHash, user: Key) {
+        self.unused_modules.handle_release(module, user);
         if self.apps.remove_user(module) {
-            self.housekeeping.touch_module(module, self.now);
             self.send_modules();
         }
     }

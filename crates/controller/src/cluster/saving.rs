@@ -242,7 +242,7 @@ impl Cluster {
     fn program_deleted(&mut self, id: ProgramId) -> Option<ProgramId> {
         let program = self.fleet.remove_program(id)?;
         if program.needs_module() {
-            self.release_module(&program.spec.module);
+            self.release_module(&program.spec.module, Key::Program(id));
         }
         self.housekeeping.purge_soon(id, self.now);
         let changed = self.accesses.handle_removal(id);

@@ -48,6 +48,11 @@ impl ClusterSettings {
         }
     }
 
+    pub fn raise_edition(&mut self, unsaved: &mut Unsaved) {
+        self.record.edition.0 += 1;
+        unsaved.urgently(Key::Settings);
+    }
+
     pub fn record(&self) -> &Settings {
         &self.record
     }

@@ -143,11 +143,13 @@ impl Cluster {
         );
         let spec = if is_ordered { program.take_ordered_spec() } else { None };
         drop(program);
+        // Its module may have been replaced and collected while the program was busy.
+        let spec = spec.filter(|it| self.may_use_module(&it.module));
         self.close_released(
             owner,
             id,
             at,
-            if is_ordered { Ending::Upgraded } else { Ending::GivenUp },
+            if spec.is_some() { Ending::Upgraded } else { Ending::GivenUp },
         );
         self.abandon_replica(id);
         // The log has records of that epoch, which no other incarnation must take for its own.
@@ -218,7 +220,7 @@ impl Cluster {
         let old = std::mem::replace(&mut program.spec, spec.clone());
         program.is_spec_dirty = true;
         drop(program);
-        self.release_module(&old.module);
+        self.release_module(&old.module, Key::Program(id));
         self.unsaved.urgently(Key::Program(id));
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),

@@ -1,14 +1,15 @@
 //! What the API shows. Owners and epochs are shown as saved, so they are never taken back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Role, UrlId, UrlKey};
+use driftwood_protocol::edition::Edition;
 use driftwood_protocol::naming::{SHARED_LABEL, path_of};
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::ticket::{IssuedTicket, Ticket};
-use driftwood_protocol::{Boot, FormatLevel, FormatRange};
+use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash};
 
 use super::Cluster;
 use super::fleet::Program;
@@ -89,23 +90,29 @@ impl Cluster {
     }
 
     /// By name, and without their URLs.
-    pub fn page(&self, query: &ProgramQuery) -> Page {
+    pub fn page(&self, query: &ProgramQuery) -> Result<Page, Refusal> {
+        let labels = crate::view::parse_selectors(&query.label)?;
+        let matches = |it: &&Program| {
+            labels
+                .iter()
+                .all(|(key, value)| it.record.labels.get(*key).is_some_and(|it| it == value))
+        };
         let after = query.after.as_deref().unwrap_or_default();
         let mut names = self.fleet.names_after(after, query.app.as_deref(), query.state);
         let some = Vec::from_iter(
             names.by_ref().take(query.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))),
         );
         let views = some.iter().filter_map(|name| {
-            let program = self.fleet.named(name)?;
+            let program = self.fleet.named(name).filter(matches)?;
             let usage = (query.usage == Some(true)).then(|| self.fleet.usage_of(program));
             Some(ProgramView { usage, ..self.view(program)? })
         });
-        Page {
+        Ok(Page {
             programs: views
                 .filter(|it| query.state.is_none_or(|state| state == it.state))
                 .collect(),
             more_after: names.next().and(some.last()).map(|last| (*last).to_owned()),
-        }
+        })
     }
 
     #[cfg(test)]
@@ -161,6 +168,7 @@ impl Cluster {
             name: program.spec.name.clone(),
             id: program.spec.id,
             app: program.spec.app.clone(),
+            labels: saved.labels.clone(),
             state: self.state(program),
             held: saved.hold.is_held(),
             executor: saved.owner().map(|boot| self.name_of(boot)),
@@ -203,6 +211,11 @@ impl Cluster {
         let behind = nodes.into_iter().filter(|node| node.formats.newest < newest);
         let held_back_by = behind.map(|node| node.name).collect();
         FormatView { level: self.settings.format(), newest, held_back_by }
+    }
+
+    /// What a deploy needs to name its module.
+    pub fn edition(&self) -> (Edition, BTreeSet<ModuleHash>) {
+        (self.settings.record().edition, self.apps.modules().keys().cloned().collect())
     }
 
     pub fn apps(&self) -> Vec<AppView> {

@@ -153,9 +153,7 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
             delete(store, &id.prefix(), |key| is_superseded(key, *id, named)).await?;
         }
         Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
-        Job::DeleteMachineCode(module) => {
-            delete(store, &module.prefix(), |key| key != module.key()).await?;
-        }
+        Job::DeleteModule(module) => delete(store, &module.prefix(), |_| true).await?,
     }
     Ok(Finding::Nothing)
 }
@@ -174,10 +172,8 @@ async fn scan_store(store: &Store) -> Result<Finding, Failure> {
         }
     }
     let keys = store.list_for_deletion("modules/").await?;
-    let compiled = keys.iter().filter_map(|key| {
-        Some(ModuleHash(key.split('/').nth(1)?.to_owned())).filter(|module| *key != module.key())
-    });
-    Ok(Finding::Objects(layers, compiled.collect()))
+    let modules = keys.iter().filter_map(|key| Some(ModuleHash(key.split('/').nth(1)?.to_owned())));
+    Ok(Finding::Objects(layers, modules.collect()))
 }
 
 #[cfg(test)]

@@ -188,6 +188,8 @@ pub struct Settings {
     /// read, by its own monotonic clock. So time may be lost at a change of leader, but is never gained.
     #[serde(default)]
     pub clock_ms: u64,
+    #[serde(default)]
+    pub edition: driftwood_protocol::edition::Edition,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
@@ -217,6 +219,8 @@ pub struct ProgramRecord {
     pub started_at_ms: u64,
     /// The caller's id for its `start` request, by which a repeat is recognised.
     pub request: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: crate::view::Labels,
     #[serde(default, skip_serializing_if = "Hold::is_default")]
     pub hold: Hold,
     #[serde(default, skip_serializing_if = "Option::is_none")]

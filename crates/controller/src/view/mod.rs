@@ -2,6 +2,7 @@
 
 mod events;
 mod keys;
+mod labels;
 mod nodes;
 mod problems;
 mod programs;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::events::{Event, Failover, Recovered};
 pub use self::keys::{KeyState, KeyView, KeysView};
+pub use self::labels::{Labels, check_labels, parse_selectors};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{

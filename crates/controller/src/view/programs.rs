@@ -19,6 +19,9 @@ pub struct ProgramView {
     pub id: ProgramId,
     /// The app that it was started from.
     pub app: String,
+    /// What it can be found by.
+    #[serde(default)]
+    pub labels: super::Labels,
     /// What it is doing.
     pub state: ProgramState,
     /// Whether its effects and outgoing connections wait for its release.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftwood_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{ProgramState, ProgramView};
+use super::{Labels, ProgramState, ProgramView};
 
 /// The body of `POST /v1/programs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Start {
     /// Laid over the app's environment.
     #[serde(default)]
     pub env: BTreeMap<String, String>,
+    /// What it can be found by.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: Labels,
     /// Changes to the app's files, for this program alone: see [`Spec::edits`](driftwood_protocol::Spec::edits).
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub edits: BTreeMap<String, Bytes>,
@@ -92,6 +95,9 @@ pub struct ProgramQuery {
     pub app: Option<String>,
     /// Only those in this state.
     pub state: Option<ProgramState>,
+    /// Only those with all of these [labels](super::parse_selectors).
+    #[serde(default)]
+    pub label: Vec<String>,
     /// Only those whose names come after this.
     pub after: Option<String>,
     /// At most so many. An answer with fewer is the last.
@@ -105,7 +111,7 @@ pub struct ProgramQuery {
 impl ProgramQuery {
     /// Its path in the API.
     pub fn path(&self) -> String {
-        format!("/v1/programs?{}", serde_urlencoded::to_string(self).expect("it is plain data"))
+        format!("/v1/programs?{}", serde_html_form::to_string(self).expect("it is plain data"))
     }
 
     /// The part of it that one request should ask for.

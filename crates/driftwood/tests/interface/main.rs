@@ -5,6 +5,7 @@ mod alarms;
 mod anchors;
 mod calls;
 mod children;
+mod cleaning_up;
 mod commands;
 mod egress;
 mod endings;

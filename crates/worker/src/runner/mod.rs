@@ -264,7 +264,8 @@ impl Runner {
         let chunks =
             chunks.ok_or_else(|| trial::refusal(&program, "the old code's files are malformed"))?;
         self.outbox.events.extend(chunks.into_iter().map(|chunk| Event::Chunk(chunk.into())));
-        driftwood_runtime::Takeover::prepare(&mut program);
+        // A fork that is tried out has no old code to wait for.
+        clock.inspect(|_| driftwood_runtime::Takeover::prepare(&mut program));
         self.stage = Stage::OnTrial(program, Box::default());
         Ok(())
     }

@@ -323,37 +323,48 @@ fn a_removed_program_is_purged_again_and_a_scan_finds_what_is_left() {
     assert_eq!(world.jobs, [purge], "2 runs, and 3 may be a successor's");
 }
 
-#[test]
-fn machine_code_is_deleted_long_after_it_was_last_wanted() {
-    let mut world = World::with_programs(1, 1, 1);
-    world.deploy("two");
-    world.deploy("three");
-    world.pass(secs(600));
-    world.command(Command::Reserve(ModuleHash("two".into()))).unwrap();
-    world.pass(secs(600));
-    assert!(!world.jobs.iter().any(|job| matches!(job, Job::DeleteMachineCode(_))));
-    world.pass(secs(600));
-    world.jobs.retain(|job| matches!(job, Job::DeleteMachineCode(_)));
-    assert_eq!(world.jobs, [Job::DeleteMachineCode(ModuleHash("two".into()))]);
+impl World {
+    fn deleted_modules(&self) -> Vec<&str> {
+        let jobs = self.jobs.iter();
+        jobs.filter_map(|it| if let Job::DeleteModule(it) = it { Some(&*it.0) } else { None })
+            .collect()
+    }
+
+    fn find_modules(&mut self, names: &[&str]) {
+        let modules = names.iter().map(|it| ModuleHash((*it).into())).collect();
+        self.input(Input::JobDone(Job::ScanStore, Ok(Finding::Objects([].into(), modules))));
+    }
 }
 
-/// Its code would otherwise be uploaded, and then lost to the deletion that is under way.
 #[test]
-fn a_module_cannot_be_reserved_while_its_machine_code_is_being_deleted() {
-    let mut world = World::new(1, 1);
+fn a_module_is_deleted_once_nothing_uses_it_and_no_deploy_is_under_way() {
+    let mut world = World::with_programs(1, 1, 1);
     world.deploy("two");
-    world.is_store_stuck = true;
-    world.now += secs(1_000);
-    world.pass(secs(6));
-    let deletion = Job::DeleteMachineCode(ModuleHash("one".into()));
-    assert!(world.jobs.contains(&deletion));
-
-    world.command(Command::Reserve(ModuleHash("three".into()))).unwrap();
-    let request = world.ask(Command::Reserve(ModuleHash("one".into())));
+    world.command(Command::Reserve(ModuleHash("new".into()), Default::default())).unwrap();
     world.pass(secs(1));
-    assert!(!world.replies.contains_key(&request));
-    world.input(Input::JobDone(deletion, Ok(Finding::Nothing)));
-    world.wait(request).unwrap();
+    world.find_modules(&["one", "two", "new"]);
+    world.pass(secs(100));
+    assert_eq!(world.deleted_modules(), [""; 0]);
+    world.pass(secs(810));
+    world.find_modules(&["one", "two", "new"]);
+    world.pass(secs(40));
+    assert!(world.deleted_modules().iter().all(|it| *it == "new"));
+    assert!(!world.deleted_modules().is_empty());
+}
+
+/// A deposed leader's deletion may arrive at any time.
+#[test]
+fn no_leader_lets_a_module_be_used_again_that_one_has_decided_to_delete() {
+    let mut world = World::new(1, 1);
+    let before = world.cluster.edition().0;
+    world.command(Command::RemoveApp("chat".into())).unwrap();
+    world.pass(secs(70));
+    assert_eq!(world.deleted_modules(), ["one"]);
+    for _ in 0..2 {
+        assert!(world.command(Command::Reserve(ModuleHash("one".into()), before)).is_err());
+        assert!(world.command(deployment("one")).is_err() && world.cluster.apps().is_empty());
+        world.elect();
+    }
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn a_long_sleeper_has_no_holder_pins_no_log_and_outlives_every_node() {
     assert_eq!(world.cluster.status().programs, [(ProgramState::Sleeping, 1)].into());
     assert_eq!(world.cluster.past("p0").unwrap().spec, spec);
     let harms = |job: &Job| {
-        matches!(job, Job::Purge(_) | Job::Collect(_, Layers::All) | Job::DeleteMachineCode(_))
+        matches!(job, Job::Purge(_) | Job::Collect(_, Layers::All) | Job::DeleteModule(_))
     };
     assert!(!world.jobs.iter().any(harms));
 

@@ -400,9 +400,7 @@ impl World {
             Output::Job(job @ Job::DeleteGenerations(_)) => {
                 self.inputs.push_back(Input::JobDone(job, Ok(Finding::Nothing)));
             }
-            Output::Job(job @ (Job::Collect(..) | Job::DeleteMachineCode(_)))
-                if self.is_store_stuck =>
-            {
+            Output::Job(job @ (Job::Collect(..) | Job::DeleteModule(_))) if self.is_store_stuck => {
                 self.jobs.push(job)
             }
             Output::Job(job) => {
@@ -467,6 +465,8 @@ impl World {
     }
 
     pub fn deploy(&mut self, module: &str) {
+        let edition = self.cluster.edition().0;
+        self.command(Command::Reserve(ModuleHash(module.into()), edition)).unwrap();
         self.command(deployment(module)).unwrap();
     }
 

@@ -134,8 +134,9 @@ impl Args {
         let began = Instant::now();
         delete(client, name).await?;
         let env = self.env.iter().cloned().collect();
-        let program =
-            client.start(view::Start { app, name: name.into(), env, edits, request: None }).await?;
+        let program = client
+            .start(view::Start { app, name: name.into(), env, edits, ..Default::default() })
+            .await?;
         let [build, deploy, start] =
             [build_time, deploy_time, began.elapsed()].map(|it| it.as_secs_f64());
         eprintln!("built in {build:.1} s, deployed in {deploy:.1} s, started in {start:.1} s");

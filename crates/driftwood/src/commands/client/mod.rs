@@ -1,5 +1,7 @@
 //! The commands that call a cluster's API.
 
+mod apps;
+mod bulk;
 mod connect;
 mod deploy;
 mod dev;
@@ -12,6 +14,7 @@ mod programs;
 mod ps;
 mod release;
 mod secret;
+mod selector;
 mod ticket;
 mod top;
 mod upgrade;
@@ -30,6 +33,11 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// List the apps
+    Apps(Format),
+    /// Manage an app
+    #[command(subcommand)]
+    App(apps::Command),
     Dev(dev::Args),
     Start(programs::Start),
     Ps(ps::Args),
@@ -43,18 +51,15 @@ pub enum Command {
     Fork(programs::Fork),
     Release(release::Args),
     /// End a program for good. One that has failed stays as it is, with its state
-    Stop(programs::Named),
+    Stop(bulk::Args),
     /// Run a failed or diverged program again, from the state that was kept, and with its app's
     /// latest `memory` if that is more
-    Retry(programs::Named),
+    Retry(bulk::Args),
     Ticket(ticket::Args),
     /// Give a program a new URL. The old one and its tickets stop working, and its connections are closed
     RotateUrl(programs::Named),
     /// Delete a program that has ended, and its data
-    Rm {
-        /// The program
-        name: String,
-    },
+    Rm(bulk::Args),
     /// List the controllers, anchors and executors
     Nodes(Format),
     Drain(nodes::Drain),
@@ -89,6 +94,8 @@ impl Command {
         let client = &cluster.endpoints()?.client();
         match self {
             Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
+            Self::Apps(format) => format.print(&client.apps().await?, |it| apps::table(it)),
+            Self::App(command) => command.run(client).await,
             Self::Dev(args) => args.run(client).await,
             Self::Start(args) => args.run(client).await,
             Self::Ps(args) => args.run(client).await,
@@ -100,13 +107,13 @@ impl Command {
             Self::Upgrade(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,
             Self::Release(args) => args.run(client).await,
-            Self::Stop(it) => it.format.print(&client.stop(&it.name).await?, programs::sentence),
-            Self::Retry(it) => it.format.print(&client.retry(&it.name).await?, programs::sentence),
             Self::Ticket(args) => args.run(client).await,
+            Self::Stop(it) => it.run(bulk::Verb::Stop, client).await,
+            Self::Retry(it) => it.run(bulk::Verb::Retry, client).await,
             Self::RotateUrl(it) => {
                 it.format.print(&client.rotate_url(&it.name).await?, programs::sentence_and_urls)
             }
-            Self::Rm { name } => Ok(client.remove(&name).await?),
+            Self::Rm(it) => it.run(bulk::Verb::Remove, client).await,
             Self::Nodes(format) => format.print(&client.nodes().await?, |it| nodes::table(it)),
             Self::Drain(args) => args.run(client).await,
             Self::Undrain { node } => Ok(client.undrain(&node).await?),

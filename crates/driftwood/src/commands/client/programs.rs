@@ -27,15 +27,23 @@ pub struct Start {
     /// Set a variable, over those in the manifest
     #[arg(long, value_name = "KEY=VALUE", value_parser = assignment)]
     env: Vec<(String, String)>,
+    /// Give it a label, which its forks and children get too
+    #[arg(long, short, value_name = "KEY=VALUE", value_parser = assignment)]
+    label: Vec<(String, String)>,
     #[command(flatten)]
     format: Format,
 }
 
 impl Start {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let Self { app, name, env, format } = self;
-        let start =
-            view::Start { app, name, env: env.into_iter().collect(), ..view::Start::default() };
+        let Self { app, name, env, label, format } = self;
+        let start = view::Start {
+            app,
+            name,
+            env: env.into_iter().collect(),
+            labels: label.into_iter().collect(),
+            ..view::Start::default()
+        };
         let progress = spinner(format!("starting {}", start.name));
         let program = client.start(start).await;
         drop(progress);

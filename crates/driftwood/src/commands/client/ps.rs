@@ -1,26 +1,20 @@
 //! `driftwood ps`, which prints each page as it comes.
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramQuery, ProgramState, ProgramView};
+use driftwood_controller::view::{ProgramQuery, ProgramView};
 use futures::TryStreamExt;
 
+use super::selector::Selector;
 use crate::commands::print::{Columns, Format, emit, or_dash};
 use crate::terminal::escape_json;
 
 const HEADER: [&str; 5] = ["NAME", "APP", "STATE", "EXECUTOR", "EPOCH"];
-const STATES: [&str; 8] =
-    ["starting", "running", "sleeping", "moving", "recovering", "exited", "failed", "diverged"];
 
 /// List the programs, by name
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Only those of this app
-    #[arg(long)]
-    app: Option<String>,
-    /// Only those in this state
-    #[arg(long, value_parser = PossibleValuesParser::new(STATES).try_map(parse_state))]
-    state: Option<ProgramState>,
+    #[command(flatten)]
+    selector: Selector,
     /// Only those whose names come after this
     #[arg(long, value_name = "NAME")]
     after: Option<String>,
@@ -31,20 +25,14 @@ pub struct Args {
     format: Format,
 }
 
-fn parse_state(text: String) -> serde_json::Result<ProgramState> {
-    serde_json::from_value(text.into())
-}
-
 impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let Self { app, state, after, limit, format } = self;
+        let Self { selector, after, limit, format } = self;
         let mut pages = client.programs(ProgramQuery {
-            app,
-            state,
             after,
             limit,
             urls: Some(format.is_json()),
-            usage: None,
+            ..selector.query()
         });
         let (mut columns, mut is_first) = (Columns::default(), true);
         while let Some(page) = pages.try_next().await? {

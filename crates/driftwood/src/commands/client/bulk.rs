@@ -1,0 +1,108 @@
+//! `driftwood stop`, `retry` and `rm`, of one program or of all that a selector matches.
+
+use anyhow::ensure;
+use driftwood_controller::api::Client;
+use driftwood_controller::view::{ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind};
+use futures::{TryStreamExt, stream};
+use serde::Serialize;
+
+use super::programs::sentence;
+use super::selector::Selector;
+use crate::commands::print::{Format, counted, spinner};
+
+/// Those that are under way together share the leader's commits.
+const AT_ONCE: usize = 64;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The program
+    #[arg(required_unless_present = "Selector", conflicts_with = "Selector")]
+    name: Option<String>,
+    #[command(flatten)]
+    selector: Selector,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Clone, Copy)]
+pub enum Verb {
+    Stop,
+    Retry,
+    Remove,
+}
+
+#[derive(Default, Serialize)]
+struct Tally {
+    done: usize,
+    /// Those that matched, but that there was nothing to do for.
+    skipped: usize,
+    errors: Vec<String>,
+}
+
+impl Args {
+    pub async fn run(self, verb: Verb, client: &Client) -> anyhow::Result<()> {
+        let Self { name, selector, format } = self;
+        match (verb, &name) {
+            (Verb::Stop, Some(name)) => format.print(&client.stop(name).await?, sentence),
+            (Verb::Retry, Some(name)) => {
+                format.print(&client.retry(&client.inspect(name).await?.program).await?, sentence)
+            }
+            (Verb::Remove, Some(name)) => Ok(client.remove(name).await?),
+            (_, None) => verb.apply_to_all(client, selector.query(), format).await,
+        }
+    }
+}
+
+impl Verb {
+    async fn apply_to_all(
+        self,
+        client: &Client,
+        query: ProgramQuery,
+        format: Format,
+    ) -> anyhow::Result<()> {
+        let (past, needless) = match self {
+            Self::Stop => ("stopped", "had ended already"),
+            Self::Retry => ("retried", "had neither failed nor diverged"),
+            Self::Remove => ("removed", "had gone already"),
+        };
+        let (mut tally, progress) = (Tally::default(), spinner(format!("{past} 0")));
+        let pages = client.programs(ProgramQuery { urls: Some(false), ..query });
+        let programs = pages.map_ok(|page| stream::iter(page.into_iter().map(Ok))).try_flatten();
+        let outcomes = programs.map_ok(async |it| Ok::<_, Refusal>(self.apply(client, &it).await));
+        let listed = (outcomes.try_buffer_unordered(AT_ONCE).try_for_each(|outcome| {
+            match outcome {
+                Ok(true) => tally.done += 1,
+                Err(refusal) if refusal.kind != RefusalKind::NotFound => {
+                    tally.errors.push(refusal.error)
+                }
+                _ => tally.skipped += 1,
+            }
+            progress.set_message(format!("{past} {}", tally.done));
+            std::future::ready(Ok(()))
+        }))
+        .await;
+        drop(progress);
+        format.print(&tally, |Tally { done, skipped, errors }| {
+            let skipped = (*skipped > 0).then(|| format!("; {skipped} {needless}"));
+            let errors = String::from_iter(errors.iter().map(|error| format!("{error}\n")));
+            format!("{errors}{past} {}{}\n", counted(*done, "program"), skipped.unwrap_or_default())
+        })?;
+        listed?;
+        ensure!(tally.errors.is_empty(), "{} could not be {past}", tally.errors.len());
+        Ok(())
+    }
+
+    /// Returns whether there was anything to do.
+    async fn apply(self, client: &Client, program: &ProgramView) -> Result<bool, Refusal> {
+        match (self, program.state) {
+            (Self::Stop, _) if program.outcome.is_none() => {
+                client.stop(program).await.map(|_| true)
+            }
+            (Self::Retry, ProgramState::Failed | ProgramState::Diverged) => {
+                client.retry(program).await.map(|_| true)
+            }
+            (Self::Remove, _) => client.remove(program).await.map(|()| true),
+            _ => Ok(false),
+        }
+    }
+}
