@@ -1,11 +1,13 @@
 //! Commands and questions for the controller in this process.
 
-use driftwood_protocol::control::Assignment;
+use std::sync::Arc;
+
+use driftwood_protocol::control::{Assignment, Outcome};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Caller, Cluster};
 use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
-use crate::view::{ProgramQuery, Refusal, StatusView};
+use crate::view::{Grant, ProgramQuery, Refusal, StatusView, TokenRole};
 use crate::{Answer, Command};
 
 /// Who leads, as far as this controller knows.
@@ -41,11 +43,32 @@ pub(crate) type Respond = Box<dyn FnOnce(&Cluster, Result<(), Refusal>) + Send>;
 #[derive(Clone, Debug)]
 pub struct Handle {
     leadership: watch::Receiver<Leadership>,
+    caller: Option<Arc<Caller>>,
 }
 
 impl Handle {
     pub(crate) fn new(leadership: watch::Receiver<Leadership>) -> Self {
-        Self { leadership }
+        Self { leadership, caller: None }
+    }
+
+    /// One that does and shows only what the caller's token allows.
+    pub(crate) fn for_caller(self, caller: Arc<Caller>) -> Self {
+        Self { caller: Some(caller), ..self }
+    }
+
+    pub(crate) fn grant(&self) -> &Grant {
+        static EVERYTHING: Grant = Grant::EVERYTHING;
+        self.caller.as_ref().map_or(&EVERYTHING, |it| &it.grant)
+    }
+
+    /// A URL is a credential, and a failure is told with the program's own words.
+    fn redact(&self, program: &mut ProgramView) {
+        if self.grant().role == TokenRole::Read {
+            program.urls.clear();
+            if let Some(Outcome::Failed(why) | Outcome::Diverged(why)) = &mut program.outcome {
+                "a `read` token is not told why".clone_into(why);
+            }
+        }
     }
 
     /// Who leads, now and from now on.
@@ -55,6 +78,10 @@ impl Handle {
 
     /// Carries out a command, and waits a while for its effect.
     pub async fn command(&self, command: Command) -> Result<Answer, Refusal> {
+        let command = match self.caller.clone() {
+            Some(caller) => Command::By(caller, Box::new(command)),
+            None => command,
+        };
         self.call(|reply| Call::Command(Box::new(command), reply)).await?
     }
 
@@ -62,13 +89,14 @@ impl Handle {
     pub async fn programs(&self, mut query: ProgramQuery) -> Result<Vec<ProgramView>, Refusal> {
         let mut programs = Vec::new();
         loop {
-            let asked = query.clone();
+            let (asked, grant) = (query.clone(), self.grant().clone());
             let (page, url_builder) =
-                self.read(move |it| (it.page(&asked), it.url_builder())).await?;
+                self.read(move |it| (it.page(&asked, &grant), it.url_builder())).await?;
             let mut page = page?;
             if query.urls != Some(false) {
                 page.programs.iter_mut().for_each(|program| url_builder.fill_in(program));
             }
+            page.programs.iter_mut().for_each(|program| self.redact(program));
             (query.after, query.limit) =
                 (page.more_after, query.limit.map(|it| it - page.programs.len()));
             programs.append(&mut page.programs);
@@ -84,14 +112,17 @@ impl Handle {
         let (inspection, url_builder) =
             self.read(move |it| (it.inspect(&name), it.url_builder())).await?;
         let mut inspection = inspection?;
+        self.grant().check(&inspection.program.app)?;
         url_builder.fill_in(&mut inspection.program);
+        self.redact(&mut inspection.program);
         Ok(inspection)
     }
 
     /// What it takes to rebuild a program as it was a moment ago.
     pub async fn past(&self, name: &str) -> Result<Assignment, Refusal> {
         let name = name.to_owned();
-        self.read(move |cluster| cluster.past(&name)).await?
+        let grant = self.grant().clone();
+        self.read(move |it| it.check_program(&grant, &name).and_then(|()| it.past(&name))).await?
     }
 
     /// Every node.
@@ -101,12 +132,16 @@ impl Handle {
 
     /// Every app.
     pub async fn apps(&self) -> Result<Vec<AppView>, Refusal> {
-        self.read(Cluster::apps).await
+        let apps = self.read(Cluster::apps).await?.into_iter();
+        Ok(apps.filter(|it| self.grant().covers(&it.name)).collect())
     }
 
     /// The secrets, without their values.
     pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
-        self.read(Cluster::secrets).await
+        let (grant, secrets) = (self.grant(), self.read(Cluster::secrets).await?.into_iter());
+        Ok(secrets
+            .filter(|it| !grant.is_limited() || !it.binding.apps.is_disjoint(&grant.apps))
+            .collect())
     }
 
     /// The keys, without their values, and what the last [`Command::CountKeys`] found.
@@ -136,7 +171,7 @@ impl Handle {
         self.respond(|cluster, confirmed| confirmed.map(|()| read(cluster))).await?
     }
 
-    async fn respond<T: Send + 'static>(
+    pub(crate) async fn respond<T: Send + 'static>(
         &self,
         respond: impl FnOnce(&Cluster, Result<(), Refusal>) -> T + Send + 'static,
     ) -> Result<T, Refusal> {

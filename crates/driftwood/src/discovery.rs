@@ -22,7 +22,7 @@ pub struct Discovery {
     /// A controller's API; give several, with commas between, to outlive one of them
     #[arg(long, global = true, env = "DRIFTWOOD_API", value_name = "URL", value_delimiter = ',')]
     api: Vec<String>,
-    /// The token for --api
+    /// The token for --api. One from `token create` is used for a local cluster too
     #[arg(long, global = true, env = "DRIFTWOOD_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// A folder from `driftwood certs`: a node's own, or for --api any that holds ca.pem
@@ -91,7 +91,11 @@ impl Discovery {
         let cluster = self.local()?;
         let tls = trust(cluster.certs(&self.dir()?).as_deref())?;
         let node_key = Some(cluster.shared_key());
-        Ok(Endpoints { apis: cluster.apis, token: Some(cluster.token), tls, node_key })
+        let issued = self
+            .token
+            .clone()
+            .filter(|it| it.starts_with(driftwood_controller::api::ISSUED_PREFIX));
+        Ok(Endpoints { apis: cluster.apis, token: issued.or(Some(cluster.token)), tls, node_key })
     }
 
     /// The API named by `--api`, or else that of the local cluster.

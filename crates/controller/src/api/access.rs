@@ -8,9 +8,13 @@ use axum::response::Response;
 use driftwood_net::socket_owner;
 use driftwood_protocol::control::Secret;
 use http::header::AUTHORIZATION;
+use ring::hmac;
 use sha2::{Digest, Sha256};
 
 use crate::view::{Refusal, RefusalKind};
+
+/// How each token from `token create` begins.
+pub const ISSUED_PREFIX: &str = "dw_";
 
 /// What a caller must present. Being on the same machine is not enough, because that also holds for
 /// its other users, the pages in their browsers, and whoever comes through a reverse proxy.
@@ -47,9 +51,8 @@ pub(super) async fn check(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    access.admit(&request)?;
-    // The call may be forwarded to the leader, which knows only this one.
-    if let Access::Token { lasting, .. } = &access
+    // The call may be forwarded to the leader, which does not know our temporary token.
+    if let (None, Access::Token { lasting, .. }) = (access.admit(&request)?, &access)
         && let Ok(value) = format!("Bearer {}", lasting.0).parse()
     {
         request.headers_mut().insert(AUTHORIZATION, value);
@@ -73,18 +76,36 @@ impl Access {
         }
     }
 
-    pub(super) fn temporary_token(&self) -> Option<Secret> {
-        match self {
-            Self::Token { temporary, .. } => Some(temporary.clone()),
-            Self::Nobody => None,
+    pub(super) fn temporary_token<B>(&self, request: &Request<B>) -> Result<Secret, Refusal> {
+        match (self, self.admit(request)?) {
+            (Self::Token { temporary, .. }, None) => Ok(temporary.clone()),
+            _ => Err(RefusalKind::Forbidden.because("that takes the cluster's own token")),
         }
     }
 
-    pub(super) fn admit<B>(&self, request: &Request<B>) -> Result<(), Refusal> {
+    /// The token with this id. Any controller can tell that it is genuine, and so turn strangers away before
+    /// it reads their uploads. Only the leader can tell what it is good for.
+    pub(super) fn issue(&self, id: &str) -> Option<String> {
+        let Self::Token { lasting, .. } = self else { return None };
+        let (key, start) = (
+            hmac::Key::new(hmac::HMAC_SHA256, lasting.0.as_bytes()),
+            format!("{ISSUED_PREFIX}{id}_"),
+        );
+        Some(format!("{start}{}", hex::encode(hmac::sign(&key, start.as_bytes()))))
+    }
+
+    /// Returns the id of the request's token, unless that is the cluster's own.
+    pub(super) fn admit<B>(&self, request: &Request<B>) -> Result<Option<String>, Refusal> {
         if let Self::Token { lasting, temporary, .. } = self
             && (shows(request, lasting) || shows(request, temporary))
         {
-            return Ok(());
+            return Ok(None);
+        }
+        if let Some(id) = bearer(request)
+            .and_then(|it| str::from_utf8(it).ok()?.strip_prefix(ISSUED_PREFIX)?.split('_').next())
+            && self.issue(id).is_some_and(|token| shows(request, &Secret(token)))
+        {
+            return Ok(Some(id.to_owned()));
         }
         let has_one = bearer(request).is_some();
         Err(RefusalKind::Unauthorized
@@ -92,14 +113,14 @@ impl Access {
             .help("set DRIFTWOOD_TOKEN to the controllers' token; a local cluster's is in cluster.json"))
     }
 
-    /// Fails if the request, which came from `peer`, has the cluster's token in the wrong hands.
+    /// Fails if the request, which came from `peer`, has a lasting token in the wrong hands.
     pub(super) fn check_user<B>(
         &self,
         request: &Request<B>,
         peer: Option<SocketAddr>,
     ) -> Result<(), Refusal> {
         let Self::Token { lasting, owner: Some(owner), .. } = self else { return Ok(()) };
-        if !shows(request, lasting) {
+        if !shows(request, lasting) && !matches!(self.admit(request), Ok(Some(_))) {
             return Ok(());
         }
         match peer.map_or(Ok(None), |peer| socket_owner::user_of(peer, owner.address)) {

@@ -396,11 +396,11 @@ impl Client {
         parse(&self.call(Method::POST, &self.path_to(program.into(), action).await?, body).await?)
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Refusal> {
+    pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Refusal> {
         parse(&self.call(Method::GET, path, Bytes::new()).await?)
     }
 
-    async fn call(
+    pub(super) async fn call(
         &self,
         method: Method,
         path: &str,
@@ -533,7 +533,7 @@ fn program_path(name: &str, rest: &str) -> Result<String, Refusal> {
     check_program_name(name).map(|()| format!("/v1/programs/{}{rest}", escape(name)))
 }
 
-fn parse<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T, Refusal> {
+pub(super) fn parse<T: DeserializeOwned>(response: &Response<Bytes>) -> Result<T, Refusal> {
     serde_json::from_slice(response.body()).map_err(|error| {
         Invalid
             .because(format!("cannot read the controller's answer: {error}"))

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::State;
 use bytes::Bytes;
 use driftwood_protocol::ModuleHash;
 use serde::{Deserialize, Serialize};
@@ -41,11 +41,17 @@ pub struct Upload {
     pub files: BTreeMap<String, Bytes>,
 }
 
-pub(super) async fn deploy(State(api): State<Api>, body: Bytes) -> Result<Json<AppView>, Refusal> {
+pub(super) async fn deploy(
+    Extension(api): Extension<Api>,
+    body: Bytes,
+) -> Result<Json<AppView>, Refusal> {
     let Upload { manifest, wasm, files } = postcard::from_bytes(&body)
         .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
     drop(body);
     let manifest: Manifest = manifest.parse()?;
+    // The deploy itself is checked too, but only after a compile.
+    let (grant, asked) = (api.handle.grant().clone(), manifest.clone());
+    api.record_denial(api.handle.read(move |it| it.check_manifest(&grant, &asked)).await?).await?;
     // A separate task keeps its turn and stores the result even if the caller disconnects.
     let stored = tokio::spawn(store_module(api.clone(), manifest.name.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
@@ -79,22 +85,22 @@ async fn store_module(
 
     let unavailable =
         |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));
-    let stored = api.store.list(&hash.prefix()).await.map_err(unavailable)?;
+    let stored = api.stores.store.list(&hash.prefix()).await.map_err(unavailable)?;
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
     if !stored.contains(&artifact_key) {
         let earlier = current_artifact(&api, &app).await.unwrap_or_default();
         let (compiler, module) = (api.compiler.clone(), module.clone());
         let artifact = off_thread(move || compiler.compile(&module, &earlier)).await?;
-        api.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)?;
+        api.stores.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)?;
     }
     // Written even if it is there, so that deploying again repairs a corrupt copy.
-    api.store.put(&hash.key(), module).await.map_err(unavailable)?;
+    api.stores.store.put(&hash.key(), module).await.map_err(unavailable)?;
     Ok(hash)
 }
 
 async fn current_artifact(api: &Api, app: &str) -> Option<Bytes> {
     let app = api.handle.apps().await.ok()?.into_iter().find(|view| view.name == app)?;
-    api.store.get(&app.module.artifact_key(&api.compiler.fingerprint())).await.ok()
+    api.stores.store.get(&app.module.artifact_key(&api.compiler.fingerprint())).await.ok()
 }
 
 async fn off_thread<T: Send + 'static>(

@@ -3,9 +3,10 @@
 //! The controller that was called asks the leader for one page after another, and sends each on as it comes.
 //! So neither holds the whole list, and it can go on under a new leader.
 
+use axum::Extension;
 use axum::Json;
 use axum::body::{Body, to_bytes};
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
@@ -18,7 +19,7 @@ use crate::view::RefusalKind::{Invalid, Unavailable};
 use crate::view::{ProgramQuery, ProgramView, Refusal};
 
 pub(super) async fn page(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     uri: Uri,
 ) -> Result<Json<Vec<ProgramView>>, Refusal> {
     api.handle.programs(parse(&uri)?).await.map(Json)

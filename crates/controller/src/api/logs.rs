@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use axum::extract::{Path, Query, State};
+use axum::Extension;
+use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
 use driftwood_checkpoint::{Error, Store};
 use driftwood_protocol::console::Excerpt;
@@ -27,7 +28,7 @@ pub struct LogsQuery {
 }
 
 pub async fn logs(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     Query(LogsQuery { from, timestamps }): Query<LogsQuery>,
@@ -35,7 +36,7 @@ pub async fn logs(
     let (excerpt, has_ended) =
         match api.handle.command(which.only(Command::ReadConsole(name, from))).await? {
             Answer::ConsoleStored(id, uid) => {
-                (stored(&api.store, id, &uid).await?.since(from), true)
+                (stored(&api.stores.store, id, &uid).await?.since(from), true)
             }
             Answer::Console(excerpt) if !excerpt.bytes.is_empty() => (excerpt, false),
             _ => (Excerpt::empty(from), false),

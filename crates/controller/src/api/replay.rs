@@ -1,7 +1,8 @@
 //! What `driftwood replay` downloads. It is decrypted, and otherwise passed on unread.
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use bytes::Bytes;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::{Boot, Position};
@@ -15,19 +16,22 @@ use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unavailable};
 pub const ENTRIES_MAX: u64 = 128;
 
 pub async fn past(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
 ) -> Result<Json<Assignment>, Refusal> {
     api.handle.past(&name).await.map(Json)
 }
 
-pub async fn object(State(api): State<Api>, Path(key): Path<String>) -> Result<Bytes, Refusal> {
+pub async fn object(
+    Extension(api): Extension<Api>,
+    Path(key): Path<String>,
+) -> Result<Bytes, Refusal> {
     let parts: Vec<_> = key.split('/').collect();
     let ["modules" | "programs", owner, object] = parts[..] else {
         return Err(NotFound.because("that is not the key of a module or a layer"));
     };
     [owner, object].into_iter().try_for_each(|part| crate::check_name("an object", part))?;
-    api.store.get(&key).await.map_err(store_refusal)
+    api.stores.store.get(&key).await.map_err(store_refusal)
 }
 
 /// Clients try again only while something is unavailable.
@@ -47,16 +51,17 @@ pub struct Positions {
 }
 
 pub async fn entries(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(log): Path<u64>,
     Query(Positions { from, to }): Query<Positions>,
 ) -> Result<Vec<u8>, Refusal> {
     if to.0.checked_sub(from.0).is_none_or(|count| count > ENTRIES_MAX) {
         return Err(Invalid.because(format!("ask for at most {ENTRIES_MAX} entries at a time")));
     }
-    let entries = api.journal.read(Boot(log), from..to).await.map_err(|error| match error {
-        driftwood_journal::Error::Unavailable(_) => Unavailable.because(error.to_string()),
-        _ => NotFound.because(error.to_string()),
-    })?;
+    let entries =
+        api.stores.journal.read(Boot(log), from..to).await.map_err(|error| match error {
+            driftwood_journal::Error::Unavailable(_) => Unavailable.because(error.to_string()),
+            _ => NotFound.because(error.to_string()),
+        })?;
     Ok(postcard::to_stdvec(&entries).expect("entries are plain data"))
 }

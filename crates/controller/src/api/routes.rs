@@ -2,8 +2,9 @@
 
 use std::time::SystemTime;
 
+use axum::Extension;
 use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
@@ -15,14 +16,14 @@ use serde::de::DeserializeOwned;
 use super::Api;
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
 use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
-use crate::view::{StatusView, StreamView};
+use crate::view::{StatusView, StreamView, TokenRole};
 use crate::{Answer, Command, Leadership};
 
-type Reply<T> = Result<Json<T>, Refusal>;
-type Done = Result<StatusCode, Refusal>;
+pub type Reply<T> = Result<Json<T>, Refusal>;
+pub type Done = Result<StatusCode, Refusal>;
 
 /// No body at all stands for `{}`.
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
         .map_err(|error| RefusalKind::Invalid.because(format!("cannot read the request: {error}")))
 }
@@ -44,7 +45,7 @@ impl Which {
 }
 
 impl Api {
-    async fn carry_out(&self, command: Command) -> Done {
+    pub(super) async fn carry_out(&self, command: Command) -> Done {
         self.handle.command(command).await.map(|_| StatusCode::NO_CONTENT)
     }
 
@@ -63,7 +64,7 @@ impl Api {
     }
 }
 
-pub async fn health(State(api): State<Api>) -> &'static str {
+pub async fn health(Extension(api): Extension<Api>) -> &'static str {
     match *api.handle.leadership().borrow() {
         Leadership::Leading(_) => "leading\n",
         Leadership::Following { .. } => "following\n",
@@ -71,43 +72,63 @@ pub async fn health(State(api): State<Api>) -> &'static str {
     }
 }
 
-pub async fn status(State(api): State<Api>) -> Reply<StatusView> {
-    api.handle.status().await.map(Json)
+pub async fn status(Extension(api): Extension<Api>) -> Reply<StatusView> {
+    let status = api.handle.status().await?;
+    Ok(Json(if api.handle.grant().is_limited() { status.without_names() } else { status }))
 }
 
 #[derive(Deserialize)]
-pub struct EventsQuery {
+pub struct After {
     #[serde(default)]
-    after: u64,
+    pub after: u64,
 }
 
-pub async fn events(State(api): State<Api>, Query(query): Query<EventsQuery>) -> Reply<Vec<Event>> {
-    api.handle.events(query.after).await.map(Json)
+pub async fn events(
+    Extension(api): Extension<Api>,
+    Query(query): Query<After>,
+) -> Reply<Vec<Event>> {
+    let mut events = api.handle.events(query.after).await?;
+    // What follows a colon may be a program's own words.
+    let hidden = events
+        .iter_mut()
+        .filter(|it| api.handle.grant().role == TokenRole::Read && it.failover.is_none());
+    hidden.for_each(|it| it.text.truncate(it.text.find(':').unwrap_or(it.text.len())));
+    Ok(Json(events))
 }
 
-pub async fn apps(State(api): State<Api>) -> Reply<Vec<AppView>> {
+pub async fn apps(Extension(api): Extension<Api>) -> Reply<Vec<AppView>> {
     api.handle.apps().await.map(Json)
 }
 
-pub async fn remove_app(State(api): State<Api>, Path(name): Path<String>) -> Done {
+pub async fn remove_app(Extension(api): Extension<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::RemoveApp(name)).await
 }
 
-pub async fn start(State(api): State<Api>, body: Bytes) -> Reply<ProgramView> {
+pub async fn start(Extension(api): Extension<Api>, body: Bytes) -> Reply<ProgramView> {
     let start: Start = parse(&body)?;
+    // Edits are code.
+    if !start.edits.is_empty() {
+        api.require_role(TokenRole::Deploy).await?;
+    }
     api.carry_out_on(&start.name.clone(), Which { id: None }, Command::Start(start)).await
 }
 
-pub async fn inspect(State(api): State<Api>, Path(name): Path<String>) -> Reply<Inspection> {
+pub async fn inspect(
+    Extension(api): Extension<Api>,
+    Path(name): Path<String>,
+) -> Reply<Inspection> {
     api.handle.inspect(&name).await.map(Json)
 }
 
-pub async fn streams(State(api): State<Api>, Path(name): Path<String>) -> Reply<Vec<StreamView>> {
+pub async fn streams(
+    Extension(api): Extension<Api>,
+    Path(name): Path<String>,
+) -> Reply<Vec<StreamView>> {
     api.streams(Which { id: None }, &name).await.map(Json)
 }
 
 pub async fn remove(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
 ) -> Done {
@@ -115,7 +136,7 @@ pub async fn remove(
 }
 
 pub async fn migrate(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -124,7 +145,7 @@ pub async fn migrate(
 }
 
 pub async fn upgrade(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -133,7 +154,7 @@ pub async fn upgrade(
 }
 
 pub async fn fork(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -148,7 +169,7 @@ pub async fn fork(
 }
 
 pub async fn release(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -173,7 +194,7 @@ pub async fn release(
 }
 
 pub async fn stop(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
 ) -> Reply<ProgramView> {
@@ -181,7 +202,7 @@ pub async fn stop(
 }
 
 pub async fn rotate_url(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
 ) -> Reply<ProgramView> {
@@ -189,7 +210,7 @@ pub async fn rotate_url(
 }
 
 pub async fn ticket(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -203,7 +224,7 @@ pub async fn ticket(
 }
 
 pub async fn retry(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     body: Bytes,
@@ -211,55 +232,56 @@ pub async fn retry(
     api.carry_out_on(&name, which, Command::Retry(name.clone(), parse(&body)?)).await
 }
 
-pub async fn nodes(State(api): State<Api>) -> Reply<Vec<NodeView>> {
+pub async fn nodes(Extension(api): Extension<Api>) -> Reply<Vec<NodeView>> {
     api.handle.nodes().await.map(Json)
 }
 
-pub async fn drain(State(api): State<Api>, Path(name): Path<String>, body: Bytes) -> Done {
+pub async fn drain(Extension(api): Extension<Api>, Path(name): Path<String>, body: Bytes) -> Done {
     api.carry_out(Command::Drain(name, parse(&body)?)).await
 }
 
-pub async fn undrain(State(api): State<Api>, Path(name): Path<String>) -> Done {
+pub async fn undrain(Extension(api): Extension<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::Undrain(name)).await
 }
 
-pub async fn forget(State(api): State<Api>, Path(name): Path<String>) -> Done {
+pub async fn forget(Extension(api): Extension<Api>, Path(name): Path<String>) -> Done {
     api.carry_out(Command::Forget(name)).await
 }
 
-pub async fn claim_store(State(stores): State<crate::Stores>) -> Done {
+pub async fn claim_store(Extension(api): Extension<Api>) -> Done {
+    api.handle.command(Command::Record(None)).await?;
     let refuse = |why| RefusalKind::Unavailable.because(format!("cannot claim the store: {why}"));
-    crate::custody::claim(&stores).await.map(|()| StatusCode::NO_CONTENT).map_err(refuse)
+    crate::custody::claim(&api.stores).await.map(|()| StatusCode::NO_CONTENT).map_err(refuse)
 }
 
-pub async fn raise_format(State(api): State<Api>) -> Done {
+pub async fn raise_format(Extension(api): Extension<Api>) -> Done {
     api.carry_out(Command::RaiseFormat).await
 }
 
-pub async fn keys(State(api): State<Api>) -> Reply<KeysView> {
+pub async fn keys(Extension(api): Extension<Api>) -> Reply<KeysView> {
     api.handle.command(Command::CountKeys).await?;
     api.handle.keys().await.map(Json)
 }
 
-pub async fn rotate_key(State(api): State<Api>) -> Reply<KeyView> {
+pub async fn rotate_key(Extension(api): Extension<Api>) -> Reply<KeyView> {
     api.handle.command(Command::RotateKey).await?;
     let mut keys = api.handle.keys().await?.keys.into_iter();
     let current = keys.find(|key| key.state == KeyState::Current);
     current.map(Json).ok_or_else(|| RefusalKind::Pending.because("no key has been saved yet"))
 }
 
-pub async fn retire_keys(State(api): State<Api>) -> Reply<KeysView> {
+pub async fn retire_keys(Extension(api): Extension<Api>) -> Reply<KeysView> {
     api.handle.command(Command::CountKeys).await?;
     api.handle.command(Command::RetireKeys).await?;
     api.handle.keys().await.map(Json)
 }
 
-pub async fn secrets(State(api): State<Api>) -> Reply<Vec<SecretView>> {
+pub async fn secrets(Extension(api): Extension<Api>) -> Reply<Vec<SecretView>> {
     api.handle.secrets().await.map(Json)
 }
 
 pub async fn set_secret(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
     Query(query): Query<Vec<(String, String)>>,
@@ -272,16 +294,15 @@ pub async fn set_secret(
             "app" => binding.apps.insert(text),
             "host" => binding.hosts.insert(text.parse().map_err(invalid)?),
             "program" => program.replace(text).is_none(),
-            "id" => continue,
-            _ => {
-                let known = "`app`, `program` and `host`";
-                return Err(invalid(format!("a secret is bound by {known}, not `{key}`")));
-            }
+            _ => continue,
         };
     }
     let command = match program {
         Some(program) => Command::SetProgramSecret(program, name, Secret(value), binding),
-        None => Command::SetSecret(name, Secret(value), binding),
+        None => api
+            .require_role(TokenRole::Deploy)
+            .await
+            .map(|()| Command::SetSecret(name, Secret(value), binding))?,
     };
     api.carry_out(which.only(command)).await
 }
@@ -294,13 +315,13 @@ pub struct SecretOwner {
 }
 
 pub async fn remove_secret(
-    State(api): State<Api>,
+    Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(SecretOwner { program, id }): Query<SecretOwner>,
 ) -> Done {
     let command = match program {
         Some(program) => Command::RemoveProgramSecret(program, name),
-        None => Command::RemoveSecret(name),
+        None => api.require_role(TokenRole::Deploy).await.map(|()| Command::RemoveSecret(name))?,
     };
     api.carry_out(Which { id }.only(command)).await
 }

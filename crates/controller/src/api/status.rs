@@ -31,11 +31,14 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
     if request.headers().contains_key(FORWARDED_HEADER) {
         return next.run(request).await;
     }
-    let ask_leader = async {
-        let answer = timeout(LEADER_WAIT, next.run(request)).await.ok()?;
-        serde_json::from_slice(&to_bytes(answer.into_body(), usize::MAX).await.ok()?).ok()
+    let (answer, of_stores) =
+        tokio::join!(timeout(LEADER_WAIT, next.run(request)), api.store_health.problems());
+    let body = match answer {
+        Ok(denial) if denial.status().is_client_error() => return denial,
+        Ok(answer) => to_bytes(answer.into_body(), usize::MAX).await.ok(),
+        Err(_) => None,
     };
-    let (status, of_stores) = tokio::join!(ask_leader, api.store_health.problems());
+    let status = body.and_then(|body| serde_json::from_slice::<StatusView>(&body).ok());
     let leaderless =
         || StatusView::default().caused_by(ProblemKind::NoLeader.of([NO_LEADER.into()]));
     Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()

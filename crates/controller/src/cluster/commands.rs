@@ -23,7 +23,7 @@ use crate::manifest::{check_env, check_env_fits, check_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
-use crate::view::{Release, StreamView, Upgrade};
+use crate::view::{Quota, Release, StreamView, TokenRequest, Upgrade};
 
 /// The caller deploys again, which gives the module a new name.
 const COLLECTED_MEANWHILE: &str = "unused modules may have been deleted during the deploy";
@@ -89,11 +89,21 @@ pub enum Command {
     ListStreams(String),
     /// Carry out a command that names a program, unless that name is no longer this program's.
     On(ProgramId, Box<Command>),
+    /// Make a token with this id.
+    CreateToken(String, TokenRequest),
+    /// End one.
+    RevokeToken(String),
+    /// Replace an app's quota.
+    SetQuota(String, Quota),
+    /// Carry out a command if its caller may ask for that, and put it in the audit log.
+    By(Arc<super::Caller>, Box<Command>),
+    /// Only put a call in the audit log: one that was refused for this reason, or else a reading.
+    Record(Option<Refusal>),
 }
 
 impl Command {
     /// The name of the program that it acts on or reads.
-    fn program(&self) -> Option<&str> {
+    pub(super) fn program(&self) -> Option<&str> {
         match self {
             Self::Migrate(name, _)
             | Self::Upgrade(name, _)
@@ -140,11 +150,25 @@ impl Cluster {
         self.check_metadata().and_then(|()| self.check_room_to_wait())
     }
 
-    fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
+    pub(super) fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
         match command {
             Command::On(id, command) => {
                 self.check_name_is_its(id, &command)?;
                 self.begin(request, *command)
+            }
+            Command::By(caller, command) => self.begin_for(request, &caller, *command),
+            Command::Record(refusal) => refusal.map_or(Ok(Goal::Confirmed), Err),
+            Command::CreateToken(id, asked) => self
+                .teams
+                .tokens
+                .create(id, asked, millis(self.now))
+                .map(|()| self.save(Key::Tokens)),
+            Command::RevokeToken(id) => {
+                self.teams.tokens.revoke(&id).map(|()| self.save(Key::Tokens))
+            }
+            Command::SetQuota(app, quota) => {
+                self.settings.set_quota(app, quota, &mut self.unsaved);
+                Ok(Goal::Saved(Key::Settings))
             }
             Command::Reserve(module, edition) => self.reserve(module, edition),
             Command::RemoveApp(name) => self.remove_app(name),
@@ -240,6 +264,11 @@ impl Cluster {
         })
     }
 
+    fn save(&mut self, key: Key) -> Goal {
+        self.unsaved.urgently(key.clone());
+        Goal::Saved(key)
+    }
+
     fn save_secrets(&mut self, has_changed: bool) -> Goal {
         if has_changed {
             self.unsaved.urgently(Key::Secrets);
@@ -309,6 +338,7 @@ impl Cluster {
         check_env_fits(&start.env)?;
         crate::view::check_labels(&start.labels)?;
         let spec = self.apps.specify(&start)?;
+        self.check_quota(&spec.app, 1, spec.memory_bytes)?;
         let owner = self.home_for(&spec.module, None)?;
         let spec = Spec { id: self.fleet.next_id(), uid: self.leader.random_uid(), ..spec };
         let record = ProgramRecord {
@@ -403,6 +433,9 @@ impl Cluster {
                 .because(why)
                 .help("`driftwood status` says how to bring one back"));
         }
+        let deployed =
+            self.apps.deployed().get(&program.spec.app).map_or(0, |it| it.manifest.memory_bytes);
+        self.check_quota(&program.spec.app, 1, program.spec.memory_bytes.max(deployed))?;
         self.fleet.change(id, |program| program.record.outcome = None);
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));

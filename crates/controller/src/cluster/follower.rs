@@ -104,6 +104,10 @@ impl Follower {
     fn apply(&mut self, record: Record) {
         match record {
             Record::DataKeys(ring) => self.keys = ring,
+            Record::Calls(page, it) => {
+                self.cluster.teams.audit_log.handle_stored(page, it.unwrap_or_default())
+            }
+            Record::Tokens(it) => self.cluster.teams.tokens.handle_stored(it.unwrap_or_default()),
             Record::Secrets(secrets) => self.secrets = secrets,
             Record::NextId(id) => self.cluster.fleet.raise_next_id(id.unwrap_or_default()),
             Record::Settings(settings) => self.settings = settings.unwrap_or_default(),

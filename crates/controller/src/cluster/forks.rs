@@ -85,6 +85,7 @@ impl Cluster {
         let question = self.leader.rng.random();
         let program = self.named_program(name)?;
         check_namespace(&fork.name, &program.spec.app)?;
+        self.check_quota(&program.spec.app, 1, program.spec.memory_bytes)?;
         let cannot = |why: &str| Conflict.because(format!("cannot fork `{name}`: {why}"));
         let (parent, history) = (program.incarnation(), &program.record.history);
         if let Some(long_sleep) = program.long_sleep() {
@@ -181,6 +182,7 @@ impl Cluster {
             return Ok(id);
         }
         let parents = self.surviving(parent.program)?.spec.clone();
+        self.check_quota(&parents.app, 1, parents.memory_bytes)?;
         let owner = self.home_for(&parents.module, Some(parents.id))?;
         // It may repeat whatever its parent does next. One that has failed does nothing more.
         let was_held = self.surviving(parent.program)?.record.hold.is_held();

@@ -53,6 +53,7 @@ mod secrets;
 mod sessions;
 mod settings;
 mod standbys;
+mod teams;
 #[cfg(test)]
 mod tests;
 mod unsaved;
@@ -96,6 +97,7 @@ use self::membership::Membership;
 use self::policies::Policies;
 use self::restatements::Restatements;
 use self::settings::ClusterSettings;
+pub use self::teams::{Caller, Ring};
 use self::unsaved::{Outdated, Unsaved};
 use self::witnesses::Witnesses;
 use crate::Vault;
@@ -261,6 +263,7 @@ pub struct Cluster {
     census_list: Option<keys::CensusList>,
     secrets: secrets::ClusterSecrets,
     apps: Apps,
+    teams: teams::Teams,
 
     membership: Membership,
     detector: Detector,
@@ -302,6 +305,7 @@ impl Cluster {
             accesses: accesses::Accesses::default(),
             membership: Membership::default(),
             apps: Apps::default(),
+            teams: Default::default(),
             askers: Askers::default(),
             witnesses: Witnesses::default(),
             unreadable: Vec::new(),

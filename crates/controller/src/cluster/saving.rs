@@ -86,6 +86,11 @@ impl Cluster {
                 let ring = self.keys.ring();
                 (Some(self.leader.encrypt(ring)), Copy::Keys(ring.clone()))
             }
+            &Key::Calls(page) => (
+                self.teams.audit_log.record(page).map(|it| self.leader.encrypt_compactly(it)),
+                Copy::Unneeded,
+            ),
+            Key::Tokens => (Some(self.leader.encrypt(&self.teams.tokens.record())), Copy::Unneeded),
             Key::Secrets => (Some(self.leader.encrypt(self.secrets.record())), Copy::Unneeded),
             Key::NextId => (Some(encode(format, &self.fleet.next_id())), Copy::Unneeded),
             Key::Settings => (Some(encode(format, self.settings.record())), Copy::Format(format)),

@@ -48,6 +48,12 @@ impl ClusterSettings {
         }
     }
 
+    pub fn set_quota(&mut self, app: String, quota: crate::view::Quota, unsaved: &mut Unsaved) {
+        self.record.quotas.insert(app, quota);
+        self.record.quotas.retain(|_, it| *it != Default::default());
+        unsaved.urgently(Key::Settings);
+    }
+
     pub fn raise_edition(&mut self, unsaved: &mut Unsaved) {
         self.record.edition.0 += 1;
         unsaved.urgently(Key::Settings);

@@ -76,6 +76,11 @@ impl Cluster {
                 _ => self.check_saved(&Key::Program(id)),
             };
         }
+        self.check_quota(
+            &spec.app,
+            0,
+            spec.memory_bytes.saturating_sub(program.spec.memory_bytes),
+        )?;
         let Spec { module, edits, args, env, .. } = &*program.spec;
         // A running program has read its arguments and its environment, so those count as code.
         let is_in_place =

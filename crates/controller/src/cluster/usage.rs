@@ -8,12 +8,12 @@ use crate::view::Usage;
 impl Fleet {
     pub fn usage_of(&self, program: &Program) -> Usage {
         let of_app = self.owner_of(program).and_then(|it| it.usage.get(&program.spec.app));
-        total(of_app.and_then(|it| it.get(&program.id())), program.stored_bytes())
+        total(of_app.and_then(|it| it.get(&program.id())), program.totals().stored_bytes)
     }
 
     pub fn usage_of_app(&self, app: &str) -> Usage {
         let of_app = self.executors().values().filter_map(|it| it.usage.get(app));
-        total(of_app.flat_map(|it| it.values()), self.stored_bytes_of(app))
+        total(of_app.flat_map(|it| it.values()), self.totals_of(app).stored_bytes)
     }
 }
 

@@ -90,7 +90,7 @@ impl Cluster {
     }
 
     /// By name, and without their URLs.
-    pub fn page(&self, query: &ProgramQuery) -> Result<Page, Refusal> {
+    pub fn page(&self, query: &ProgramQuery, grant: &crate::view::Grant) -> Result<Page, Refusal> {
         let labels = crate::view::parse_selectors(&query.label)?;
         let matches = |it: &&Program| {
             labels
@@ -98,7 +98,9 @@ impl Cluster {
                 .all(|(key, value)| it.record.labels.get(*key).is_some_and(|it| it == value))
         };
         let after = query.after.as_deref().unwrap_or_default();
-        let mut names = self.fleet.names_after(after, query.app.as_deref(), query.state);
+        let is_wanted =
+            |app: &str| grant.covers(app) && query.app.as_ref().is_none_or(|it| it == app);
+        let mut names = self.fleet.names_after(after, &is_wanted, query.state);
         let some = Vec::from_iter(
             names.by_ref().take(query.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))),
         );
@@ -216,6 +218,10 @@ impl Cluster {
     /// What a deploy needs to name its module.
     pub fn edition(&self) -> (Edition, BTreeSet<ModuleHash>) {
         (self.settings.record().edition, self.apps.modules().keys().cloned().collect())
+    }
+
+    pub fn quotas(&self) -> BTreeMap<String, crate::view::Quota> {
+        self.settings.record().quotas.clone()
     }
 
     pub fn apps(&self) -> Vec<AppView> {

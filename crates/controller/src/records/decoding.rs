@@ -9,6 +9,7 @@ use super::{
     decode, decrypt, split_level,
 };
 use crate::Vault;
+use crate::view::{AuditEntry, Token};
 
 /// What the store holds for one [`Key`].
 #[derive(Clone, Copy)]
@@ -21,6 +22,8 @@ pub struct Stored<'a> {
 /// A record, or that there is none.
 pub enum Record {
     DataKeys(Option<KeyRing>),
+    Calls(u32, Option<Vec<AuditEntry>>),
+    Tokens(Option<Vec<Token>>),
     Secrets(Option<Secrets>),
     NextId(Option<ProgramId>),
     Settings(Option<Settings>),
@@ -39,6 +42,10 @@ impl Stored<'_> {
         let Self { value, spec } = self;
         Ok(match key {
             Key::DataKeys => Record::DataKeys(value.map(|it| decrypt(it, vault)).transpose()?),
+            Key::Calls(page) => {
+                Record::Calls(page, value.map(|it| decrypt(it, vault)).transpose()?)
+            }
+            Key::Tokens => Record::Tokens(value.map(|it| decrypt(it, vault)).transpose()?),
             Key::Secrets => Record::Secrets(value.map(|it| decrypt(it, vault)).transpose()?),
             Key::NextId => Record::NextId(value.map(decode).transpose()?),
             Key::Settings => Record::Settings(value.map(decode).transpose()?),

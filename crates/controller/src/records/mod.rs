@@ -6,6 +6,8 @@
 //!   cluster/secrets     Secrets, encrypted
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
+//!   cluster/tokens      the Tokens, encrypted
+//!   calls/PAGE          entries of the audit log, encrypted
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           AppRecord, encrypted
 //!   reserved/DIGEST     Reservation
@@ -53,14 +55,17 @@ pub use self::value::{
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 8] =
-    ["cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage"];
+pub const DIRECTORIES: [&str; 9] =
+    ["cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage", "calls"];
 pub const LEASE_KEY: &str = "cluster/leader";
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     DataKeys,
+    /// Before whatever the calls on this page have changed.
+    Calls(u32),
+    Tokens,
     Secrets,
     NextId,
     Settings,
@@ -78,6 +83,8 @@ impl Key {
     pub fn path(&self) -> String {
         match self {
             Self::DataKeys => "cluster/keys".into(),
+            Self::Calls(page) => format!("calls/{page}"),
+            Self::Tokens => "cluster/tokens".into(),
             Self::Secrets => "cluster/secrets".into(),
             Self::NextId => "cluster/next-id".into(),
             Self::Settings => "cluster/settings".into(),
@@ -96,6 +103,8 @@ impl Key {
         let id = |text: &str| text.parse().ok().map(ProgramId);
         let key = match path.split_once('/')? {
             ("cluster", "keys") => Self::DataKeys,
+            ("calls", page) => Self::Calls(page.parse().ok()?),
+            ("cluster", "tokens") => Self::Tokens,
             ("cluster", "secrets") => Self::Secrets,
             ("cluster", "next-id") => Self::NextId,
             ("cluster", "settings") => Self::Settings,
@@ -190,6 +199,9 @@ pub struct Settings {
     pub clock_ms: u64,
     #[serde(default)]
     pub edition: driftwood_protocol::edition::Edition,
+    /// By app.
+    #[serde(default)]
+    pub quotas: BTreeMap<String, crate::view::Quota>,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.
@@ -299,6 +311,8 @@ mod tests {
         check_json::<Changes>("changes");
         check_json::<KeyRing>("keys");
         check_json::<Secrets>("secrets");
+        check_json::<Vec<crate::view::Token>>("tokens");
+        check_json::<Vec<crate::view::AuditEntry>>("calls");
         check_json::<Settings>("settings");
         check_json::<BootRecord>("boot");
         check_json::<AppRecord>("app");

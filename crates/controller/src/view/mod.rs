@@ -8,6 +8,7 @@ mod problems;
 mod programs;
 mod refusal;
 mod requests;
+mod teams;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -28,6 +29,7 @@ pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{
     Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Start, Upgrade,
 };
+pub use self::teams::{AuditEntry, Grant, IssuedToken, Quota, Token, TokenRequest, TokenRole};
 
 /// Prints a plain enum as it is spelt in JSON.
 macro_rules! display_as_json {
@@ -40,7 +42,16 @@ macro_rules! display_as_json {
     )*};
 }
 
-display_as_json!(KeyState, ProgramState, NodeRole, NodeState, ProblemKind, Severity, StreamKind);
+display_as_json!(
+    KeyState,
+    ProgramState,
+    NodeRole,
+    NodeState,
+    ProblemKind,
+    Severity,
+    StreamKind,
+    TokenRole
+);
 
 /// The answer to `status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +85,17 @@ impl StatusView {
         self.problems.splice(..0, problems.iter().map(|it| it.text.clone()));
         self.problem_details.splice(..0, problems);
         self
+    }
+
+    /// With only the kind of each problem, for a caller who must not learn of others' programs.
+    #[must_use]
+    pub fn without_names(mut self) -> Self {
+        let vague = |it: Problem| Problem {
+            text: format!("there is a problem of kind `{}`", it.kind),
+            ..it
+        };
+        let problems = self.problem_details.drain(..).map(vague).collect();
+        Self { problems: Vec::new(), ..self }.caused_by(problems)
     }
 
     /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those

@@ -25,6 +25,8 @@ pub enum RefusalKind {
     Invalid,
     /// The token is missing or wrong.
     Unauthorized,
+    /// The token does not allow it.
+    Forbidden,
     /// There is no such thing.
     NotFound,
     /// It cannot be done as things are.
@@ -44,6 +46,7 @@ impl RefusalKind {
         match self {
             Self::Invalid => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict | Self::NoHandler => StatusCode::CONFLICT,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,

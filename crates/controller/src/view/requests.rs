@@ -90,6 +90,7 @@ pub const PAGE_MAX: usize = 1_000;
 
 /// The query of `GET /v1/programs`, which answers in the order of their names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ProgramQuery {
     /// Only those of this app.
     pub app: Option<String>,

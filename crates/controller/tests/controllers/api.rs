@@ -29,7 +29,7 @@ use tokio::time::sleep;
 use crate::rig::{Rig, Running, until};
 
 #[derive(Default)]
-struct Counting(AtomicUsize);
+pub struct Counting(AtomicUsize);
 
 impl Compiler for Counting {
     fn prepare(
@@ -59,7 +59,7 @@ impl StoreHealth for Healthy {
     }
 }
 
-async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, String) {
+pub async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, String) {
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
     let running = rig.controller(name, &url).await;
@@ -77,11 +77,11 @@ async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, Stri
     (running, url)
 }
 
-fn client(urls: &[&String]) -> Client {
+pub fn client(urls: &[&String]) -> Client {
     Client::new(urls.iter().map(ToString::to_string).collect(), Some("token".into()))
 }
 
-fn upload(wasm: &'static str) -> Upload {
+pub fn upload(wasm: &'static str) -> Upload {
     let manifest = "name = 'chat'\nmodule = 'chat.wasm'".into();
     Upload { manifest, wasm: wasm.into(), files: BTreeMap::new() }
 }
@@ -244,7 +244,7 @@ async fn a_command_that_arrives_late_leaves_the_next_program_of_that_name_alone(
         slow.fork("p", driftwood_controller::view::Fork { name: "q".into(), ..Default::default() })
             .map_ok(drop)
             .boxed_local(),
-        slow.retry("p").map_ok(drop).boxed_local(),
+        async { slow.retry(&slow.inspect("p").await?.program).await }.map_ok(drop).boxed_local(),
         slow.rotate_url("p").map_ok(drop).boxed_local(),
         slow.set_secret_of(Some("p"), "KEY", "value".into(), &binding).boxed_local(),
         slow.remove_secret_of("p", "KEY").boxed_local(),

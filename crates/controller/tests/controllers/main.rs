@@ -9,3 +9,4 @@ mod leadership;
 mod lost_records;
 mod membership;
 mod rig;
+mod teams;

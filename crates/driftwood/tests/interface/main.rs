@@ -19,5 +19,6 @@ mod readers;
 mod resuming;
 mod rig;
 mod status;
+mod teams;
 mod upgrades;
 mod urls;

@@ -19,16 +19,30 @@ pub enum Standing {
     Unreported,
 }
 
-/// The size of each app's checkpoints. None is zero.
-#[derive(Default)]
-pub struct StoredBytes(BTreeMap<String, u64>);
+/// What a program adds to its app's sums.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Totals {
+    pub stored_bytes: u64,
+    /// Nothing, once it has ended.
+    pub memory_limit_bytes: u64,
+}
 
-impl StoredBytes {
+/// None is all zeros.
+#[derive(Default)]
+pub struct TotalsByApp(BTreeMap<String, Totals>);
+
+impl TotalsByApp {
     /// One of the app's programs had `before`, and now has `after`.
-    pub fn replace(&mut self, app: &str, before: u64, after: u64) {
+    pub fn replace(&mut self, app: &str, before: Totals, after: Totals) {
         if before != after {
-            let total = self.0.remove(app).unwrap_or(0).wrapping_add(after).wrapping_sub(before);
-            self.0.extend((total > 0).then(|| (app.to_owned(), total)));
+            let old = self.0.remove(app).unwrap_or_default();
+            let sum =
+                |of: fn(Totals) -> u64| of(old).wrapping_add(of(after)).wrapping_sub(of(before));
+            let new = Totals {
+                stored_bytes: sum(|it| it.stored_bytes),
+                memory_limit_bytes: sum(|it| it.memory_limit_bytes),
+            };
+            self.0.extend((new != Totals::default()).then(|| (app.to_owned(), new)));
         }
     }
 }
@@ -38,12 +52,19 @@ impl StoredBytes {
 pub struct Catalog(BTreeMap<Standing, BTreeMap<String, BTreeSet<Box<str>>>>);
 
 impl Program {
-    pub fn stored_bytes(&self) -> u64 {
+    pub fn totals(&self) -> Totals {
         let history = &self.record.history;
         let latest = &history.latest.checkpoint.layers;
         let older = history.fallback.iter().flat_map(|it| &it.checkpoint.layers);
         let layers = latest.iter().chain(older.filter(|it| !latest.contains(it)));
-        layers.fold(0, |sum, it| sum.saturating_add(it.bytes))
+        Totals {
+            stored_bytes: layers.fold(0, |sum, it| sum.saturating_add(it.bytes)),
+            memory_limit_bytes: if self.record.outcome.is_none() {
+                self.spec.memory_bytes
+            } else {
+                0
+            },
+        }
     }
 
     pub(super) fn standing(&self) -> Standing {
@@ -109,13 +130,11 @@ impl Catalog {
     fn names<'a>(
         &'a self,
         is_wanted: impl Fn(Standing) -> bool,
-        app: Option<&str>,
+        is_app_wanted: &dyn Fn(&str) -> bool,
         after: &str,
     ) -> Merged<'a> {
         let standings = self.0.iter().filter(|(standing, _)| is_wanted(**standing));
-        let groups = standings
-            .flat_map(|(_, apps)| apps)
-            .filter(|(name, _)| app.is_none_or(|app| app == *name));
+        let groups = standings.flat_map(|(_, apps)| apps).filter(|(name, _)| is_app_wanted(name));
         let mut groups = Vec::from_iter(
             groups.map(|(_, names)| names.range::<str, _>((Excluded(after), Unbounded))),
         );
@@ -177,8 +196,8 @@ impl Fleet {
         states
     }
 
-    pub fn stored_bytes_of(&self, app: &str) -> u64 {
-        self.stored_bytes.0.get(app).copied().unwrap_or(0)
+    pub fn totals_of(&self, app: &str) -> Totals {
+        self.totals.0.get(app).copied().unwrap_or_default()
     }
 
     /// Some of the `count` programs that are in `state`.
@@ -187,15 +206,15 @@ impl Fleet {
         let presumed = owners.flat_map(|it| self.each(it.unreported())).map(|it| &*it.spec.name);
         Names::first_of(
             count,
-            self.catalog.names(|it| it == Standing::Known(state), None, "").chain(presumed),
+            self.catalog.names(|it| it == Standing::Known(state), &|_| true, "").chain(presumed),
         )
     }
 
-    /// In order, the names after `after` of the programs of this app that may be in this state.
+    /// In order, the names after `after` of the programs of these apps that may be in this state.
     pub fn names_after<'a>(
         &'a self,
         after: &str,
-        app: Option<&str>,
+        is_app_wanted: &dyn Fn(&str) -> bool,
         state: Option<ProgramState>,
     ) -> impl Iterator<Item = &'a str> + use<'a> {
         let is_wanted = |standing| match standing {
@@ -204,7 +223,7 @@ impl Fleet {
                 matches!(state, None | Some(ProgramState::Running | ProgramState::Recovering))
             }
         };
-        self.catalog.names(is_wanted, app, after)
+        self.catalog.names(is_wanted, is_app_wanted, after)
     }
 }
 

@@ -51,7 +51,7 @@ pub struct Fleet {
     packed: Packed,
     names: BTreeMap<String, ProgramId>,
     catalog: Catalog,
-    stored_bytes: catalog::StoredBytes,
+    totals: catalog::TotalsByApp,
     unused: UnusedIndex,
     /// The first that was never used.
     next_id: ProgramId,
@@ -72,7 +72,7 @@ impl Fleet {
             packed,
             names,
             catalog,
-            stored_bytes: Default::default(),
+            totals: Default::default(),
             unused: UnusedIndex::default(),
             next_id,
             indexes,
@@ -291,8 +291,8 @@ impl Fleet {
         let program = self.programs.get_mut(&id)?;
         let (executors, indexes) = (&mut self.executors, &mut self.indexes);
         let (before, stood) = (Links::of(program), program.standing());
-        let (catalog, stored_bytes) = (&mut self.catalog, &mut self.stored_bytes);
-        let had_bytes = program.stored_bytes();
+        let (catalog, totals) = (&mut self.catalog, &mut self.totals);
+        let had = program.totals();
         let (was_unused, unused) = (program.unused(), &mut self.unused);
         Some(ProgramMut {
             was_unused,
@@ -300,9 +300,9 @@ impl Fleet {
             program,
             before,
             stood,
-            had_bytes,
+            had,
             catalog,
-            stored_bytes,
+            totals,
             executors,
             indexes,
         })
@@ -327,7 +327,7 @@ impl Fleet {
         self.next_id = self.next_id.max(program.id().next());
         self.names.insert(program.spec.name.clone(), program.id());
         self.catalog.insert(&program.spec, program.standing());
-        self.stored_bytes.replace(&program.spec.app, 0, program.stored_bytes());
+        self.totals.replace(&program.spec.app, Default::default(), program.totals());
         self.unused.replace(&program.spec, None, program.unused());
         match program.may_be_packed() {
             true => self.packed.insert(program),
@@ -339,7 +339,7 @@ impl Fleet {
         let program = self.programs.remove(&id).or_else(|| self.packed.remove(id))?;
         self.names.remove(&program.spec.name);
         self.catalog.remove(&program.spec, program.standing());
-        self.stored_bytes.replace(&program.spec.app, program.stored_bytes(), 0);
+        self.totals.replace(&program.spec.app, program.totals(), Default::default());
         self.unused.replace(&program.spec, program.unused(), None);
         self.indexes.relink(&mut self.executors, id, Links::of(&program), Links::default());
         Some(program)
@@ -351,9 +351,9 @@ pub struct ProgramMut<'a> {
     program: &'a mut Program,
     before: Links,
     stood: Standing,
-    had_bytes: u64,
+    had: catalog::Totals,
     catalog: &'a mut Catalog,
-    stored_bytes: &'a mut catalog::StoredBytes,
+    totals: &'a mut catalog::TotalsByApp,
     was_unused: unused::Entry,
     unused: &'a mut UnusedIndex,
     executors: &'a mut BTreeMap<Boot, Executor>,
@@ -376,8 +376,8 @@ impl DerefMut for ProgramMut<'_> {
 
 impl Drop for ProgramMut<'_> {
     fn drop(&mut self) {
-        let has_bytes = self.program.stored_bytes();
-        self.stored_bytes.replace(&self.program.spec.app, self.had_bytes, has_bytes);
+        let has = self.program.totals();
+        self.totals.replace(&self.program.spec.app, self.had, has);
         let standing = self.program.standing();
         if standing != self.stood {
             self.catalog.remove(&self.program.spec, self.stood);

@@ -15,6 +15,7 @@ mod ps;
 mod release;
 mod secret;
 mod selector;
+mod teams;
 mod ticket;
 mod top;
 mod upgrade;
@@ -87,6 +88,13 @@ pub enum Command {
     /// Manage the keys that checkpoints and journal entries are encrypted with
     #[command(subcommand)]
     Key(key::Command),
+    /// Manage the tokens that teams and services call the API with
+    #[command(subcommand)]
+    Token(teams::Token),
+    Audit(teams::Audit),
+    /// Limit what an app may take
+    #[command(subcommand)]
+    Quota(teams::Quota),
 }
 
 impl Command {
@@ -125,6 +133,9 @@ impl Command {
             }
             Self::Events(format) => format.print(&client.events().await?, |it| events::text(it)),
             Self::Secret(command) => command.run(client).await,
+            Self::Token(command) => command.run(client).await,
+            Self::Audit(args) => args.run(client).await,
+            Self::Quota(command) => command.run(client).await,
             Self::Key(command) => command.run(client).await,
         }
     }

@@ -1,0 +1,68 @@
+//! Every route that the leader answers, with what it asks of its caller.
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::{MethodRouter, delete, get, post, put};
+
+use super::guard::Reach::{self, Apps, Cluster, Conversation};
+use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, replay, routes, teams};
+use crate::view::TokenRole::{self, Admin, Deploy, Read, Start};
+
+/// The path, the method and its handler, the least role, the reach, and the query's parameters.
+pub type Route = (&'static str, MethodRouter, TokenRole, Reach, &'static [&'static str]);
+
+const ID: &[&str] = &["id"];
+
+/// The controller that is called has a part in these two.
+pub fn status_and_listing() -> [Route; 2] {
+    let listing = &["app", "state", "label", "after", "limit", "urls", "usage"];
+    [
+        ("/v1/status", get(routes::status), Read, Apps, &[]),
+        ("/v1/programs", get(listing::page), Read, Apps, listing),
+    ]
+}
+
+#[rustfmt::skip]
+pub fn others() -> Vec<Route> {
+    let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
+    vec![
+        ("/v1/apps", get(routes::apps), Read, Apps, &[]),
+        ("/v1/apps", upload, Deploy, Apps, &[]),
+        ("/v1/apps/{name}", delete(routes::remove_app), Deploy, Apps, &[]),
+        ("/v1/programs", post(routes::start), Start, Apps, &[]),
+        ("/v1/programs/{name}", get(routes::inspect), Read, Apps, ID),
+        ("/v1/programs/{name}", delete(routes::remove), Start, Apps, ID),
+        ("/v1/programs/{name}/stop", post(routes::stop), Start, Apps, ID),
+        ("/v1/programs/{name}/retry", post(routes::retry), Start, Apps, ID),
+        ("/v1/programs/{name}/fork", post(routes::fork), Start, Apps, ID),
+        ("/v1/programs/{name}/release", post(routes::release), Start, Apps, ID),
+        ("/v1/programs/{name}/rotate-url", post(routes::rotate_url), Start, Apps, ID),
+        ("/v1/programs/{name}/tickets", post(routes::ticket), Start, Apps, ID),
+        ("/v1/programs/{name}/streams", get(routes::streams), Start, Apps, ID),
+        ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
+        ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),
+        ("/v1/programs/{name}/migrate", post(routes::migrate), Admin, Apps, ID),
+        ("/v1/programs/{name}/past", get(replay::past), Admin, Conversation, &[]),
+        ("/v1/objects/{*key}", get(replay::object), Admin, Cluster, &[]),
+        ("/v1/journal/{log}", get(replay::entries), Admin, Cluster, &["from", "to"]),
+        ("/v1/secrets", get(routes::secrets), Deploy, Apps, &[]),
+        // `start` is enough for one program's own.
+        ("/v1/secrets/{name}", put(routes::set_secret), Start, Apps, &["app", "host", "program", "id"]),
+        ("/v1/secrets/{name}", delete(routes::remove_secret), Start, Apps, &["program", "id"]),
+        ("/v1/events", get(routes::events), Read, Cluster, &["after"]),
+        ("/v1/nodes", get(routes::nodes), Read, Apps, &[]),
+        ("/v1/nodes/{name}", delete(routes::forget), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/drain", post(routes::drain), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/undrain", post(routes::undrain), Admin, Cluster, &[]),
+        ("/v1/format/raise", post(routes::raise_format), Admin, Cluster, &[]),
+        ("/v1/store/claim", post(routes::claim_store), Admin, Cluster, &[]),
+        ("/v1/keys", get(routes::keys), Admin, Cluster, &[]),
+        ("/v1/keys/rotate", post(routes::rotate_key), Admin, Cluster, &[]),
+        ("/v1/keys/retire", post(routes::retire_keys), Admin, Cluster, &[]),
+        ("/v1/tokens", get(teams::tokens), Admin, Cluster, &[]),
+        ("/v1/tokens", post(teams::create_token), Admin, Cluster, &[]),
+        ("/v1/tokens/{id}", delete(teams::revoke_token), Admin, Cluster, &[]),
+        ("/v1/audit", get(teams::audit), Admin, Cluster, &["after"]),
+        ("/v1/quotas", get(teams::quotas), Read, Apps, &[]),
+        ("/v1/quotas/{app}", put(teams::set_quota), Admin, Cluster, &[]),
+    ]
+}

@@ -1,0 +1,35 @@
+//! Keeps each app within its quota.
+//!
+//! Memory counts as the most that each program may take, since a sleeper's wake cannot be refused.
+
+use crate::cluster::Cluster;
+use crate::view::{ProgramState, Refusal, RefusalKind};
+
+impl Cluster {
+    /// Whether the app may have so many more programs, and so much more memory for them.
+    pub(in crate::cluster) fn check_quota(
+        &self,
+        app: &str,
+        programs: u64,
+        memory_bytes: u64,
+    ) -> Result<(), Refusal> {
+        let Some(quota) = self.settings.record().quotas.get(app) else { return Ok(()) };
+        let states = self.fleet.states_of(app);
+        let living = states.range(..ProgramState::Exited).map(|(_, count)| *count as u64).sum();
+        let exceeded =
+            |limit: Option<u64>, used: u64, more| limit.filter(|it| more > 0 && used + more > *it);
+        let of_memory = exceeded(
+            quota.memory_bytes,
+            self.fleet.totals_of(app).memory_limit_bytes,
+            memory_bytes,
+        );
+        let quota = match (exceeded(quota.programs, living, programs), of_memory) {
+            (Some(count), _) => format!("{count} programs"),
+            (None, Some(bytes)) => format!("{} of memory", bytesize::ByteSize(bytes)),
+            (None, None) => return Ok(()),
+        };
+        Err(RefusalKind::Overloaded
+            .because(format!("that would take `{app}` over its quota of {quota}"))
+            .help("stop some of its programs, or have it raised with `driftwood quota set`"))
+    }
+}

@@ -1,0 +1,76 @@
+//! Keeps a token that is limited to some apps away from the others, and from their secrets.
+
+use crate::Manifest;
+use crate::cluster::{Cluster, Command};
+use crate::view::{Grant, Refusal};
+
+impl Cluster {
+    /// It is checked here, and not by the API, since a name may be another app's program's a moment later.
+    pub(super) fn check_scope(&self, grant: &Grant, command: &mut Command) -> Result<(), Refusal> {
+        match command {
+            _ if !grant.is_limited() => Ok(()),
+            Command::On(_, command) => self.check_scope(grant, command),
+            Command::Reserve(..) | Command::Record(_) => Ok(()),
+            Command::Start(start) => {
+                grant.check(&start.app).and(self.check_program(grant, &start.name))
+            }
+            Command::Fork(parent, fork) => {
+                self.check_program(grant, parent).and(self.check_program(grant, &fork.name))
+            }
+            Command::Deploy(app) => self.check_manifest(grant, &app.manifest),
+            Command::RemoveApp(app) => grant.check(app),
+            Command::RemoveSecret(name) => self.check_secret_is_own(grant, name),
+            Command::SetSecret(name, _, binding) => {
+                if binding.apps.is_empty() && !self.secrets.record().values.contains_key(name) {
+                    binding.apps.clone_from(&grant.apps);
+                }
+                binding.apps.iter().try_for_each(|app| grant.check(app))?;
+                self.check_secret_is_own(grant, name)
+            }
+            command => match command.program() {
+                Some(name) => self.check_program(grant, name),
+                None => Err(grant.refuse("act on the whole cluster")),
+            },
+        }
+    }
+
+    pub fn check_program(&self, grant: &Grant, name: &str) -> Result<(), Refusal> {
+        let app = self.fleet.named(name).map(|it| &*it.spec.app);
+        app.or(name.split_once('/').map(|(app, _)| app)).map_or(Ok(()), |app| grant.check(app))
+    }
+
+    /// A secret goes to the first app that names it, even one that is set only later. So a limited token may
+    /// name only those that have been given to its app.
+    pub fn check_manifest(&self, grant: &Grant, manifest: &Manifest) -> Result<(), Refusal> {
+        if !grant.is_limited() {
+            return Ok(());
+        }
+        let (app, secrets) = (&manifest.name, &self.secrets.record().values);
+        grant.check(app)?;
+        let is_given =
+            |name: &str| secrets.get(name).is_some_and(|it| it.binding.apps.contains(app));
+        if let Some(name) = manifest.secrets().into_keys().find(|name| !is_given(name)) {
+            return Err(grant
+                .refuse(&format!("name the secret {name}, which is not bound to `{app}`"))
+                .help(format!("first run `driftwood secret set {name} --app {app}`")));
+        }
+        // A host's name has no case.
+        for child in manifest.egress.iter().filter_map(|rule| rule.to.app()) {
+            let is_like = |app: &&String| app.eq_ignore_ascii_case(child);
+            let mut deployed = self.apps.deployed().keys().filter(is_like);
+            if !grant.apps.iter().any(|it| is_like(&it)) || !deployed.all(|it| grant.covers(it)) {
+                return Err(grant.refuse(&format!("start children of `{child}`")));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_secret_is_own(&self, grant: &Grant, name: &str) -> Result<(), Refusal> {
+        let secrets = self.secrets.record();
+        let is_own = match secrets.values.get(name).map(|it| &it.binding.apps) {
+            Some(apps) => !apps.is_empty() && apps.is_subset(&grant.apps),
+            None => secrets.named_by.get(name).into_iter().flatten().all(|app| grant.covers(app)),
+        };
+        if is_own { Ok(()) } else { Err(grant.refuse(&format!("change the secret {name}"))) }
+    }
+}

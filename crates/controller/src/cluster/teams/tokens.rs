@@ -1,0 +1,68 @@
+//! The tokens that operators have made. Their secrets follow from their ids, and are kept nowhere.
+
+use crate::manifest::check_name;
+use crate::records::to_json;
+use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unauthorized};
+use crate::view::{Grant, Refusal, Token, TokenRequest};
+
+/// They are one record.
+const BYTES_MAX: usize = 256 << 10;
+const NAME_BYTES_MAX: usize = 100;
+
+#[derive(Default)]
+pub struct Tokens(Vec<Token>);
+
+impl Tokens {
+    pub fn handle_stored(&mut self, tokens: Vec<Token>) {
+        self.0 = tokens;
+    }
+
+    pub fn record(&self) -> &[Token] {
+        &self.0
+    }
+
+    pub fn name_of(&self, id: &str) -> Option<String> {
+        self.0.iter().find(|it| it.id == id)?.name.clone()
+    }
+
+    pub fn grant_of(&self, id: &str, now_ms: u64) -> Result<Grant, Refusal> {
+        match self.0.iter().find(|it| it.id == id) {
+            None => Err(Unauthorized.because("this token has been revoked, or has expired")),
+            Some(it) if has_expired(it, now_ms) => {
+                Err(Unauthorized.because("this token has expired"))
+            }
+            Some(it) => Ok(Grant { role: it.role, apps: it.apps.clone() }),
+        }
+    }
+
+    pub fn create(&mut self, id: String, asked: TokenRequest, now_ms: u64) -> Result<(), Refusal> {
+        let TokenRequest { role, apps, name, ttl_ms } = asked;
+        apps.iter().try_for_each(|app| check_name("an app", app))?;
+        if name
+            .as_ref()
+            .is_some_and(|it| it.len() > NAME_BYTES_MAX || it.contains(char::is_control))
+        {
+            return Err(Invalid
+                .because(format!("a token's name is one line of up to {NAME_BYTES_MAX} bytes")));
+        }
+        let expires_at_ms = ttl_ms.map(|ms| now_ms.saturating_add(ms));
+        let mut all = Vec::from_iter(self.0.iter().filter(|it| !has_expired(it, now_ms)).cloned());
+        all.push(Token { id, name, role, apps, created_at_ms: now_ms, expires_at_ms });
+        if to_json(&all).len() > BYTES_MAX {
+            return Err(Conflict.because("there is no room for another token").help("revoke some"));
+        }
+        self.0 = all;
+        Ok(())
+    }
+
+    pub fn revoke(&mut self, id: &str) -> Result<(), Refusal> {
+        let missing =
+            || NotFound.because("no token has that id").help("see `driftwood token list`");
+        self.0.remove(self.0.iter().position(|it| it.id == id).ok_or_else(missing)?);
+        Ok(())
+    }
+}
+
+fn has_expired(token: &Token, now_ms: u64) -> bool {
+    token.expires_at_ms.is_some_and(|at_ms| at_ms <= now_ms)
+}

@@ -1,0 +1,211 @@
+//! Tokens, the audit log and quotas, called through a controller that does not lead.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use driftwood_controller::api::{Client, Upload};
+use driftwood_controller::view::RefusalKind::{Forbidden, Overloaded, Unauthorized};
+use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Read, Start as Starter};
+use driftwood_controller::view::{Fork, IssuedToken, ProgramQuery, Quota, Start, TokenRequest};
+use driftwood_protocol::control::Binding;
+use futures::TryStreamExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::api::{client, serve, upload};
+use crate::rig::{Rig, until};
+
+/// Each call, the least role that may make it, and whether a token that is limited to another app may.
+const ROUTES: &[(&str, TokenRole, bool)] = &[
+    ("GET /v1/status", Read, true),
+    ("GET /v1/nodes", Read, true),
+    ("GET /v1/apps", Read, true),
+    ("GET /v1/programs", Read, true),
+    ("GET /v1/quotas", Read, true),
+    ("GET /v1/events", Read, false),
+    ("GET /v1/programs/p", Read, false),
+    (r#"POST /v1/programs {"app":"chat","name":"p"}"#, Starter, false),
+    ("POST /v1/programs/p/stop", Starter, false),
+    ("POST /v1/programs/p/retry", Starter, false),
+    (r#"POST /v1/programs/p/fork {"name":"q"}"#, Starter, false),
+    ("POST /v1/programs/p/release", Starter, false),
+    ("POST /v1/programs/p/rotate-url", Starter, false),
+    (r#"POST /v1/programs/chat%2Fnew/tickets {"ttl":"1h"}"#, Starter, false),
+    ("GET /v1/programs/p/streams", Starter, false),
+    ("GET /v1/programs/p/logs", Starter, false),
+    ("PUT /v1/secrets/K?program=p", Starter, false),
+    ("DELETE /v1/secrets/K?program=p", Starter, false),
+    (r#"POST /v1/programs {"app":"chat","name":"p","edits":{"a":[]}}"#, Deploy, false),
+    ("POST /v1/apps", Deploy, true),
+    ("DELETE /v1/apps/chat", Deploy, false),
+    ("POST /v1/programs/p/upgrade", Deploy, false),
+    ("GET /v1/secrets", Deploy, true),
+    ("PUT /v1/secrets/K?app=chat", Deploy, false),
+    ("DELETE /v1/secrets/K", Deploy, false),
+    ("POST /v1/programs/p/migrate", Admin, false),
+    ("GET /v1/programs/p/past", Admin, false),
+    ("GET /v1/objects/x", Admin, false),
+    ("GET /v1/journal/x", Admin, false),
+    ("DELETE /v1/nodes/x", Admin, false),
+    ("POST /v1/nodes/x/drain", Admin, false),
+    ("POST /v1/nodes/x/undrain", Admin, false),
+    ("POST /v1/format/raise", Admin, false),
+    ("GET /v1/keys", Admin, false),
+    ("POST /v1/keys/retire", Admin, false),
+    ("POST /v1/keys/rotate?x", Admin, false),
+    ("POST /v1/store/claim?x", Admin, false),
+    ("GET /v1/tokens", Admin, false),
+    ("POST /v1/tokens", Admin, false),
+    ("DELETE /v1/tokens/x", Admin, false),
+    ("GET /v1/audit", Admin, false),
+    ("PUT /v1/quotas/other", Admin, false),
+    ("DELETE /v1/programs/p", Starter, false),
+];
+
+async fn call(url: &str, token: &str, request: &str) -> (u16, String) {
+    let (line, body) = request.split_at(request.find('{').unwrap_or(request.len()));
+    let head = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    let request = format!("{} HTTP/1.0\r\n{head}\r\n\r\n{body}", line.trim());
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    (answer[9..12].parse().unwrap(), answer)
+}
+
+async fn token(root: &Client, role: TokenRole, apps: &[&str]) -> IssuedToken {
+    let apps = apps.iter().map(ToString::to_string).collect();
+    root.create_token(&TokenRequest { role, apps, name: None, ttl_ms: None }).await.unwrap()
+}
+
+fn start(app: &str, name: &str) -> Start {
+    Start { app: app.into(), name: name.into(), ..Start::default() }
+}
+
+fn manifest(app: &str, more: &str) -> Upload {
+    Upload { manifest: format!("name = '{app}'\nmodule = 'm.wasm'\n{more}"), ..upload("m") }
+}
+
+async fn begin_chat(root: &Client) {
+    until("an executor joins", async || root.status().await.unwrap().executors_up == 1).await;
+    root.deploy(&upload("m")).await.unwrap();
+    root.start(start("chat", "p")).await.unwrap();
+}
+
+#[tokio::test]
+async fn every_route_lets_in_exactly_the_roles_that_it_should() {
+    let rig = Rig::new();
+    let (_leader, _) = serve(&rig, "c0", Arc::default()).await;
+    let (_follower, url) = serve(&rig, "c1", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let mut tokens = vec![token(&root, Admin, &["other"]).await];
+    for role in [Read, Starter, Deploy, Admin] {
+        tokens.push(token(&root, role, &[]).await);
+    }
+    for &(request, least, is_open_to_strangers) in ROUTES {
+        for IssuedToken { token, details } in &tokens {
+            let may = details.role >= least && (details.apps.is_empty() || is_open_to_strangers);
+            let (status, answer) = call(&url, token, request).await;
+            assert!(
+                (status != 403) == may && ![401, 405, 500].contains(&status),
+                "{request} {details:?} {answer}"
+            );
+            assert!(!answer.contains("no such path"), "{request}");
+        }
+        let bare = request.split(['?', '{']).next().unwrap().trim();
+        let (status, answer) = call(&url, "token", &format!("{bare}?aftr=1")).await;
+        assert!(status == 400 && answer.contains("aftr"), "{request} {answer}");
+    }
+    assert_eq!(call(&url, &tokens[4].token, "GET /v1/temporary-token").await.0, 403);
+    let tested = BTreeSet::from_iter(ROUTES.iter().filter_map(|it| it.0.split(['?', '{']).next()));
+    assert_eq!(tested.len(), include_str!("../../src/api/table.rs").matches("(\"/v1/").count());
+}
+
+#[tokio::test]
+async fn a_token_sees_and_takes_nothing_that_is_not_its_own() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let team = Client::new(vec![url], Some(token(&root, Deploy, &["mine"]).await.token));
+    let of_chat = Binding { apps: ["chat".into()].into(), ..Binding::default() };
+    root.set_secret("THEIRS", "x".into(), &of_chat).await.unwrap();
+    root.set_secret("UNBOUND", "x".into(), &Binding::default()).await.unwrap();
+    let naming = |name: &str| {
+        format!("[[egress]]\nto = 'https://a.example'\nheaders.K = '${{secret.{name}}}'")
+    };
+    let child = "[[egress]]\nto = 'http://chat.app.driftwood'".to_owned();
+    for more in [naming("THEIRS"), naming("UNBOUND"), naming("LATER"), child] {
+        assert_eq!(
+            team.deploy(&manifest("mine", &more)).await.unwrap_err().kind,
+            Forbidden,
+            "{more}"
+        );
+    }
+    assert_eq!(team.deploy(&upload("m")).await.unwrap_err().kind, Forbidden);
+    for name in ["THEIRS", "UNBOUND"] {
+        assert_eq!(
+            team.set_secret(name, "y".into(), &Binding::default()).await.unwrap_err().kind,
+            Forbidden
+        );
+    }
+    team.set_secret("OURS", "y".into(), &Binding::default()).await.unwrap();
+    team.deploy(&manifest("mine", &naming("OURS"))).await.unwrap();
+    let own = team.start(start("mine", "q")).await.unwrap();
+    let first = team.programs(ProgramQuery { limit: Some(1), ..ProgramQuery::default() });
+    assert_eq!(first.try_concat().await.unwrap()[0].id, own.id);
+    assert_eq!([team.apps().await.unwrap().len(), team.secrets().await.unwrap().len()], [1, 1]);
+}
+
+#[tokio::test]
+async fn revocations_and_the_audit_log_outlast_their_leader() {
+    let rig = Rig::new();
+    let (leader, _) = serve(&rig, "c0", Arc::default()).await;
+    let (_follower, url) = serve(&rig, "c1", Arc::default()).await;
+    let root = client(&[&url]);
+    let (kept, revoked) = (token(&root, Deploy, &[]).await, token(&root, Deploy, &[]).await);
+    let brief = TokenRequest { role: Admin, apps: [].into(), name: None, ttl_ms: Some(0) };
+    let expired = root.create_token(&brief).await.unwrap();
+    let with = |token: &str| Client::new(vec![url.clone()], Some(token.into()));
+    for index in 0..20 {
+        with(&revoked.token)
+            .set_secret(&format!("K{index}"), "hunter2".into(), &Binding::default())
+            .await
+            .unwrap();
+    }
+    root.revoke_token(&revoked.details.id).await.unwrap();
+    drop(leader);
+
+    assert_eq!(with(&kept.token).secrets().await.unwrap().len(), 20);
+    let forged = revoked.token.replace(&revoked.details.id, &kept.details.id);
+    for token in [&revoked.token, &expired.token, &forged] {
+        assert_eq!(with(token).status().await.unwrap_err().kind, Unauthorized);
+    }
+    let entries = root.audit(0).await.unwrap();
+    assert!(entries.iter().map(|it| it.serial).eq(1..=26), "{entries:#?}");
+    assert_eq!(
+        (&entries[22].token, &*entries[22].call),
+        (&revoked.details.id, "PUT /v1/secrets/K19?")
+    );
+    assert!(entries[24].refusal.as_ref().unwrap().contains("revoked"));
+    assert!(!format!("{entries:?}").contains("hunter2"));
+}
+
+#[tokio::test]
+async fn an_app_gets_no_more_programs_or_memory_than_its_quota() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let fork = Fork { name: "q".into(), ..Fork::default() };
+    for (programs, memory_bytes) in [(Some(1), None), (None, Some(1500 << 20))] {
+        root.set_quota("chat", Quota { programs, memory_bytes }).await.unwrap();
+        assert_eq!(root.start(start("chat", "q")).await.unwrap_err().kind, Overloaded);
+        assert_eq!(root.fork("p", fork.clone()).await.unwrap_err().kind, Overloaded);
+    }
+    root.stop("p").await.unwrap();
+    root.start(start("chat", "q")).await.unwrap();
+    root.deploy(&manifest("chat", "memory = '2GiB'")).await.unwrap();
+    assert_eq!(root.upgrade("q", &Default::default()).await.unwrap_err().kind, Overloaded);
+}
