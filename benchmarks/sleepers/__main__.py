@@ -6,7 +6,8 @@ It times starts, wakes, `status` and `ps`, and measures the memory for a sleeper
 programs awake with users, and silently loses the leader together with a rack or a zone. Timeouts
 are the defaults, and every answer is checked. A summary comes last.
 
-It needs `make build .deps/known-issues/.complete` and a JDK. Nodes keep their files in memory.
+It needs `make build .deps/known-issues/.complete`, Python 3.11 and a JDK. Nodes keep their files
+in memory.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from pathlib import Path
 
 from namespaces import ISOLATE, say, until
 
+from .causes import complaints
 from .loopback import Loopback, LoopbackCluster
 from .measurements import Run
 
@@ -90,7 +92,7 @@ async def measure(run: Run) -> None:
     if run.args.losses:
         await run.time_losses()
     unplanned = (await run.api.ask("status"))["term"] - 1 - len(run.args.losses)
-    run.report(f"changes of leader that the rig did not cause: {unplanned}")
+    run.report(f"unplanned changes of leader: {unplanned}; most threads: {run.most_threads}")
 
 
 def main() -> None:
@@ -118,6 +120,8 @@ def main() -> None:
         print(
             f"\n{sizes}; {args.awake} awake, and the rest on the {args.rest}",
             *run.summary,
+            *complaints(work, "ERROR", 2),
+            *complaints(work, "WARN", 2),
             sep="\n  ",
         )
 

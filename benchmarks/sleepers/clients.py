@@ -75,8 +75,9 @@ class User:
     async def ask(self) -> float:
         """How long the answer took."""
         began = time.time()
-        async with self.turn:
-            status, body = await asyncio.wait_for(self.connection.call(self.path), PATIENCE_S)
+        # `wait_for` would swallow a cancellation that comes together with the answer.
+        async with self.turn, asyncio.timeout(PATIENCE_S):
+            status, body = await self.connection.call(self.path)
             self.requests += 1
             if (status, body) != (200, b"%09d" % self.requests):
                 raise SystemExit(f"error: {self.program} answered {self.requests} with {body!r}")

@@ -12,6 +12,7 @@ from urllib.parse import urlparse
 
 from namespaces import say, until
 
+from .causes import CpuMeter, count_threads, timeline
 from .clients import Api, Connection, User, each
 from .loopback import ZONES, Loopback, LoopbackCluster
 
@@ -35,6 +36,8 @@ class Run:
         self.users: dict[str, User] = {}
         # Each program's path, which is the same on every anchor.
         self.paths: dict[str, str] = {}
+        self.most_threads = 0
+        self.last_problem = ""
         self.find_leader()
 
     def find_leader(self) -> None:
@@ -69,7 +72,11 @@ class Run:
             await self.wait_for(
                 "stored", "nodes", lambda it: sum(n["programs"] for n in it) <= awake
             )
-        await self.wait_for("green", "status", lambda it: not it["problems"])
+        await self.wait_for("green", "status", self.is_green)
+
+    def is_green(self, status: Any) -> bool:
+        self.last_problem = next(iter(status["problems"]), self.last_problem)
+        return not status["problems"]
 
     async def start(self, name: str, **env: str) -> None:
         body = {"app": "counter", "name": name, "env": env, "request": name}
@@ -82,17 +89,17 @@ class Run:
 
     async def fill(self) -> None:
         """Memory is measured from half full to full, which leaves out what any load would take."""
-        half, usages, took = self.args.programs // 2, [], 0.0
-        for numbers in range(half), range(half, self.args.programs):
-            began = time.time()
-            await self.start_all(numbers)
-            took += time.time() - began
+        count = self.args.programs
+        half, usages, cpu = count // 2, [], CpuMeter(self.cluster)
+        for numbers in range(half), range(half, count):
+            with cpu:
+                await self.start_all(numbers)
             await self.settle()
             # Nodes give freed memory back every few seconds.
             await asyncio.sleep(self.args.calm)
             usages.append(self.usage())
-        self.report(f"starts: {self.args.programs / took:.0f} a second")
-        grown = ((b - a) / (self.args.programs - half) for a, b in zip(*usages, strict=True))
+        self.report(f"starts: {count / cpu.seconds:.0f} a second; CPU ms {cpu.ms_for_each(count)}")
+        grown = ((b - a) / (count - half) for a, b in zip(*usages, strict=True))
         leader, executors, anchors, znodes, metadata = grown
         self.report(
             f"bytes for a sleeper: leader {leader:.0f}, executors {executors:.0f}, anchors "
@@ -109,6 +116,7 @@ class Run:
                 states = (await self.api.ask("status"))["programs"]
                 is_crowded = sum(states.values()) - states.get("sleeping", 0) > self.args.processes
                 (has_room.clear if is_crowded else has_room.set)()
+                self.most_threads = max(self.most_threads, count_threads())
                 if turn % 100 == 99:
                     say(f"so far: {states}")
                 await asyncio.sleep(0.2)
@@ -122,28 +130,31 @@ class Run:
         watcher.cancel()
 
     async def time_views(self) -> None:
+        worst = []
         for label, path in [
             ("status", "status"),
             ("a page of ps", "programs?limit=1000&urls=false&after=p{}"),
-            ("a page with its URLs", "programs?limit=1000&after=p{}"),
-            ("a page of the failed", "programs?limit=1000&state=failed"),
+            ("with URLs", "programs?limit=1000&after=p{}"),
+            ("of the failed", "programs?limit=1000&state=failed"),
         ]:
             times = []
             for _ in range(20):
                 began = time.time()
                 await self.api.fetch(path.format(random.randrange(1, 9)))
                 times.append(time.time() - began)
-            self.report(f"{label}: {spread(times)}")
+            worst.append(f"{label} {max(times) * 1e3:.0f}")
         began = time.time()
         lines = subprocess.check_output([self.cluster.binary, "ps"], env=self.cluster.env)
         assert lines.count(b"\n") == 1 + len(self.paths), "ps has not listed every program"
-        self.report(f"all of ps: {time.time() - began:.2f} s")
+        self.report(f"worst ms of 20: {', '.join(worst)}; all of ps {time.time() - began:.2f} s")
 
     async def time_wakes(self) -> None:
         names = random.sample(list(self.paths), min(self.args.wakes, len(self.paths)))
-        users, began = [self.user(it) for it in names], time.time()
-        waits = await each(User.visit, users, self.args.clients)
-        self.report(f"wakes: {len(waits) / (time.time() - began):.0f} a second, {spread(waits)}")
+        users, cpu = [self.user(it) for it in names], CpuMeter(self.cluster)
+        with cpu:
+            waits = await each(User.visit, users, self.args.clients)
+        rate, cost = len(waits) / cpu.seconds, cpu.ms_for_each(len(waits))
+        self.report(f"wakes: {rate:.0f} a second, {spread(waits)}; CPU ms {cost}")
         await self.settle()
 
     async def time_large_wakes(self) -> None:
@@ -182,18 +193,26 @@ class Run:
 
         await each(arrive, awake, self.args.clients)
         for turn, loss in enumerate(self.args.losses):
+            began, cpu = time.time(), CpuMeter(self.cluster)
             await self.settle(len(awake))
-            await asyncio.sleep(self.args.calm)
+            if turn > 0:
+                self.report(f"  green {time.time() - began:.0f} s later: {self.last_problem[:70]}")
+            with cpu:
+                await asyncio.sleep(self.args.calm)
+            if turn == 0:
+                self.report(f"cores in use before a loss: {cpu.cores()}")
             await asyncio.to_thread(self.find_leader)
             doomed = self.doomed(loss, turn)
             victims = await self.victims(awake, set(doomed))
             say(f"before the loss: {spread(waits[-5000:])}")
             waits.clear()
+            lost_at = time.time()
             self.cluster.lose(doomed)
             say(f"lost {' '.join(doomed[:9])} at {time.time() % 60:.3f} s past the minute")
             stalls = await asyncio.gather(
                 *(it.ask() if it.connection.streams else it.visit() for it in victims)
             )
+            self.most_threads = max(self.most_threads, count_threads())
             await asyncio.sleep(5)
             self.report(
                 f"leader and {loss} lost: victims {spread(stalls)}; anyone {max(waits) * 1e3:.0f} ms"
@@ -201,6 +220,7 @@ class Run:
             await asyncio.to_thread(self.find_leader)
             events = await self.api.ask("events")
             (self.cluster.work / f"events-{turn}.json").write_text(json.dumps(events))
+            self.report(f"  {timeline(events, lost_at, {it.program for it in victims})}")
             for asker in filter(asyncio.Task.done, askers):
                 asker.result()
             await asyncio.to_thread(self.cluster.restart_lost)
