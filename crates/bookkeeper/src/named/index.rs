@@ -18,6 +18,7 @@
 //! Names that share their first two segments share a hash, and can be listed with one request.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
@@ -294,10 +295,7 @@ impl Index for ZooKeeper {
     }
 
     async fn names(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        let buckets: Vec<u64> = match group(prefix) {
-            Some(_) => vec![name_bucket(prefix)],
-            None => (0..NAME_BUCKETS).collect(),
-        };
+        let buckets = Vec::from_iter(buckets_of(prefix));
         let (prefix, mut names) = (escape(prefix), BTreeMap::new());
         for buckets in buckets.chunks(NODES_PER_REQUEST) {
             let listing = self.repeat(|zk| async move {
@@ -399,6 +397,14 @@ pub fn parse_id(text: &str) -> Option<LedgerId> {
 
 fn name_bucket(name: &str) -> u64 {
     xxh3_64(group(name).unwrap_or(name).as_bytes()) % NAME_BUCKETS
+}
+
+/// Those that may have a name which starts with `prefix`.
+pub(super) fn buckets_of(prefix: &str) -> RangeInclusive<u64> {
+    match group(prefix) {
+        Some(_) => name_bucket(prefix)..=name_bucket(prefix),
+        None => 0..=NAME_BUCKETS - 1,
+    }
 }
 
 /// What comes before the second slash.

@@ -97,10 +97,14 @@ impl NamedLedgers {
     }
 
     /// The names that start with `prefix`, in order.
-    ///
-    /// It costs one request if `prefix` has two slashes, and otherwise a listing of all names.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
         self.index.names(prefix).await
+    }
+
+    /// How many requests that takes: one if `prefix` has two slashes, and otherwise enough for all names.
+    pub fn requests_to_list(prefix: &str) -> u32 {
+        let requests = index::buckets_of(prefix).count().div_ceil(index::NODES_PER_REQUEST);
+        u32::try_from(requests).unwrap_or(u32::MAX)
     }
 
     /// Deletes those of `names` that exist. Bookies free their space at their next collection.

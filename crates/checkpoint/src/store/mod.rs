@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_bookkeeper::Loss;
+use driftwood_bookkeeper::{Loss, NamedLedgers};
 use driftwood_encryption::{Keys, TRAILER_BYTES};
 use driftwood_protocol::{ClusterId, KeyId, UnsupportedFormat};
 use driftwood_tls::Credentials;
@@ -414,9 +414,12 @@ impl Store {
     pub async fn list_for_deletion(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let mut keys = self.list_where(prefix, |_| true).await?;
         let directory = prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_owned();
-        let unfinished =
-            self.with_files(prefix, move |root| unfinished::list(&root.path, &directory));
-        keys.extend(unfinished.await?.into_iter().filter(|key| key.starts_with(prefix)));
+        let begin = move |root: &Root| unfinished::Search::begin(&root.path, directory);
+        let mut search = self.with_files(prefix, begin).await?;
+        while !search.is_over() {
+            search = self.with_files(prefix, |_| search.step()).await?;
+        }
+        keys.extend(search.keys.into_iter().filter(|key| key.starts_with(prefix)));
         keys.sort();
         keys.dedup();
         Ok(keys)
@@ -440,8 +443,15 @@ impl Store {
     ) -> Result<Vec<String>, Error> {
         let directory = path(prefix.rsplit_once('/').map_or("", |(directory, _)| directory))?;
         let mut listing = self.objects(prefix)?.list(Some(&directory));
+        // Store nodes give no name until they have all, which may take many requests.
+        let limit = match self.kind {
+            Kind::StoreNodes(_) => TIMEOUT * NamedLedgers::requests_to_list(prefix),
+            _ => TIMEOUT,
+        };
         let mut keys = Vec::new();
-        while let Some(object) = self.explain(Action::List, next(prefix, &mut listing).await)? {
+        while let Some(object) =
+            self.explain(Action::List, within(limit, prefix, listing.try_next()).await)?
+        {
             if object.location.as_ref().starts_with(prefix) && is_wanted(&object) {
                 keys.push(object.location.into());
             }
