@@ -9,14 +9,19 @@ use driftwood_protocol::timeouts::{
 
 use super::consecutive_ticks;
 use super::fleet::{Executor, Fleet};
+use super::names::Names;
 use crate::view::{Cause, Ending};
 
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
+/// The records of fewer programs are read before a lease could expire.
+const SLOW_TO_READ_PROGRAMS: usize = 10_000;
 
 #[derive(Default)]
 pub struct Controllers {
     /// When each follower was last heard.
     heard_at: BTreeMap<String, Duration>,
+    /// When each last said that it has yet to read all the records.
+    reading_at: BTreeMap<String, Duration>,
     /// For how many ticks no node at all has spoken.
     alone_ticks: u32,
     /// For how many the leader could not have finished a failover.
@@ -35,6 +40,19 @@ pub struct Standing {
 impl Controllers {
     pub fn handle_follower(&mut self, name: String, now: Duration) {
         self.heard_at.insert(name, now);
+    }
+
+    pub fn handle_still_reading(&mut self, name: String, now: Duration) {
+        self.reading_at.insert(name, now);
+    }
+
+    /// An operator who sees a green `status` goes on to restart the next controller.
+    pub fn problem(&self, programs: usize, now: Duration) -> Option<String> {
+        let reading = self.reading_at.iter().filter(|(_, at)| {
+            now < **at + FOLLOWER_SILENCE_MAX && programs >= SLOW_TO_READ_PROGRAMS
+        });
+        Names::from_iter(reading.map(|(name, _)| name))
+            .are("still reading the records, and would be slow to take over: leave the leader up")
     }
 
     pub fn is_up(&self, follower: &str, now: Duration) -> bool {
@@ -72,5 +90,21 @@ impl Controllers {
         };
         self.blocked_ticks = consecutive_ticks(self.blocked_ticks, is_blocked);
         TICK * self.blocked_ticks > if is_inherited { RESIGN_AFTER_INHERITED } else { RESIGN_AFTER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_is_a_problem_while_it_reads_the_records_of_a_large_cluster() {
+        let mut controllers = Controllers::default();
+        controllers.handle_still_reading("c1".into(), TICK);
+        assert!(
+            controllers.problem(1_000_000, 2 * TICK).unwrap().starts_with("c1 is still reading")
+        );
+        assert_eq!(controllers.problem(100, 2 * TICK), None);
+        assert_eq!(controllers.problem(1_000_000, TICK + FOLLOWER_SILENCE_MAX), None);
     }
 }

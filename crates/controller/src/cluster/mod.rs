@@ -155,6 +155,8 @@ pub enum Input {
     Disconnected(SessionId, DisconnectReason),
     /// The controller of this name is ready to take over.
     Follower(String, FormatRange),
+    /// That follower has yet to read all the records.
+    StillReading(String),
     /// These are some of the cluster's own ports.
     Ports(Vec<String>),
     Command(RequestId, Command),
@@ -339,6 +341,7 @@ impl Cluster {
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
+            Input::StillReading(name) => self.controllers.handle_still_reading(name, now),
             Input::Ports(ports) => {
                 if self.settings.handle_ports(ports, now, &mut self.unsaved) {
                     self.send_anchor_settings();

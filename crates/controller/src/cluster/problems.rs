@@ -20,6 +20,7 @@ impl Cluster {
         [
             self.metadata_problems(),
             absent_nodes(nodes),
+            Kind::NodeDown.of(self.controllers.problem(self.fleet.names().len(), self.now)),
             self.executor_problems(),
             self.journal_problems(),
             Kind::Cleanup.of(self.housekeeping.problems()),

@@ -230,6 +230,7 @@ impl Candidate {
                     name: self.contact.name.clone(),
                     contacts: lease_watch.contacts.clone(),
                     target: following.target.clone(),
+                    is_warm: following.is_warm.clone(),
                 };
                 lease_watch.watcher.spawn(watcher.run());
             }

@@ -27,6 +27,8 @@ pub struct LeaderWatcher {
     pub name: String,
     pub contacts: watch::Sender<Contacts>,
     pub target: watch::Sender<Target>,
+    /// Whether this controller has read the records, which each of its answers says.
+    pub is_warm: watch::Receiver<bool>,
 }
 
 enum Outcome {
@@ -81,7 +83,7 @@ impl LeaderWatcher {
                 Ok(Ok(_)) => {
                     has_answered = true;
                     self.contacts.send_modify(|it| it.heard_at = Some(Instant::now()));
-                    outbound.push(&Up::Message(()));
+                    outbound.push(&Up::Message(*self.is_warm.borrow()));
                 }
                 _ if has_answered => return Outcome::Answered,
                 Ok(Err(_)) => return Outcome::Rejected,

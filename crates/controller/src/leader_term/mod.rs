@@ -191,7 +191,10 @@ impl LeaderTerm {
                     self.sessions.remove(&session);
                     self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
-                Incoming::Follower(session, name, formats) => {
+                Incoming::Follower { session, name, formats, is_warm } => {
+                    if !is_warm {
+                        self.cluster.handle(self.clock.now(), Input::StillReading(name.clone()));
+                    }
                     self.cluster.handle(self.clock.now(), Input::Follower(name.clone(), formats));
                     if self.cluster.may_reassure(&name) {
                         self.send(session, Down::Message(AnyOrder::Reassurance(self.changes)));

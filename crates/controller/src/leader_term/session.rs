@@ -48,7 +48,7 @@ pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) ->
 #[expect(clippy::large_enum_variant, reason = "nearly all of them are inputs")]
 pub enum Incoming {
     Input(Input),
-    Follower(SessionId, String, FormatRange),
+    Follower { session: SessionId, name: String, formats: FormatRange, is_warm: bool },
     Successor(Term),
     End(SessionId, DisconnectReason),
 }
@@ -155,8 +155,11 @@ pub async fn run(
                 }
             }
             Greeting::Follower(_, name, formats) => {
-                listen(inbound, inbox, None, None, |()| {
-                    Incoming::Follower(id, name.clone(), formats)
+                listen(inbound, inbox, None, None, |is_warm| Incoming::Follower {
+                    session: id,
+                    name: name.clone(),
+                    formats,
+                    is_warm,
                 })
                 .await
             }
