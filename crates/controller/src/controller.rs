@@ -23,7 +23,7 @@ use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm, Lobby};
 use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::mirror::{Mirror, Target};
 use crate::records::Contact;
-use crate::{Handle, Leadership, Policy, Unreadable, Vault};
+use crate::{Handle, Leadership, Policy, StorePace, Unreadable, Vault};
 
 /// Who a controller is.
 pub struct Config {
@@ -256,6 +256,7 @@ impl Succession<'_> {
         is_warm: &watch::Sender<bool>,
     ) -> Mirror {
         let (config, clock) = (&mut *self.config, self.clock);
+        let store_pace = StorePace::of(&self.stores.store);
         let new_follower = || {
             let leader = Leader {
                 name: config.name.clone(),
@@ -263,6 +264,8 @@ impl Succession<'_> {
                 format: FormatLevel::default(),
                 formats: FormatRange::SUPPORTED,
                 policy: config.policy,
+                store_pace,
+                started_at: clock.wall_at_origin,
                 vault: config.vault.clone(),
                 rng: StdRng::from_rng(&mut config.rng),
             };

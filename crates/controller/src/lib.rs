@@ -28,6 +28,7 @@ mod metrics;
 mod mirror;
 mod older_cluster;
 mod records;
+mod store_pace;
 mod vault;
 pub mod view;
 
@@ -40,6 +41,7 @@ pub use manifest::{Manifest, check_args, check_env, check_name, check_program_na
 pub use metadata_writer::cluster_format;
 pub use older_cluster::wait_until_raised;
 pub use records::{App, Unreadable};
+pub use store_pace::StorePace;
 pub use vault::Vault;
 
 /// The history in the value of a `programs/ID` record, for whoever checks the metadata store from outside.

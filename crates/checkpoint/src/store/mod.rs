@@ -347,6 +347,11 @@ impl Store {
         }
     }
 
+    /// Whether each request may cost money, as on S3.
+    pub fn is_billed(&self) -> bool {
+        matches!(self.kind, Kind::S3)
+    }
+
     /// Whether it finds by itself what it has lost, as only store nodes do.
     pub fn reports_losses(&self) -> bool {
         matches!(self.kind, Kind::StoreNodes(_))

@@ -11,7 +11,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_protocol::heartbeat::HeartbeatVerifier;
-use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, ProgramId, Tag, Term};
+use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, ProgramId, Term};
 use rand::Rng;
 
 use super::audit::Audit;
@@ -246,12 +246,9 @@ impl Cluster {
     fn begin_term(&mut self) {
         let (now, rng) = (self.now, &mut self.leader.rng);
         let scrubbed = ProgramId(rng.random_range(0..self.fleet.next_id().0));
-        self.audit = Audit::new(
-            now,
-            self.leader.term,
-            (scrubbed.0 > 0).then_some(Subject::Program(scrubbed)),
-        );
-        self.housekeeping = Housekeeping::new(now, Tag(rng.random()));
+        self.audit =
+            Audit::new(now, &self.leader, (scrubbed.0 > 0).then_some(Subject::Program(scrubbed)));
+        self.housekeeping = Housekeeping::new(now, &mut self.leader);
         self.detector = Detector::new(self.leader.policy.evict_after, now);
         self.policies.rebalancer = Rebalancer::new(now);
         self.events = Events::default();

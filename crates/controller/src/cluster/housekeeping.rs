@@ -11,7 +11,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag, Watermarks};
+use rand::Rng;
 
+use super::Leader;
 use super::anchor_states::AnchorStates;
 use super::failed_deletions::FailedDeletions;
 use super::fleet::{Fleet, Program};
@@ -117,7 +119,7 @@ struct Log {
 }
 
 impl Housekeeping {
-    pub fn new(now: Duration, tag: Tag) -> Self {
+    pub fn new(now: Duration, leader: &mut Leader) -> Self {
         Self {
             next_round_at: now + ROUND_EVERY,
             next_listing_at: now,
@@ -133,8 +135,8 @@ impl Housekeeping {
             running: Vec::new(),
             decisions: VecDeque::new(),
             degraded_ledgers: 0,
-            tag,
-            custody: Watch::default(),
+            tag: Tag(leader.rng.random()),
+            custody: Watch::new(leader.store_pace, leader.started_at),
             failed: FailedDeletions::default(),
         }
     }

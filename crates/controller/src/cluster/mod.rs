@@ -100,10 +100,10 @@ use self::settings::ClusterSettings;
 pub use self::teams::{Caller, Ring};
 use self::unsaved::{Outdated, Unsaved};
 use self::witnesses::Witnesses;
-use crate::Vault;
 use crate::detector::Detector;
 use crate::records::{Secrets, Settings, Write, encrypt, encrypt_compactly};
 use crate::view::Refusal;
+use crate::{StorePace, Vault};
 
 /// What an operator may tune.
 #[derive(Clone, Copy, Debug)]
@@ -222,6 +222,9 @@ pub struct Leader {
     /// The levels that its build reads.
     pub formats: FormatRange,
     pub policy: Policy,
+    pub store_pace: StorePace,
+    /// When its process started.
+    pub started_at: Duration,
     pub vault: Vault,
     pub rng: StdRng,
 }
@@ -291,14 +294,14 @@ impl Cluster {
     /// One without any record. A [`Follower`] fills it.
     fn new(mut leader: Leader, now: Duration) -> Self {
         let secrets = Secrets { url_key: UrlKey(leader.random_key()), ..Secrets::default() };
-        let tag = driftwood_protocol::Tag(leader.rng.random());
         Self {
             settings: ClusterSettings::new(Settings::default(), leader.format, now),
             keys: Keys::new(None, &mut leader),
             census_list: None,
             restatements: Restatements::new(leader.policy.restated_per_tick),
             detector: Detector::new(leader.policy.evict_after, now),
-            audit: Audit::new(now, leader.term, None),
+            audit: Audit::new(now, &leader, None),
+            housekeeping: Housekeeping::new(now, &mut leader),
             leader,
             now,
             elected_at: now,
@@ -321,7 +324,6 @@ impl Cluster {
             waiters: BTreeMap::new(),
             progressed: false,
             policies: Policies::new(now),
-            housekeeping: Housekeeping::new(now, tag),
             unused_modules: Default::default(),
             events: Events::default(),
         }

@@ -32,19 +32,19 @@ use tokio::time::{sleep, timeout};
 
 pub use self::anchors::disown_anchors;
 use self::record::Record;
-pub use self::watch::{RAISE_EVERY, SecondCluster, Watch};
-use crate::Stores;
+pub use self::watch::{SecondCluster, Watch};
 use crate::leader_term::Failure;
 use crate::metadata_writer::{CALL_TIMEOUT, within};
 use crate::records::{decode, encode};
+use crate::{StorePace, Stores};
 
 const KEY: &str = "store/generation";
 /// A controller that starts while a store is down does not wait for it.
 const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(3);
-/// How often a controller that starts in doubt looks for signs of the original before it may lead.
-const LOOKS_AT_START: u32 = 9;
+/// A controller that starts in doubt looks for signs of the original before it may lead: for as long as
+/// that takes between two generations, and so many times more.
+const EXTRA_LOOKS: u64 = 6;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const _: () = assert!(LOOK_EVERY.as_secs() * LOOKS_AT_START as u64 >= 3 * RAISE_EVERY.as_secs());
 /// While old ones cannot be deleted, no more than this pile up.
 const GENERATIONS_MAX: usize = 100;
 
@@ -169,7 +169,8 @@ pub async fn claim(stores: &Stores) -> Result<(), Failure> {
 /// repeat the original's effects. It waits only if there is a doubt, and returns whether there is.
 pub async fn look_for_original(stores: &Stores) -> Result<bool, SecondCluster> {
     let mut watch = Watch::default();
-    for looks in 0..=LOOKS_AT_START {
+    let raise_every = StorePace::of(&stores.store).raise_every;
+    for looks in 0..=raise_every.as_secs() / LOOK_EVERY.as_secs() + EXTRA_LOOKS {
         match Look::take_promptly(stores).await.map(|look| look.doubt) {
             Ok(Some(doubt)) => watch.handle_custody(Custody::InDoubt(doubt))?,
             Err(_) if looks > 0 => {}

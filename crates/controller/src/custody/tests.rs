@@ -183,7 +183,7 @@ async fn a_controller_of_a_copy_stops_before_it_leads_only_if_the_original_shows
     let (copy, began) = (copy(&original, &bucket, "xyz").await, tokio::time::Instant::now());
     assert_eq!((look_for_original(&original).await, began.elapsed()), (Ok(false), Duration::ZERO));
     assert_eq!(look_for_original(&copy).await, Ok(true));
-    let live = sleep(RAISE_EVERY).then(|()| doubt(&original, 1));
+    let live = sleep(StorePace::FREE.raise_every).then(|()| doubt(&original, 1));
     assert_eq!(tokio::join!(look_for_original(&copy), live), (Err(SecondCluster), None));
 }
 

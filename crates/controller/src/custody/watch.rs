@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use super::{Custody, Doubt, Raise};
+use crate::StorePace;
 
-/// A copy that is older than this is behind its store.
-pub const RAISE_EVERY: Duration = Duration::from_secs(3);
+/// A leader in doubt only lists the store, and an operator may be waiting for it to see a claim.
+const LOOK_IN_DOUBT_EVERY: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One failure may be a metadata node's restart.
 const REPORTED_FROM: u32 = 2;
@@ -24,6 +25,7 @@ pub struct SecondCluster;
 pub struct Watch {
     last: Option<Custody>,
     has_held: bool,
+    raise_every: Duration,
     next_raise_at: Duration,
     is_raising: bool,
     /// How many raises in a row have failed, and why the last did.
@@ -31,6 +33,12 @@ pub struct Watch {
 }
 
 impl Watch {
+    /// For a leader whose process was started at this time.
+    pub fn new(pace: StorePace, started_at: Duration) -> Self {
+        let next_raise_at = started_at + pace.first_raise_after();
+        Self { raise_every: pace.raise_every, next_raise_at, ..Self::default() }
+    }
+
     /// An outage changes nothing: what was last found stands.
     pub fn is_held(&self) -> bool {
         matches!(self.last, Some(Custody::Held { .. }))
@@ -40,7 +48,7 @@ impl Watch {
     pub fn poll_raise(&mut self, now: Duration) -> bool {
         let is_due = !self.is_raising && now >= self.next_raise_at;
         if is_due {
-            (self.is_raising, self.next_raise_at) = (true, now + RAISE_EVERY);
+            (self.is_raising, self.next_raise_at) = (true, now + self.raise_every);
         }
         is_due
     }
@@ -55,6 +63,9 @@ impl Watch {
         match raise.failure {
             Some(why) => self.handle_failure(now, why),
             None => (self.is_raising, self.failures) = (false, None),
+        }
+        if let Custody::InDoubt(_) = raise.custody {
+            self.next_raise_at = self.next_raise_at.min(now + LOOK_IN_DOUBT_EVERY);
         }
         self.handle_custody(raise.custody)
     }
@@ -93,5 +104,29 @@ impl Watch {
              overwritten, and the stores will fill up: once you are sure that the original is gone \
              for good, run `driftwood claim-store`"
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds at which a leader raises on a billed store, if it always finds this.
+    fn raises(started_s: u64, custody: Custody) -> Vec<u64> {
+        let mut watch = Watch::new(StorePace::BILLED, Duration::from_secs(started_s));
+        let raises = (started_s..).filter(|second| {
+            let now = Duration::from_secs(*second);
+            watch.poll_raise(now)
+                && watch.handle_raise(now, Raise { custody, failure: None }).is_ok()
+        });
+        raises.take(3).collect()
+    }
+
+    #[test]
+    fn on_a_billed_store_raises_are_rare_and_the_original_still_gets_ahead_of_a_fresh_snapshot() {
+        let held = Custody::Held { needed_from: 0, was_store_behind: false };
+        assert_eq!(raises(0, held), [27, 57, 87]);
+        assert!(raises(27 + 4, held)[0] > 57);
+        assert_eq!(raises(0, Custody::InDoubt(Doubt::Copied)), [27, 30, 33]);
     }
 }

@@ -1,6 +1,6 @@
 //! When the store is listed, to find what it has lost.
 //!
-//! Losses tend to come many at once, so one subject is listed every second, and any damage that is
+//! Losses tend to come many at once, so one subject is listed now and then, and any damage that is
 //! found brings on a listing of everything. What to look for is fixed before a listing begins. It was all
 //! stored by then, so whatever is missing, and still named afterwards, has been lost.
 
@@ -10,7 +10,6 @@ use driftwood_protocol::audit::{Object, Subject};
 
 use super::Facts;
 
-const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const LIST_ALL_GAP_MIN: Duration = Duration::from_secs(10);
 /// How many subjects are gathered, or missing objects looked up, in one turn of the deciding thread.
 const PER_TICK: usize = 512;
@@ -33,21 +32,22 @@ pub struct Listings {
     missing: Vec<Object>,
     /// How many listings of everything must end before all that the store lacks is known.
     owed: u8,
+    sample_every: Duration,
     sample_at: Duration,
     list_all_at: Duration,
     listed_all_at: Duration,
 }
 
 impl Listings {
-    pub fn new(now: Duration) -> Self {
-        Self { listed_all_at: now, ..Self::default() }
+    pub fn new(now: Duration, sample_every: Duration) -> Self {
+        Self { sample_every, listed_all_at: now, ..Self::default() }
     }
 
     /// What to look for in a listing, if one is due. One runs at a time.
     pub fn poll(&mut self, facts: &Facts) -> Option<Vec<Object>> {
         if matches!(self.step, Step::Idle) && self.missing.is_empty() && facts.now >= self.sample_at
         {
-            self.sample_at = facts.now + SAMPLE_EVERY;
+            self.sample_at = facts.now + self.sample_every;
             if facts.now < self.list_all_at {
                 self.step = Step::Sampling;
                 return Some(self.next_sample(facts));

@@ -23,14 +23,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Check, Condition, Findings, Object, Subject, Ticket};
-use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, ProgramId, Term};
+use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, ProgramId};
 
 use self::case::Case;
 pub use self::case::Wait;
 pub use self::facts::Facts;
 use self::listing::Listings;
 use self::scrub::Scrub;
-use super::TICK;
+use super::{Leader, TICK};
 
 /// Each check holds one object in memory, and competes with restores for the store.
 const CHECKS_PER_EXECUTOR_MAX: usize = 4;
@@ -72,16 +72,16 @@ pub enum Decision {
 
 impl Audit {
     /// If the scrub begins at a random program, leaders whose terms are shorter than a pass cover all between them.
-    pub fn new(now: Duration, term: Term, scrubbed: Option<Subject>) -> Self {
+    pub fn new(now: Duration, leader: &Leader, scrubbed: Option<Subject>) -> Self {
         Self {
             cases: BTreeMap::new(),
             due: BTreeSet::new(),
             checks: BTreeMap::new(),
-            ticket: Ticket(term.0 << 40),
+            ticket: Ticket(leader.term.0 << 40),
             asked_last: Boot(0),
             retiring: BTreeSet::new(),
-            listings: Listings::new(now),
-            scrub: Scrub::new(now, scrubbed),
+            listings: Listings::new(now, leader.store_pace.sample_every),
+            scrub: Scrub::new(now, scrubbed, leader.store_pace.scrub_pass_min),
             damaged: BTreeSet::new(),
             repaired: 0,
             decisions: VecDeque::new(),

@@ -11,8 +11,6 @@ use crate::cluster::fleet::Activity;
 
 /// Leaves the store to any failovers that a new leader has to finish first.
 const DELAY: Duration = Duration::from_secs(10);
-/// A small cluster would otherwise read the same few objects without a break.
-const PASS_MIN: Duration = Duration::from_secs(60);
 const PASS_OVERDUE: Duration = Duration::from_hours(7 * 24);
 /// A cluster reads as if it had at least so many executors.
 const EXECUTORS_MIN: usize = 4;
@@ -30,18 +28,20 @@ pub struct Scrub {
     /// The subjects that are being read.
     under_way: Vec<Subject>,
     next_at: Duration,
+    pass_min: Duration,
     pass_began_at: Duration,
     /// When the last pass began that includes the programs that run.
     full_pass_began_at: Duration,
 }
 
 impl Scrub {
-    pub fn new(now: Duration, cursor: Option<Subject>) -> Self {
+    pub fn new(now: Duration, cursor: Option<Subject>, pass_min: Duration) -> Self {
         let (pass_began_at, full_pass_began_at) = (now, now);
         Self {
             cursor,
             under_way: Vec::new(),
             next_at: now + DELAY,
+            pass_min,
             pass_began_at,
             full_pass_began_at,
         }
@@ -76,7 +76,7 @@ impl Scrub {
     }
 
     fn begin_pass(&mut self, facts: &Facts) {
-        self.next_at = self.next_at.max(self.pass_began_at + PASS_MIN);
+        self.next_at = self.next_at.max(self.pass_began_at + self.pass_min);
         self.pass_began_at = self.next_at;
         let held = u32::try_from(facts.fleet.with_standbys().len()).unwrap_or(u32::MAX);
         if self.next_at

@@ -86,6 +86,8 @@ fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
         format: FormatLevel::NEWEST,
         formats,
         policy: Policy::default(),
+        store_pace: crate::StorePace::FREE,
+        started_at: Duration::ZERO,
         vault: vault.clone(),
         rng,
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_checkpoint::{self as checkpoint, Generation, Store};
-use driftwood_controller::{cluster_format, confirmed_generation, wait_until_raised};
+use driftwood_controller::{StorePace, cluster_format, confirmed_generation, wait_until_raised};
 use driftwood_encryption::Keys;
 use driftwood_metadata::{Metadata, Op};
 use driftwood_protocol::ClusterId;
@@ -26,8 +26,6 @@ use crate::security::Security;
 /// A node starts while the checkpoint store is down, and leaves it alone until it has answered.
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_STORE_EVERY: Duration = Duration::from_millis(200);
-/// A store that loses all its objects loses its claim too, and a directory takes no writes until that is back.
-const RENEW_CLAIM_EVERY: Duration = Duration::from_secs(2);
 
 /// A node that has yet to learn its cluster.
 pub struct Joining<'a> {
@@ -327,7 +325,8 @@ impl Ownership {
             }
             match (&doubt, self.is_controller) {
                 (None, false) => return,
-                (None, true) => sleep(RENEW_CLAIM_EVERY).await,
+                // A store that loses all its objects loses its claim too.
+                (None, true) => sleep(StorePace::of(&self.store).claim_every).await,
                 (Some(_), _) => sleep(ASK_STORE_EVERY).await,
             }
             last_doubt = doubt;
