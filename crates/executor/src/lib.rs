@@ -25,6 +25,7 @@ mod memory;
 mod meters;
 mod monitor;
 mod pauses;
+mod preloads;
 mod progress;
 mod scheduler;
 mod succession;

@@ -160,6 +160,11 @@ impl Modules {
         cells.iter().filter(|(_, cell)| cell.initialized()).map(|(hash, _)| hash.clone()).collect()
     }
 
+    /// Whether it is loaded here, or about to be.
+    pub fn is_wanted(&self, hash: &ModuleHash) -> bool {
+        self.templates.cells.lock().contains_key(hash)
+    }
+
     /// Lets go of all but `wanted`. Running programs keep their code.
     pub fn retain(&self, wanted: &[ModuleHash]) {
         self.templates.cells.lock().retain(|hash, _| wanted.contains(hash));
@@ -232,10 +237,13 @@ impl Modules {
         let store = self.auditor.cache.store();
         let key = hash.artifact_key(&self.templates.engine().fingerprint());
         let is_sound = match store.get_with_key_id(&key).await {
-            Ok((_, key_id)) if store.keys().is_old(key_id) => false,
-            Ok((bytes, _)) => {
-                let verified = self.blocking(hash, |it, hash| it.verify(hash, bytes)).await;
-                !matches!(verified, Err(CodeError::Unusable(_)))
+            Ok((bytes, key_id)) => {
+                let is_old = store.keys().is_old(key_id);
+                match self.blocking(hash, |it, hash| it.verify(hash, bytes)).await {
+                    // No disk has the code of a module that only long sleepers use.
+                    Ok(stored) if is_old => return store.put(&key, stored.bytes().clone()).await,
+                    verified => !is_old && !matches!(verified, Err(CodeError::Unusable(_))),
+                }
             }
             Err(error @ Error::Unavailable(_)) if !store.is_given_up(&key).await => {
                 return Err(error);

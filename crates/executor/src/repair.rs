@@ -183,10 +183,16 @@ impl Repairer {
             (Some(ours), Reading::Damaged | Reading::GivenUp) => {
                 self.replace(&object, ours, Condition::Restored).await
             }
-            (None, Reading::Sound | Reading::UnderOldKey) if cache.keeps_copies() => {
-                let stored = self.auditor().sound(&object, cache.store().get(&key).await?).await?;
-                cache.insert(&key, stored, Trust::Verified).await;
+            (None, Reading::Sound) if !self.restorer.modules.is_wanted(hash) => {
                 Ok(Condition::Sound)
+            }
+            (None, reading @ (Reading::Sound | Reading::UnderOldKey)) if cache.keeps_copies() => {
+                let stored = self.auditor().sound(&object, cache.store().get(&key).await?).await?;
+                cache.insert(&key, stored.clone(), Trust::Verified).await;
+                match reading == Reading::UnderOldKey && cache.contains(&key) {
+                    true => self.replace(&object, stored, Condition::Sound).await,
+                    false => Ok(Condition::Sound),
+                }
             }
             (_, reading) => Ok(reading.into()),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
-use driftwood_protocol::audit::{Check, Object};
+use driftwood_protocol::audit::Check;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
@@ -15,11 +15,10 @@ use driftwood_protocol::control::{
 use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Disuse;
-use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, Page, Pages, ProgramId, Spec};
+use driftwood_protocol::{Boot, Epoch, History, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::connections::Connections;
@@ -28,6 +27,7 @@ use crate::holder::Holders;
 use crate::idlers::{Idlers, Pressure};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage};
 use crate::mail::{Mail, Mailbox, News, Query};
+use crate::preloads::Preloads;
 use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
@@ -36,8 +36,6 @@ use crate::usage::UsageMeter;
 use crate::{Executor, long_sleep};
 
 pub const TICK: Duration = Duration::from_millis(250);
-/// How often a module that failed to load is tried again, and one that is loaded is checked.
-const PRELOAD_EVERY: Duration = Duration::from_secs(10);
 /// Memory is measured this often, so the last heap shows there before the next is let in.
 const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 /// As many as the controller moves off an executor at a time.
@@ -81,14 +79,13 @@ pub struct Supervisor {
     next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
     preparations: BTreeMap<ProgramId, Preparation>,
-    preloads: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
+    preloads: Preloads,
     /// The controller asks for a few at a time.
     checks: JoinSet<()>,
     repairer: Repairer,
     /// An operator is waiting for each.
     errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
-    module_pages: Pages<ModuleHash>,
 }
 
 impl Supervisor {
@@ -114,11 +111,10 @@ impl Supervisor {
             next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
             preparations: BTreeMap::new(),
-            preloads: BTreeMap::new(),
+            preloads: Preloads::default(),
             checks: JoinSet::new(),
             errands: JoinSet::new(),
             assignment_pages: Pages::default(),
-            module_pages: Pages::default(),
         }
     }
 
@@ -126,7 +122,11 @@ impl Supervisor {
         match order {
             Order::Sync(page) => self.sync(page),
             Order::ClusterInfo(cluster_info) => self.handle_cluster_info(cluster_info),
-            Order::Modules(page) => self.preload(page),
+            Order::Modules(page) => {
+                if self.preloads.handle_page(page, &self.ports.restorer) {
+                    self.report_modules();
+                }
+            }
             Order::Relay(anchor, fates) => self.relay(anchor, fates),
             Order::Sought(anchor, programs) => {
                 programs.into_iter().for_each(|program| self.post(program, Mail::Sought(anchor)));
@@ -477,32 +477,6 @@ impl Supervisor {
             self.post_to_all(|| Mail::Anchors(anchors.clone()));
             self.anchors = anchors;
         }
-    }
-
-    fn preload(&mut self, page: Page<ModuleHash>) {
-        let Some(modules) = self.module_pages.add(page) else { return };
-        self.ports.restorer.modules.retain(&modules);
-        let keys: BTreeSet<_> = modules.iter().map(ModuleHash::key).collect();
-        self.ports.restorer.layers.cache.retain("modules/", |key| keys.contains(key));
-        self.preloads.retain(|hash, _| modules.contains(hash));
-        for hash in modules {
-            let restorer = self.ports.restorer.clone();
-            self.preloads.entry(hash.clone()).or_insert_with(|| {
-                AbortOnDropHandle::new(tokio::spawn(async move {
-                    loop {
-                        if let Err(error) = restorer.modules.template(&hash).await {
-                            tracing::error!(%error, "a module is not ready for failovers");
-                        }
-                        // Every executor keeps a copy, in case the store's goes bad.
-                        if !restorer.layers.cache.contains(&hash.key()) {
-                            _ = restorer.layers.auditor.warm(&Object::Module(hash.clone())).await;
-                        }
-                        tokio::time::sleep(PRELOAD_EVERY).await;
-                    }
-                }))
-            });
-        }
-        self.report_modules();
     }
 
     fn active_slots(&self) -> impl Iterator<Item = &Slot> {

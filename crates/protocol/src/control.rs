@@ -20,7 +20,7 @@ use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
 use crate::inquiry::{Fate, Inquiry};
-use crate::long_sleep::{Disuse, Resting};
+use crate::long_sleep::{Disuse, ModuleUse, Resting};
 use crate::naming::{Denial, Holder, JwtAuth, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
@@ -170,9 +170,8 @@ pub enum Order {
     Sync(Page<Assignment>),
     /// Sent whenever they change.
     ClusterInfo(ClusterInfo),
-    /// Every module of an app or a program, to be loaded before a failover needs it. Sent whenever
-    /// they change.
-    Modules(Page<ModuleHash>),
+    /// Every module of an app or a program. Sent whenever they change.
+    Modules(Page<(ModuleHash, ModuleUse)>),
     /// The answer to `Inquire`, to be passed on to that anchor.
     Relay(Boot, Vec<(ProgramId, Fate)>),
     /// That anchor wants these programs to attach.

@@ -42,3 +42,12 @@ pub struct Disuse {
     /// Whether that incarnation never attached to an anchor, as when it was woken only to be upgraded.
     pub is_throughout: bool,
 }
+
+/// What executors are to do about a module.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModuleUse {
+    /// Keep a copy, and load it before a failover needs it.
+    Loaded,
+    /// Only long sleepers use it. Unload it, and drop any copy once the store's has been read.
+    StoreOnly,
+}

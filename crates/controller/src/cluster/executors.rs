@@ -233,7 +233,8 @@ impl Cluster {
     }
 
     fn module_list(&self) -> Vec<Order> {
-        let modules: Vec<_> = self.apps.modules().keys().cloned().collect();
+        let modules = self.apps.modules().keys();
+        let modules = Vec::from_iter(modules.map(|it| (it.clone(), self.idle_modules.use_of(it))));
         Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
     }
 

@@ -18,6 +18,7 @@ use super::audit::Audit;
 use super::events::Events;
 use super::fleet::{Executor, Program};
 use super::housekeeping::Housekeeping;
+use super::idle_modules::IdleModules;
 use super::keys::Keys;
 use super::policies::rebalancing::Rebalancer;
 use super::secrets::ClusterSecrets;
@@ -230,6 +231,7 @@ impl Follower {
         cluster.unsaved = Unsaved::new(self.outdated, now);
         cluster.begin_term();
         cluster.inherit_nodes(self.parked.into_values().collect());
+        cluster.idle_modules = IdleModules::new(&cluster.fleet, &cluster.apps);
         if !heard.is_empty() {
             cluster.detector.expect_anchors();
         }

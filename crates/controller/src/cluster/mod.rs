@@ -33,6 +33,7 @@ mod forks;
 mod goals;
 mod holds;
 mod housekeeping;
+mod idle_modules;
 mod inquiries;
 mod jobs;
 mod keys;
@@ -90,6 +91,7 @@ use self::fleet::Fleet;
 pub use self::follower::{Follower, Heard};
 use self::goals::Waiter;
 use self::housekeeping::{Decision, Facts, Housekeeping};
+use self::idle_modules::IdleModules;
 pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Keys;
 pub use self::keys::{Census, Expected};
@@ -269,6 +271,7 @@ pub struct Cluster {
     secrets: secrets::ClusterSecrets,
     apps: Apps,
     teams: teams::Teams,
+    idle_modules: IdleModules,
 
     membership: Membership,
     detector: Detector,
@@ -311,6 +314,7 @@ impl Cluster {
             membership: Membership::default(),
             apps: Apps::default(),
             teams: Default::default(),
+            idle_modules: IdleModules::default(),
             askers: Askers::default(),
             witnesses: Witnesses::default(),
             unreadable: Vec::new(),
@@ -402,6 +406,9 @@ impl Cluster {
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.policies.wakes.handle_tick(self.now);
         self.fleet.pack();
+        if self.idle_modules.handle_tick(&self.fleet, &self.apps, self.now) {
+            self.send_modules();
+        }
         if self.fleet.packed_count() > 0 {
             self.settings.save_clock(self.now, &mut self.unsaved);
         }

@@ -52,6 +52,9 @@ impl Cluster {
 
     /// Opens the next epoch on `owner`.
     pub(super) fn begin_incarnation(&mut self, id: ProgramId, owner: Boot) {
+        if self.fleet.program(id).is_some_and(|it| self.idle_modules.forget(&it.spec.module)) {
+            self.send_modules();
+        }
         self.hand_over(id, owner);
         let shed_bytes = self.fleet.change(id, |program| program.shed_bytes.take()).flatten();
         let Some(executor) = self.fleet.executor_mut(owner) else { return };
@@ -332,7 +335,7 @@ impl Cluster {
     }
 
     pub(super) fn use_module(&mut self, module: &ModuleHash) {
-        if self.apps.add_user(module) {
+        if self.apps.add_user(module) || self.idle_modules.forget(module) {
             self.send_modules();
         }
     }
@@ -344,6 +347,7 @@ impl Cluster {
     pub(super) fn release_module(&mut self, module: &ModuleHash, user: Key) {
         self.unused_modules.handle_release(module, user);
         if self.apps.remove_user(module) {
+            self.idle_modules.forget(module);
             self.send_modules();
         }
     }

@@ -159,7 +159,10 @@ fn answer(order: Order) -> Vec<Report> {
             vec![Report::Checked(Findings { ticket, subject, conditions, rewritten, own_copy })]
         }
         Order::Assign(it) => vec![running(it.incarnation())],
-        Order::Modules(page) => vec![Report::Modules(page)],
+        Order::Modules(driftwood_protocol::Page { items, is_first, is_last }) => {
+            let items = items.into_iter().map(|(module, _)| module).collect();
+            vec![Report::Modules(driftwood_protocol::Page { items, is_first, is_last })]
+        }
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;
             vec![Report::Status(id, Status::Ended(Position(0), stopped))]

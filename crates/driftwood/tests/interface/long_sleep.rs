@@ -258,3 +258,42 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
     assert_eq!(visit(&program, "count")?, "2");
     Ok(())
 }
+
+#[test]
+fn executors_drop_a_module_that_only_long_sleepers_use_but_not_while_the_stores_copy_is_bad()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    assert_eq!(visit(&program, "count")?, "1");
+    let module = json::<Inspection>(&cluster, &["inspect", "a"])?.module;
+    let copies = |folder: &str| -> Result<usize> {
+        let executors = cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor);
+        let files = executors.flat_map(|node| files_under(&node.dir.join(folder)));
+        Ok(files.filter(|file| file.to_string_lossy().contains(&module.0)).count())
+    };
+    // An empty custom section makes it another module.
+    let other = cluster.dir().join("other.wasm");
+    fs::write(
+        &other,
+        [fs::read(guest::build_wasm("crates/lab/probe")?)?, vec![0, 2, 1, b'x']].concat(),
+    )?;
+    cluster.deploy(&format!("name = 'probe'\nmodule = {other:?}"))?;
+
+    let stored = cluster.dir().join("embedded/store").join(module.key());
+    for (is_lost, count) in [(true, "2"), (false, "3")] {
+        await_long_sleep(&cluster, "a")?;
+        wait::until("both executors to have the module", || Ok(copies("cache")? == 2))?;
+        // A new leader unloads it at once.
+        cluster.kill(CONTROLLER)?;
+        if is_lost {
+            fs::remove_file(&stored)?;
+        }
+        cluster.restart(CONTROLLER)?;
+        match is_lost {
+            true => wait::until("the module to be put back", || Ok(stored.exists()))?,
+            false => wait::until("executors to drop it", || Ok(copies("")? == 0))?,
+        }
+        assert_eq!(visit(&program, "count")?, count);
+    }
+    Ok(())
+}

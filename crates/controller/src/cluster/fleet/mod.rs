@@ -26,7 +26,7 @@ use std::ops::{Bound, Deref, DerefMut};
 use std::time::Duration;
 
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::{Boot, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use self::catalog::{Catalog, Standing};
 pub use self::executor::{Departure, Executor, is_log_moving};
@@ -180,6 +180,11 @@ impl Fleet {
     /// How many programs that leaves out.
     pub fn packed_count(&self) -> usize {
         self.packed.len()
+    }
+
+    /// How many of those use each module.
+    pub fn packed_modules(&self) -> &BTreeMap<ModuleHash, usize> {
+        self.packed.modules()
     }
 
     /// How often to list the whole checkpoint store: every five minutes, or 5.6 hours with a million long sleepers.

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
 use driftwood_protocol::naming::Tenure;
-use driftwood_protocol::{Checkpoint, Epoch, ProgramId, Spec};
+use driftwood_protocol::{Checkpoint, Epoch, ModuleHash, ProgramId, Spec};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Packed {
     entries: BTreeMap<ProgramId, Entry>,
     /// What the specs of one deployment have in common, as JSON.
     templates: BTreeSet<Arc<[u8]>>,
+    /// How many of them use each module.
+    modules: BTreeMap<ModuleHash, usize>,
     /// Those that lookups have decoded.
     decoded: Mutex<Vec<ProgramId>>,
 }
@@ -70,6 +72,10 @@ impl Packed {
         self.entries.len()
     }
 
+    pub fn modules(&self) -> &BTreeMap<ModuleHash, usize> {
+        &self.modules
+    }
+
     pub fn contains(&self, id: ProgramId) -> bool {
         self.entries.contains_key(&id)
     }
@@ -96,6 +102,7 @@ impl Packed {
     pub fn insert(&mut self, Program { spec, mut record, .. }: Program) {
         let mut spec = Arc::unwrap_or_clone(spec);
         let id = take(&mut spec.id);
+        *self.modules.entry(spec.module.clone()).or_default() += 1;
         let own = Own {
             uid: take(&mut spec.uid),
             name: take(&mut spec.name),
@@ -126,7 +133,12 @@ impl Packed {
         if Arc::strong_count(&entry.template) == 2 {
             self.templates.remove(&entry.template);
         }
-        Some(entry.decoded.take().map_or_else(|| entry.decode(id), |decoded| *decoded))
+        let program = entry.decoded.take().map_or_else(|| entry.decode(id), |decoded| *decoded);
+        match self.modules.get_mut(&program.spec.module) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.modules.remove(&program.spec.module),
+        }
+        Some(program)
     }
 }
 

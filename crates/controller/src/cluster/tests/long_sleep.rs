@@ -238,3 +238,24 @@ fn a_stop_saves_its_output_if_any_executor_can_and_its_data_is_deleted_either_wa
         assert!(world.jobs.contains(&Job::Purge(ProgramId(1))));
     }
 }
+
+#[test]
+fn a_module_is_unloaded_while_only_long_sleepers_use_it_and_no_election_loads_it() {
+    let mut world = World::with_programs(2, 2, 2);
+    let loaded_after = |world: &mut World, seconds| {
+        world.pass(secs(seconds));
+        ["e0", "e1"].map(|it| world.nodes[it].modules.len())
+    };
+    world.put_away("p0", None);
+    world.deploy("two");
+    assert_eq!(loaded_after(&mut world, 700), [2, 2]);
+    world.put_away("p1", None);
+    assert_eq!(loaded_after(&mut world, 500), [2, 2]);
+    assert_eq!(loaded_after(&mut world, 200), [1, 1]);
+    world.command(Command::RotateUrl("p0".into())).unwrap();
+    assert_eq!(loaded_after(&mut world, 0), [1, 1]);
+    world.elect();
+    assert_eq!(loaded_after(&mut world, 1), [1, 1]);
+    world.ask_for("p1");
+    assert_eq!(loaded_after(&mut world, 0), [2, 2]);
+}

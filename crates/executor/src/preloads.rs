@@ -1,0 +1,85 @@
+//! Keeps this executor's modules as the leader has listed them: loaded, or left to the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::audit::Object;
+use driftwood_protocol::long_sleep::ModuleUse;
+use driftwood_protocol::{ModuleHash, Page, Pages};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::restore::Restorer;
+
+/// How often a module that failed to load is tried again, and one that is loaded is checked.
+const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// Each reading downloads a whole module, on every executor.
+const READ_AGAIN_AFTER: Duration = Duration::from_mins(5);
+
+#[derive(Default)]
+pub struct Preloads {
+    pages: Pages<(ModuleHash, ModuleUse)>,
+    loaded: BTreeMap<ModuleHash, AbortOnDropHandle<()>>,
+    store_only: Option<AbortOnDropHandle<()>>,
+}
+
+impl Preloads {
+    /// Returns whether that was the list's last page.
+    pub fn handle_page(
+        &mut self,
+        page: Page<(ModuleHash, ModuleUse)>,
+        restorer: &Arc<Restorer>,
+    ) -> bool {
+        let Some(all) = self.pages.add(page) else { return false };
+        let [loaded, store_only] = [ModuleUse::Loaded, ModuleUse::StoreOnly].map(|wanted| {
+            Vec::from_iter(all.iter().filter(|it| it.1 == wanted).map(|it| it.0.clone()))
+        });
+        restorer.modules.retain(&loaded);
+        let keys = BTreeSet::from_iter(all.iter().map(|(hash, _)| hash.key()));
+        restorer.layers.cache.retain("modules/", |key| keys.contains(key));
+        self.loaded.retain(|hash, _| loaded.contains(hash));
+        for hash in loaded {
+            self.loaded
+                .entry(hash.clone())
+                .or_insert_with(|| spawn(keep_loaded(restorer.clone(), hash)));
+        }
+        self.store_only =
+            (!store_only.is_empty()).then(|| spawn(leave_to_store(restorer.clone(), store_only)));
+        true
+    }
+}
+
+fn spawn(task: impl Future<Output = ()> + Send + 'static) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(task))
+}
+
+async fn keep_loaded(restorer: Arc<Restorer>, hash: ModuleHash) {
+    loop {
+        if let Err(error) = restorer.modules.template(&hash).await {
+            tracing::error!(%error, "a module is not ready for failovers");
+        }
+        // Every executor keeps a copy, in case the store's goes bad.
+        if !restorer.layers.cache.contains(&hash.key()) {
+            _ = restorer.layers.auditor.warm(&Object::Module(hash.clone())).await;
+        }
+        sleep(REVIEW_EVERY).await;
+    }
+}
+
+/// This disk's copy may be the last good one, so it goes only once the store's has been read.
+async fn leave_to_store(restorer: Arc<Restorer>, modules: Vec<ModuleHash>) {
+    let (cache, auditor) = (&restorer.layers.cache, &restorer.layers.auditor);
+    loop {
+        for hash in modules.iter().filter(|hash| cache.contains(&hash.key())) {
+            let object = Object::Module(hash.clone());
+            match auditor.read_stored(&object).await {
+                // It is about to be overwritten, which needs another copy.
+                Ok(key) if cache.store().keys().is_old(key) => {}
+                Ok(_) => cache.retain(&hash.key(), |_| false),
+                Err(error) => auditor.report_if_damaged(&object, &error),
+            }
+        }
+        sleep(READ_AGAIN_AFTER).await;
+    }
+}
