@@ -39,6 +39,7 @@ pub struct Count<'a> {
 
 struct Found {
     task: Task,
+    bytes: u64,
     /// The copies to which it belongs, if it is about one on a bookie that is out of service.
     absent: Option<Copies>,
     is_in_reserve: bool,
@@ -58,6 +59,7 @@ impl<'a> Count<'a> {
         let is_in_service = |member: &str| {
             self.bookie_list.iter().any(|it| it.address == member && it.is_in_service())
         };
+        let bytes = ledger.length();
         let mut duties = duties(self.address, id, ledger, self.bookie_list);
         for copies in doubted.iter().filter(|(member, _)| !is_in_service(member)) {
             let duty = Duty::Restore(copies.0.clone());
@@ -65,12 +67,13 @@ impl<'a> Count<'a> {
             if !is_in_reserve || is_reserve(self.address, id, ledger, self.bookie_list) {
                 self.tasks.push(Found {
                     task: (id, duty),
+                    bytes,
                     absent: Some(copies.clone()),
                     is_in_reserve,
                 });
             }
         }
-        let found = |duty| Found { task: (id, duty), absent: None, is_in_reserve: false };
+        let found = |duty| Found { task: (id, duty), bytes, absent: None, is_in_reserve: false };
         self.tasks.extend(duties.into_iter().map(found));
         self.doubted_since.extend(doubted.into_iter().map(|copies| (copies, self.began_at)));
     }
@@ -86,6 +89,8 @@ pub struct Agenda {
 }
 
 struct Schedule {
+    /// The ledger's length, if it is known.
+    bytes: Option<u64>,
     due_at: Instant,
     /// When its bookie went out of service, or it first failed.
     in_vain_since: Option<Instant>,
@@ -97,6 +102,7 @@ struct Schedule {
 pub struct Attempt {
     pub task: Task,
     pub urgency: Urgency,
+    pub bytes: Option<u64>,
     counts: u64,
 }
 
@@ -106,13 +112,16 @@ impl Agenda {
             *since = self.doubted_since.get(copies).copied().unwrap_or(*since);
         }
         let earlier = mem::take(&mut self.tasks);
-        for Found { task, absent, is_in_reserve } in count.tasks {
+        for Found { task, bytes, absent, is_in_reserve } in count.tasks {
             let absent_since = absent.map(|copies| count.doubted_since[&copies]);
             let failing_since = earlier.get(&task).and_then(|it| it.in_vain_since);
             let grace = if is_in_reserve { RESERVE_GRACE } else { GRACE };
             let due_at = absent_since.map_or(count.began_at, |since| since + grace);
             let in_vain_since = absent_since.or(failing_since);
-            self.tasks.insert(task, Schedule { due_at, in_vain_since, is_in_reserve });
+            self.tasks.insert(
+                task,
+                Schedule { bytes: Some(bytes), due_at, in_vain_since, is_in_reserve },
+            );
         }
         self.doubted_since = count.doubted_since;
         self.fingerprint = Some(fingerprint(count.bookie_list));
@@ -122,6 +131,7 @@ impl Agenda {
     /// Adds a task that came up with no change to any bookie.
     pub fn handle_damage(&mut self, task: Task, now: Instant) {
         self.tasks.entry(task).or_insert(Schedule {
+            bytes: None,
             due_at: now,
             in_vain_since: None,
             is_in_reserve: false,
@@ -132,7 +142,7 @@ impl Agenda {
         let attempt = |(task, schedule): (&Task, &Schedule)| {
             let is_overdue = schedule.in_vain_since.is_some_and(|since| now >= since + GRACE);
             let urgency = if is_overdue { Urgency::Overdue } else { Urgency::Recent };
-            Attempt { task: task.clone(), urgency, counts: self.counts }
+            Attempt { task: task.clone(), urgency, bytes: schedule.bytes, counts: self.counts }
         };
         self.tasks.iter().filter(|(_, it)| it.due_at <= now).map(attempt).collect()
     }

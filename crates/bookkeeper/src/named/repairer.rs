@@ -9,9 +9,9 @@
 //! No change cancels a count or a repair that is under way, so both end however often bookies change.
 
 use std::convert::Infallible;
-use std::future::ready;
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{debug, info, warn};
 
 use super::NamedLedgers;
-use super::agenda::{Agenda, Attempt, Count, Task};
+use super::agenda::{Agenda, Count, Task};
 use super::duties::{Duty, Urgency, duties, is_spreader};
 use super::index::{ID_BUCKETS, Mark};
 use super::progress::fingerprint;
@@ -37,7 +37,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long repairs go on before progress is reported, and newly due ones join them.
 const ROUND: Duration = Duration::from_secs(5);
 const BUCKETS_IN_FLIGHT: usize = 8;
-const REPAIRS_IN_FLIGHT: usize = 4;
+/// Each repair takes one of these places, and another for each so many bytes, up to a quarter of them. A
+/// small ledger's repair mostly waits for the metadata nodes, and a large one's for a disk.
+const PLACES: u32 = 32;
+const BYTES_PER_PLACE: u64 = 64 << 10;
 const SCRUB_BYTES_PER_MS: u64 = 8 << 10;
 /// How often marked ledgers are looked for. They come about with no change to any bookie.
 const MARKS_PERIOD: Duration = Duration::from_secs(5);
@@ -133,14 +136,26 @@ impl Repairer<'_> {
         let mut due = self.agenda.lock().due(began_at);
         // After a power cut, two bookies that took a ledger at once would spoil each other's record.
         due.shuffle(&mut *self.ledgers.random.lock());
-        let is_in_round =
-            |it: &Attempt| ready(began_at.elapsed() < ROUND && self.agenda.lock().is_current(it));
-        let attempt = |it: Attempt| async move {
-            let outcome = self.ledgers.repair(it.task.0, &it.task.1, it.urgency).await;
-            self.agenda.lock().handle_outcome(&it, outcome, Instant::now());
-        };
-        let due = stream::iter(due).take_while(is_in_round);
-        due.for_each_concurrent(REPAIRS_IN_FLIGHT, attempt).await;
+        let (mut free, mut running) = (PLACES, FuturesUnordered::new());
+        for it in due {
+            let wanted = it.bytes.and_then(|bytes| u32::try_from(1 + bytes / BYTES_PER_PLACE).ok());
+            let wanted = wanted.unwrap_or(PLACES).min(PLACES / 4);
+            while free < wanted
+                && let Some(freed) = running.next().await
+            {
+                free += freed;
+            }
+            if began_at.elapsed() >= ROUND || !self.agenda.lock().is_current(&it) {
+                break;
+            }
+            free -= wanted;
+            running.push(async move {
+                let outcome = self.ledgers.repair(it.task.0, &it.task.1, it.urgency).await;
+                self.agenda.lock().handle_outcome(&it, outcome, Instant::now());
+                wanted
+            });
+        }
+        running.count().await;
     }
 
     fn add(&self, task: Task) {
