@@ -134,13 +134,10 @@ impl Connections {
         durations.filter_map(|(boot, duration)| Some((boot, millis(duration?)))).collect()
     }
 
-    /// The anchors whose link has long been open.
-    pub fn steady(&self, now: Duration) -> Vec<Boot> {
-        self.all
-            .iter()
-            .filter(|(_, it)| it.flapping.is_steady(now))
-            .map(|(boot, _)| *boot)
-            .collect()
+    /// The anchors whose link has not been open for long, unless that is all of them.
+    pub fn unsteady(&self, now: Duration) -> Option<Vec<Boot>> {
+        let unsteady = self.all.iter().filter(|(_, it)| !it.flapping.is_steady(now));
+        Some(Vec::from_iter(unsteady.map(|(boot, _)| *boot))).filter(|it| it.len() < self.all.len())
     }
 
     /// The anchors that have no link, and for how many milliseconds.

@@ -245,7 +245,7 @@ impl Supervisor {
         vitals.unreachable = self.unreachable();
         vitals.lifelines = self.connections.lifelines();
         vitals.flapping = self.connections.flapping(now);
-        vitals.steady = self.connections.steady(now);
+        vitals.unsteady = self.connections.unsteady(now);
         vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
         vitals.memory_bytes = 0;

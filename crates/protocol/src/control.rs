@@ -424,8 +424,8 @@ pub struct Vitals {
     /// Anchors whose links break again and again soon after they are made, and for how many
     /// milliseconds none has lasted. One of them may be open just now.
     pub flapping: BTreeMap<Boot, u64>,
-    /// Anchors whose link has lasted for so long that no cause which all links share makes others flap.
-    pub steady: Vec<Boot>,
+    /// The anchors whose link has not been open for long, once there is any whose link has.
+    pub unsteady: Option<Vec<Boot>>,
     /// Whether it is repeating a call that the checkpoint store has failed.
     pub store_down: bool,
     /// Why the checkpoint store says no to it, if it does.

@@ -87,8 +87,9 @@ impl Fleet {
             reached.contains_key(anchor) && lacking.count() * 2 > self.executors.len()
         });
         let responsive = self.executors.values().filter(|it| it.presence.is_responsive());
-        let is_steady =
-            |anchor: &Boot| responsive.clone().any(|it| it.vitals.steady.contains(anchor));
+        let is_steady = |anchor: &Boot| {
+            responsive.clone().flat_map(|it| &it.vitals.unsteady).any(|it| !it.contains(anchor))
+        };
         let steady = BTreeSet::from_iter(flapping.into_iter().filter(is_steady));
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(stored_at);
