@@ -8,11 +8,15 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::Mutex;
 
-pub struct Succession<K>(BTreeMap<K, Weak<Mutex<()>>>);
+pub struct Succession<K> {
+    turns: BTreeMap<K, Weak<Mutex<()>>>,
+    /// Keys with no task left are swept once there are so many, since a sweep visits them all.
+    sweep_at: usize,
+}
 
 impl<K: Ord> Succession<K> {
     pub fn new() -> Self {
-        Self(BTreeMap::new())
+        Self { turns: BTreeMap::new(), sweep_at: 0 }
     }
 
     /// Makes `task` wait until no other that has begun under `key` is left.
@@ -21,9 +25,12 @@ impl<K: Ord> Succession<K> {
         key: K,
         task: F,
     ) -> impl Future<Output = F::Output> + use<K, F> {
-        self.0.retain(|_, turn| turn.strong_count() > 0);
-        let turn = self.0.get(&key).and_then(Weak::upgrade).unwrap_or_default();
-        self.0.insert(key, Arc::downgrade(&turn));
+        if self.turns.len() >= self.sweep_at {
+            self.turns.retain(|_, turn| turn.strong_count() > 0);
+            self.sweep_at = 2 * self.turns.len();
+        }
+        let turn = self.turns.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        self.turns.insert(key, Arc::downgrade(&turn));
         async move {
             let _turn = turn.lock().await;
             task.await
