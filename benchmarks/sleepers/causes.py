@@ -10,7 +10,7 @@ from typing import Any
 
 from namespaces import ROLES, Cluster
 
-TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+TICK_NS = 10**9 // os.sysconf("SC_CLK_TCK")
 
 
 class CpuMeter:
@@ -18,38 +18,41 @@ class CpuMeter:
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.seconds = cluster, 0.0
-        self.ticks: Counter[str] = Counter()
+        self.used_ns: Counter[str] = Counter()
 
     def _read(self) -> Counter[str]:
         roles = {node.pid: ROLES[name[0]] for name, node in self.cluster.nodes.items()}
-        ticks: Counter[str] = Counter()
+        used_ns: Counter[str] = Counter()
         for process in Path("/proc").glob("[0-9]*"):
             try:
                 fields = (process / "stat").read_text().rsplit(") ", 1)[1].split()
+                # Its own clock, as `clock_getcpuclockid` names it. Most workers use under a tick.
+                own_ns = time.clock_gettime_ns(~int(process.name) << 3 | 2)
             except OSError:
                 continue  # It has ended, and its time is now its parent's.
             role = roles.get(int(fields[3]), "rig")
             is_worker = role == "executor" and int(process.name) not in roles
-            ticks["worker" if is_worker else role] += sum(map(int, fields[11:15]))
-        return ticks
+            childrens_ns = (int(fields[13]) + int(fields[14])) * TICK_NS
+            used_ns["worker" if is_worker else role] += own_ns + childrens_ns
+        return used_ns
 
     def __enter__(self) -> None:
-        self.ticks.subtract(self._read())
+        self.used_ns.subtract(self._read())
         self.seconds -= time.time()
 
     def __exit__(self, *_: object) -> None:
         self.seconds += time.time()
-        self.ticks.update(self._read())
+        self.used_ns.update(self._read())
 
     def cores(self) -> str:
-        return self._shares(TICKS_PER_S * self.seconds)
+        return self._shares(1e9 * self.seconds)
 
     def ms_for_each(self, count: int) -> str:
-        return self._shares(TICKS_PER_S * count / 1000)
+        return self._shares(1e6 * count)
 
     def _shares(self, unit: float) -> str:
-        shares = (f"{role} {ticks / unit:.1f}" for role, ticks in self.ticks.most_common(5))
-        return f"{self.ticks.total() / unit:.1f} ({', '.join(shares)})"
+        shares = (f"{role} {used_ns / unit:.1f}" for role, used_ns in self.used_ns.most_common(5))
+        return f"{self.used_ns.total() / unit:.1f} ({', '.join(shares)})"
 
 
 def count_threads() -> int:
