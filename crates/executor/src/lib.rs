@@ -46,6 +46,7 @@ mod layers;
 mod log;
 mod modules;
 
+mod forgotten;
 mod holder;
 
 mod long_sleep;

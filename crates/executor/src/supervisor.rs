@@ -15,7 +15,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Disuse;
-use driftwood_protocol::{Boot, Epoch, History, Offset, Page, Pages, ProgramId, Spec};
+use driftwood_protocol::{Boot, History, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -23,6 +23,7 @@ use tracing::Instrument;
 
 use crate::connections::Connections;
 use crate::disuse::IdleTimes;
+use crate::forgotten::Forgotten;
 use crate::holder::Holders;
 use crate::idlers::{Idlers, Pressure};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage};
@@ -42,8 +43,6 @@ const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 const LARGEST_MAX: usize = 8;
 /// A few guests may be starved by something else on the machine. So many are starving each other.
 const STARVED_MIN: usize = 16;
-/// Beyond this, the oldest programs go: they are the likeliest to have been removed long ago.
-const FORGOTTEN_MAX: usize = 1 << 20;
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -73,8 +72,7 @@ pub struct Supervisor {
     active: BTreeSet<ProgramId>,
     stirred: Stirred,
     usage: UsageMeter,
-    /// The last epoch that was started here, of each program that has no slot any more.
-    forgotten: BTreeMap<ProgramId, Epoch>,
+    forgotten: Forgotten,
     needs_seal: bool,
     next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
@@ -106,7 +104,7 @@ impl Supervisor {
             active: BTreeSet::new(),
             stirred: Stirred::default(),
             usage: UsageMeter::default(),
-            forgotten: BTreeMap::new(),
+            forgotten: Forgotten::default(),
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
@@ -357,7 +355,8 @@ impl Supervisor {
             Some(known) if known < id => self.forget(known),
             _ => {}
         }
-        if self.forgotten.get(&id.program).is_some_and(|&epoch| id.epoch <= epoch) {
+        let from = assignment.history.latest.open_span().map(|it| it.from).unwrap_or_default();
+        if !self.slots.contains_key(&id.program) && self.forgotten.may_have_run(id, from) {
             tracing::error!(?id, "told to start an incarnation that has already run here");
             self.needs_seal = true;
             return;
@@ -403,10 +402,7 @@ impl Supervisor {
     fn forget(&mut self, id: Incarnation) {
         if self.slot(id).is_some() {
             self.slots.remove(&id.program);
-            self.forgotten.insert(id.program, id.epoch);
-            if self.forgotten.len() > FORGOTTEN_MAX {
-                self.forgotten.pop_first();
-            }
+            self.forgotten.handle_forget(self.now(), id, self.ports.log.next().next());
             self.ports.links.unregister(id.program);
             self.roster.handle_forget(id);
             self.idlers.forget(id);
