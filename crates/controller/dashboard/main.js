@@ -1,25 +1,25 @@
-// Polls the API and shows the page that the address names: `#` or `#program=NAME`.
+// Polls the API and shows the page that the address names: `#cluster`, `#program=NAME`, or else a search for programs.
 
 import { get, signIn } from "./api.js";
 import { plot } from "./charts.js";
 import { byId, count, h, show } from "./dom.js";
 import * as overview from "./overview.js";
 import * as program from "./program.js";
+import * as programs from "./programs.js";
 
 const POLL_MS = 1000;
+// A search through a million programs is work for the leader, so a slow refresh is followed by a longer rest.
+const [REST_FACTOR, REST_MS_MAX] = [5, 15_000];
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 
-byId("search").addEventListener("change", ({ target }) => {
-  location.hash = target.value && `program=${encodeURIComponent(target.value)}`;
-});
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(event.target.elements.token.value);
 });
 
 function turnTo(page) {
-  for (const id of ["sign-in", "overview", "program"]) byId(id).hidden = id !== page;
+  for (const id of ["sign-in", "programs", "overview", "program"]) byId(id).hidden = id !== page;
 }
 
 async function refresh() {
@@ -29,17 +29,18 @@ async function refresh() {
     history.replaceState(null, "", location.pathname);
   }
   const status = await get("status");
-  if (!status.leader) return status.problems;
+  if (!status.leader) return status.problem_details;
   const nodes = await get("nodes");
-  const programs = Object.entries(status.programs).map(([state, number]) => `${number.toLocaleString()} ${state}`);
+  const states = Object.entries(status.programs).map(([state, number]) => `${number.toLocaleString()} ${state}`);
   const serving = [count(status.executors_up, "executor"), count(status.anchors_up, "anchor")];
-  show(byId("summary"), [...programs, ...serving, `led by ${status.leader}`].join(" · "));
+  show(byId("summary"), [...states, ...serving, `led by ${status.leader}`].join(" · "));
   plot(nodes);
 
   const name = address().get("program");
-  await (name ? program.refresh(nodes, name) : overview.refresh(nodes));
-  turnTo(name ? "program" : "overview");
-  return status.problems;
+  const page = name ? "program" : address().has("cluster") ? "overview" : "programs";
+  await (name ? program.refresh(nodes, name) : page === "overview" ? overview.refresh(nodes) : programs.refresh(address()));
+  turnTo(page);
+  return status.problem_details;
 }
 
 function complain(error) {
@@ -51,10 +52,12 @@ function complain(error) {
 }
 
 for (;;) {
-  const problems = await refresh().catch(complain);
-  show(byId("problems"), problems.map((problem) => h("p", {}, problem)));
+  const [began, hash] = [performance.now(), location.hash];
+  const problems = await refresh().catch((error) => complain(error).map((text) => ({ severity: "critical", text })));
+  show(byId("problems"), problems.map(({ severity, text }) => h("p", { class: severity }, text)));
+  if (hash !== location.hash) continue;
   await new Promise((resolve) => {
     onhashchange = resolve;
-    setTimeout(resolve, POLL_MS);
+    setTimeout(resolve, POLL_MS + Math.min(REST_FACTOR * (performance.now() - began), REST_MS_MAX));
   });
 }

@@ -5,12 +5,6 @@ import { badge, byId, command, count, faint, h, show, size, table, time } from "
 
 const FAILOVERS_SHOWN = 8;
 const EVENTS_SHOWN = 10;
-const PROGRAMS_SHOWN = 5000;
-// Listing thousands of programs is work for the leader, so it gets at most this share of time.
-const LISTING_SHARE = 1 / 20;
-
-let programs = [];
-let listAgainAt = 0;
 
 byId("racks").addEventListener("click", ({ target }) => {
   const { verb, node } = target.dataset;
@@ -19,12 +13,6 @@ byId("racks").addEventListener("click", ({ target }) => {
 });
 
 export async function refresh(nodes) {
-  const began = performance.now();
-  if (began >= listAgainAt) {
-    programs = await get(`programs?urls=false&limit=${PROGRAMS_SHOWN}`);
-    listAgainAt = began + (performance.now() - began) / LISTING_SHARE;
-  }
-  const owned = Map.groupBy(programs, (program) => program.executor);
   const racks = Map.groupBy(nodes.filter((node) => node.rack), (node) => node.rack);
   const controllers = nodes.filter((node) => node.role === "controller");
   show(byId("controllers"), controllers.map(({ name, state }) => h("span", {}, h("strong", {}, name), " ", badge(state))));
@@ -33,8 +21,6 @@ export async function refresh(nodes) {
   show(
     byId("racks"),
     [...racks].sort(byName).map(([rack, members]) => card(rack, members.map((it) => node(it, owned.get(it.name))))),
-    owned.has(null) ? card("On no executor", squares(owned.get(null))) : null,
-    programs.length === PROGRAMS_SHOWN ? faint(`Only the first ${count(PROGRAMS_SHOWN, "program")} by name are shown.`) : null,
   );
 
   const events = (await get("events")).reverse();
@@ -43,19 +29,13 @@ export async function refresh(nodes) {
   show(byId("events"), table(events.slice(0, EVENTS_SHOWN).map((it) => [time(it.at_ms), it.subject, it.text])));
 }
 
-function node({ name, role, state, connections, vitals, programs: owned }, programs = []) {
+function node({ name, role, state, connections, vitals, programs: owned }) {
   const load = role === "anchor" ? count(connections, "connection") : count(owned, "program");
   const memory = vitals?.memory_bytes ? ` · ${size(vitals.memory_bytes)}` : "";
   const verb = state.startsWith("drain") ? "undrain" : "drain";
   const details = [faint(load + memory), h("button", { "data-verb": verb, "data-node": name }, verb)];
   const line = h("div", {}, h("strong", {}, name), badge(state), state === "down" ? null : details);
-  return h("div", { class: "node", "data-name": name }, line, programs.length ? squares(programs) : null);
-}
-
-function squares(programs) {
-  const square = ({ name, state }) =>
-    h("a", { class: state, href: `#program=${encodeURIComponent(name)}`, title: `${name}: ${state}` });
-  return h("div", { class: "programs" }, programs.map(square));
+  return h("div", { class: "node", "data-name": name }, line);
 }
 
 // Follows the program that came back last, since its users waited longest.

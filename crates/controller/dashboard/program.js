@@ -46,7 +46,8 @@ export async function refresh(nodes, name) {
   // Only its executor knows these, and between two executors there is none to ask.
   if (["starting", "recovering"].includes(program.state)) return;
   await Promise.all([listStreams(path), followLogs(shown)]).catch((error) => {
-    if (error.kind !== "pending") throw error;
+    if (error.kind === "forbidden") byId("logs").textContent = error.message;
+    else if (error.kind !== "pending") throw error;
   });
 }
 

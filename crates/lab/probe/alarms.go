@@ -17,6 +17,19 @@ func setFirstAlarm() {
 	}
 }
 
+// setAlarms carries out "COUNT FIRST_MS STEP_MS". Each alarm's id is its time.
+func setAlarms(argument string) error {
+	var number, at, step int64
+	fmt.Sscan(argument, &number, &at, &step)
+	for ; number > 0; number, at = number-1, at+step {
+		setting := fmt.Sprintf(`{"at": %q, "path": "/ring"}`, time.UnixMilli(at).Format(time.RFC3339Nano))
+		if _, err := send(http.MethodPut, fmt.Sprint("http://self.driftwood/alarms/", at), setting, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ring counts an alarm, and prints its id and the time.
 func ring(_ http.ResponseWriter, r *http.Request) {
 	count++

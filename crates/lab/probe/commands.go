@@ -43,6 +43,8 @@ func carryOut(verb, argument string) (answer string, err error) {
 	case "count":
 		count++
 		answer = strconv.Itoa(count)
+	case "alarms":
+		err = setAlarms(argument)
 	case "env":
 		answer = os.Getenv(argument)
 	case "entropy":

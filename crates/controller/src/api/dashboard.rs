@@ -13,7 +13,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
@@ -22,6 +22,7 @@ const FILES: [(&str, &str, &str); 8] = [
     asset!("main.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),
     asset!("program.js", "text/javascript"),
+    asset!("programs.js", "text/javascript"),
 ];
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -14,7 +14,7 @@ const ID: &[&str] = &["id"];
 
 /// The controller that is called has a part in these two.
 pub fn status_and_listing() -> [Route; 2] {
-    let listing = &["app", "state", "label", "after", "limit", "urls", "usage"];
+    let listing = &["app", "state", "label", "search", "after", "limit", "urls", "usage"];
     [
         ("/v1/status", get(routes::status), Read, Apps, &[]),
         ("/v1/programs", get(listing::page), Read, Apps, listing),

@@ -22,7 +22,10 @@ use crate::view::{
 
 const NODES_RECONNECT_WITHIN: Duration = Duration::from_millis(500);
 
-/// What a query matches among at most [`PAGE_MAX`] programs.
+/// Looking a program up takes about as long as passing over so many names.
+const LOOKUP_EFFORT: usize = 50;
+
+/// What a query matches among at most [`PAGE_MAX`] programs whose names fit.
 pub struct Page {
     pub programs: Vec<ProgramView>,
     /// Where to go on, unless those were the last.
@@ -101,20 +104,19 @@ impl Cluster {
         let is_wanted =
             |app: &str| grant.covers(app) && query.app.as_ref().is_none_or(|it| it == app);
         let mut names = self.fleet.names_after(after, &is_wanted, query.state);
-        let some = Vec::from_iter(
-            names.by_ref().take(query.limit.map_or(PAGE_MAX, |it| it.min(PAGE_MAX))),
-        );
-        let views = some.iter().filter_map(|name| {
-            let program = self.fleet.named(name).filter(matches)?;
+        let (mut programs, mut last, mut effort) = (Vec::new(), None, 0);
+        while programs.len() < query.limit.unwrap_or(PAGE_MAX)
+            && effort < PAGE_MAX * LOOKUP_EFFORT
+            && let Some(name) = names.next()
+        {
+            let is_named = query.search.as_ref().is_none_or(|part| name.contains(part));
+            (last, effort) = (Some(name), effort + if is_named { LOOKUP_EFFORT } else { 1 });
+            let Some(program) = is_named.then(|| self.fleet.named(name)).flatten().filter(matches) else { continue };
             let usage = (query.usage == Some(true)).then(|| self.fleet.usage_of(program));
-            Some(ProgramView { usage, ..self.view(program)? })
-        });
-        Ok(Page {
-            programs: views
-                .filter(|it| query.state.is_none_or(|state| state == it.state))
-                .collect(),
-            more_after: names.next().and(some.last()).map(|last| (*last).to_owned()),
-        })
+            let view = self.view(program).filter(|it| query.state.is_none_or(|state| state == it.state));
+            programs.extend(view.map(|view| ProgramView { usage, ..view }));
+        }
+        Ok(Page { programs, more_after: names.next().and(last).map(str::to_owned) })
     }
 
     #[cfg(test)]

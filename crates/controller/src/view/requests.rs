@@ -99,6 +99,8 @@ pub struct ProgramQuery {
     /// Only those with all of these [labels](super::parse_selectors).
     #[serde(default)]
     pub label: Vec<String>,
+    /// Only those whose names contain this.
+    pub search: Option<String>,
     /// Only those whose names come after this.
     pub after: Option<String>,
     /// At most so many. An answer with fewer is the last.

@@ -16,10 +16,11 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await screenshot(page, "sign-in");
 
   await page.goto(link);
+  const programs = ask("ps");
+  await page.locator("#listing a").nth(programs.length - 1).waitFor();
+  await page.getByRole("link", { name: "Cluster" }).click();
   await page.locator("#throughput-now").getByText(/^[1-9]/).waitFor();
   assert.doesNotMatch(page.url(), /token/);
-  const programs = ask("ps");
-  await page.locator(".programs a").nth(programs.length - 1).waitFor();
 
   const { name, executor: victim } = programs[0];
   kill(victim);
@@ -28,7 +29,8 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.locator(".legend .replay").waitFor();
   await screenshot(page, "overview");
 
-  await page.locator(`.programs a[title^="${name}:"]`).click();
+  await page.getByRole("link", { name: "Apps" }).click();
+  await page.locator("#listing").getByRole("link", { name, exact: true }).click();
   await page.locator("#incarnations").getByText("lost its executor").waitFor();
   await page.locator("#streams").getByText("user", { exact: true }).waitFor();
   const from = ask("inspect", name).executor;
@@ -46,7 +48,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.route("**/logs?*", (route) => route.fulfill({ body: markup, headers }), { times: 1 });
   await page.locator("#logs").getByText(markup).waitFor();
 
-  await page.getByRole("link", { name: "Driftwood" }).click();
+  await page.getByRole("link", { name: "Cluster" }).click();
   page.once("dialog", (dialog) => dialog.accept());
   await node(to).getByRole("button", { name: "drain" }).click();
   await node(to).getByText("drained").waitFor();

@@ -28,6 +28,20 @@ fn browse_with(script: &str, cluster: &Cluster, argument: &str) -> Result<String
     Ok(String::from_utf8(output.stdout)?)
 }
 
+/// `DRIFTWOOD_TEST_PROGRAMS` sets how many.
+#[test]
+fn the_dashboard_finds_one_program_among_many_and_shows_its_name_as_text() -> Result<()> {
+    let cluster = Cluster::builder(DRIFTWOOD).executors(3).up()?;
+    for (app, code) in [("brief", ""), ("broken", "unreachable")] {
+        let module = cluster.dir().join(app);
+        let text = format!(r#"(module (memory (export "memory") 1) (func (export "_start") {code}))"#);
+        std::fs::write(&module, wat::parse_str(text)?)?;
+        cluster.deploy(&format!("name = '{app}'\nmodule = {module:?}"))?;
+    }
+    let count = std::env::var("DRIFTWOOD_TEST_PROGRAMS").unwrap_or_else(|_| "120".into());
+    browse_with("table.mjs", &cluster, &count).map(drop)
+}
+
 #[test]
 fn the_dashboard_shows_a_failover_and_moves_and_drains_without_a_user_noticing() -> Result<()> {
     let cluster = Cluster::builder(DRIFTWOOD).executors(3).up()?;
