@@ -111,9 +111,13 @@ impl Cluster {
         {
             let is_named = query.search.as_ref().is_none_or(|part| name.contains(part));
             (last, effort) = (Some(name), effort + if is_named { LOOKUP_EFFORT } else { 1 });
-            let Some(program) = is_named.then(|| self.fleet.named(name)).flatten().filter(matches) else { continue };
+            let Some(program) = is_named.then(|| self.fleet.named(name)).flatten().filter(matches)
+            else {
+                continue;
+            };
             let usage = (query.usage == Some(true)).then(|| self.fleet.usage_of(program));
-            let view = self.view(program).filter(|it| query.state.is_none_or(|state| state == it.state));
+            let view =
+                self.view(program).filter(|it| query.state.is_none_or(|state| state == it.state));
             programs.extend(view.map(|view| ProgramView { usage, ..view }));
         }
         Ok(Page { programs, more_after: names.next().and(last).map(str::to_owned) })

@@ -34,7 +34,8 @@ fn the_dashboard_finds_one_program_among_many_and_shows_its_name_as_text() -> Re
     let cluster = Cluster::builder(DRIFTWOOD).executors(3).up()?;
     for (app, code) in [("brief", ""), ("broken", "unreachable")] {
         let module = cluster.dir().join(app);
-        let text = format!(r#"(module (memory (export "memory") 1) (func (export "_start") {code}))"#);
+        let text =
+            format!(r#"(module (memory (export "memory") 1) (func (export "_start") {code}))"#);
         std::fs::write(&module, wat::parse_str(text)?)?;
         cluster.deploy(&format!("name = '{app}'\nmodule = {module:?}"))?;
     }

@@ -64,9 +64,11 @@ impl Console {
         RestingConsole { compressed, end: all.end() }
     }
 
-    pub(super) fn write(&mut self, channel: Channel, bytes: &[u8], wall_ns: u64) {
+    pub(super) fn write(&mut self, channel: Channel, bytes: &[u8], wall_ns: Option<u64>) {
         let Some((_, but_last)) = bytes.split_last() else { return };
-        if self.ring.last().is_none_or(|last| *last == b'\n') || but_last.contains(&b'\n') {
+        let begins_line =
+            self.ring.last().is_none_or(|last| *last == b'\n') || but_last.contains(&b'\n');
+        if let Some(wall_ns) = wall_ns.filter(|_| begins_line) {
             self.note_time(self.ring_start.after(self.ring.len()), wall_ns / 1_000_000);
         }
         self.append(channel, bytes);
@@ -139,7 +141,7 @@ mod tests {
         let all: Vec<u8> = (0..=250).cycle().take(3 * RING_BYTES).collect();
         for piece in [1000, RING_BYTES, 2 * RING_BYTES] {
             let mut console = Console::default();
-            all.chunks(piece).for_each(|bytes| console.write(Channel::Stdout, bytes, 0));
+            all.chunks(piece).for_each(|bytes| console.write(Channel::Stdout, bytes, None));
             let start = all.len() - RING_BYTES;
             let since =
                 |from| (console.since(Offset(from)).from, console.since(Offset(from)).bytes);
@@ -152,9 +154,9 @@ mod tests {
     fn each_line_keeps_the_time_at_which_it_began_through_an_upgrade_and_a_sleep() {
         let (mut old, mut new) = <(Console, Console)>::default();
         for (ms, text) in [(1, "a"), (2, "b\nc"), (3, "d\n")] {
-            old.write(Channel::Stdout, text.as_bytes(), ms * 1_000_000);
+            old.write(Channel::Stdout, text.as_bytes(), Some(ms * 1_000_000));
         }
-        new.write(Channel::Stderr, b"e\nf\n", 4_000_000);
+        new.write(Channel::Stderr, b"e\nf\n", Some(4_000_000));
         new.follow(old.since(Offset(0)));
         let resting = new.into_resting();
         let times = |from| Vec::from_iter(resting.since(Offset(from)).lines().map(|it| it.0));

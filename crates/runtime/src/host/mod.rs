@@ -186,8 +186,13 @@ impl Host {
     pub fn print(&mut self, channel: Channel, bytes: &[u8]) -> usize {
         let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
         self.add_to_digest(xxh3_64(bytes));
-        self.console.write(channel, bytes, self.clock.wall());
+        self.console.write(channel, bytes, self.console_time());
         bytes.len()
+    }
+
+    /// Level 1 kept none, and a replay of its journal must come to the state that its checkpoint has.
+    fn console_time(&self) -> Option<u64> {
+        (!self.net.is_at_level_1()).then(|| self.clock.wall())
     }
 
     pub fn read_stdin(&mut self, out: &mut [u8]) -> Result<usize, Error> {
@@ -220,7 +225,7 @@ impl Host {
         // Not `escape_debug`, whose output depends on the compiler's version of Unicode.
         let place = place.escape_default().to_string();
         let line = format!("driftwood: no egress rule allows {place:.300}\n");
-        self.console.write(Channel::Stderr, line.as_bytes(), self.clock.wall());
+        self.console.write(Channel::Stderr, line.as_bytes(), self.console_time());
         Error::NotGranted
     }
 

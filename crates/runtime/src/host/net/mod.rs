@@ -58,6 +58,11 @@ impl Net {
         self.keys.interface = interface;
     }
 
+    /// Whether all records so far are of that level, which had no tags.
+    pub(super) fn is_at_level_1(&self) -> bool {
+        self.keys.tag.is_none()
+    }
+
     pub(super) fn set_key_tag(&mut self, tag: u64) {
         self.keys.tag = Some(tag);
         for socket in self.sockets.values_mut() {
