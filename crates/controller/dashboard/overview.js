@@ -1,4 +1,4 @@
-// The whole cluster: racks, their nodes and programs, failovers and events.
+// The whole cluster: racks, their nodes, failovers and events.
 
 import { get } from "./api.js";
 import { badge, byId, command, count, faint, h, show, size, table, time } from "./dom.js";
@@ -20,7 +20,7 @@ export async function refresh(nodes) {
   const card = (title, ...content) => h("div", { class: "card" }, h("h2", {}, title), ...content);
   show(
     byId("racks"),
-    [...racks].sort(byName).map(([rack, members]) => card(rack, members.map((it) => node(it, owned.get(it.name))))),
+    [...racks].sort(byName).map(([rack, members]) => card(rack, members.map(node))),
   );
 
   const events = (await get("events")).reverse();
