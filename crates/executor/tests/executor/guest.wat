@@ -4,8 +4,8 @@
 ;;   q  say "q", compute, and exit without another host call
 ;;   l  loop for ever, if it was given arguments
 ;;   t  wait for an hour        n  send a request, and say nothing
-;;   h  hang up, and wait for the next user
-;; It echoes the others, but for `b`, `h`, `n` and `r`, once it has done so.
+;;   h  hang up, and wait for the next user    ^  the same, and answer that user's handshake
+;; It echoes the others, but for `b`, `h`, `^`, `n` and `r`, once it has done so.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -71,6 +71,9 @@
         (then (call $send (global.get $user) (i32.const 1024) (i32.const 40004)) (br $next)))
       (if (i32.eq (local.get $byte) (i32.const 0x68))
         (then (drop (call $close (global.get $user))) (call $await_user) (br $next)))
+      (if (i32.eq (local.get $byte) (i32.const 0x5e))
+        (then (drop (call $close (global.get $user))) (call $await_user) (call $hear (i32.const 512))
+          (call $send (global.get $user) (i32.const 64) (i32.const 36)) (br $next)))
       (if (i32.eq (local.get $byte) (i32.const 0x63)) (then (call $compute)))
       (if (i32.eq (local.get $byte) (i32.const 0x65)) (then (call $request)))
       (if (i32.eq (local.get $byte) (i32.const 0x6e)) (then (call $request) (br $next)))

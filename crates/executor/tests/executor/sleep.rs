@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_protocol::control::{Outcome, Report, Status};
+use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::ACK_BYTES;
 use driftwood_protocol::{History, ModuleHash, Position};
 use tokio::time::{Instant, sleep, timeout};
@@ -172,4 +173,37 @@ async fn only_an_incarnation_that_has_written_nothing_leaves_no_span() {
     assert_eq!(rig.during(user.ask(b'a')).await, b'a');
     rig.release().await;
     assert_eq!(rig.program.history.latest.spans.last().unwrap().epoch, rig.program.epoch);
+}
+
+/// The journal loses the last user. If that was the only one, just the leader knows of its anchor.
+async fn verdict_after_users(count: u64) -> String {
+    let mut rig = Rig::new().await;
+    let address = rig.start_anchor().await;
+    rig.assign();
+    let mut history = History::default();
+    for _ in 0..count {
+        history = history_at_sleep(&mut rig).await;
+        let mut user = rig.connect(&address).await;
+        user.say(b'^').await;
+        rig.during(user.until_closed()).await;
+    }
+    rig.until_status(|status| *status == Status::Sleeping).await;
+    if count == 1 {
+        rig.list_anchors_as_witnesses();
+    }
+    verdict_with(&mut rig, history).await
+}
+
+#[test]
+fn a_successor_finds_an_anchor_that_has_had_output_though_that_never_asks_for_it() {
+    for users in [1, 2] {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_all().start_paused(true).build().unwrap();
+        let why =
+            Safeguard::SeekingWithoutPeers.without(|| runtime.block_on(verdict_after_users(users)));
+        assert!(
+            why.contains(&format!("served user {users}")) && why.contains("checkpoint before"),
+            "{why}"
+        );
+    }
 }
