@@ -34,7 +34,7 @@ pub enum Input {
     /// it, and that may be repeated, are sent again through the present route. Its other streams
     /// keep waiting.
     AnchorAway(Boot),
-    /// This anchor is draining, or has been silent for some seconds. Answers that can be taken up
+    /// This anchor seems dead, or has been silent for some seconds. Answers that can be taken up
     /// again go on through the present route.
     AnchorInDoubt(Boot),
     /// Whether its effects and outgoing connections must wait. A hold overtakes all other input, so

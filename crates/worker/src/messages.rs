@@ -333,9 +333,10 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    /// Whether answers that can be taken up again should go on through another.
+    /// Whether answers that can be taken up again should go on through another. One that drains keeps
+    /// them until its deadline, since a provider may refuse to go on with an answer that would have finished.
     pub fn is_in_doubt(&self) -> bool {
-        self.draining || self.is_silent || self.is_away
+        self.is_silent || self.is_away
     }
 
     /// Whether new streams may be opened through it.

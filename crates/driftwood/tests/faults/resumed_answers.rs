@@ -142,7 +142,11 @@ fn an_answer_leaves_an_anchor_that_is_silent_or_drained_or_killed() -> Result<()
     let Scene { cluster, model, .. } = &scene;
     type Step = fn(&Cluster, &str) -> Result<()>;
     let faults: [(_, Step, Step); 3] = [
-        ("the drain", |it, node| it.drain(node), |it, node| it.undrain(node)),
+        (
+            "the drain",
+            |it, node| it.cli(&["drain", node, "--deadline", "1"]).map(drop),
+            |it, node| it.undrain(node),
+        ),
         ("the silence", Cluster::pause, Cluster::resume),
         ("the kill", Cluster::kill, Cluster::restart),
     ];
@@ -156,6 +160,24 @@ fn an_answer_leaves_an_anchor_that_is_silent_or_drained_or_killed() -> Result<()
     }
     assert_eq!((model.answers().len(), model.cancelled()), (3, 0));
     Ok(())
+}
+
+#[test]
+fn a_drain_lets_an_answer_finish_that_its_provider_would_not_go_on_with() -> Result<()> {
+    let scene = Scene::new(OPENAI)?;
+    let Scene { cluster, model, .. } = &scene;
+    let mut reader = scene.ask(true)?;
+    model.expire();
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| cluster.cli(&["drain", ANCHORS[1], "--deadline", "120"]));
+        wait::until("the drain to begin", || {
+            Ok(!cluster.program("a")?.urls.contains_key(ANCHORS[1]))
+        })?;
+        (0..5).try_for_each(|_| reader.catch_up(model, "the drain"))?;
+        model.finish();
+        assert_eq!(Some(reader.finish()?), model.answers().pop());
+        drain.join().expect("it does not panic").map(drop)
+    })
 }
 
 #[test]
