@@ -54,6 +54,8 @@ Three things came out of asking what else the record was for.
 
 ## The check for divergence
 
+[Witnesses](witnesses.md) have since been added, and what follows is only their fallback.
+
 An anchor that has had any frame of a program keeps the record, and asks for the program whenever it leaves or its link closes, even if nobody waits. The verdict on an executor closes its links before the seal, so the question is
 normally at the leader before the `Assign`, and the successor waits for that anchor as before. If it comes later, the program is still found out, but has no second try and may have served somebody. That was
 already so for an anchor that took over 250 ms.

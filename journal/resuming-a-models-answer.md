@@ -56,11 +56,20 @@ I had expected the leader's verdict on a killed anchor to come at once. It takes
 needs no such proof. So an executor now moves it as soon as its lifeline has closed and the port has refused the next. For silence, the wait after the link's own 3 s
 went from 2 s to 1.5 s.
 
+## Two choices that were undone
+
+**Asking for `identity`.** SDKs accept gzip unasked, and a compressed answer cannot be cut into events, so anchors overwrote `Accept-Encoding`. That changed the program's request. Inflating had been rejected because an anchor that is replaced in place
+must hand its decoder on. But `miniz_oxide` has a decoder that is plain data, with `serde`. It costs a window of 32 KiB and its tables for each compressed answer. A read that inflates to over 4 MiB counts as a cut, and the rest is asked for
+uncompressed, in a request that is the anchor's own.
+
+**Leaving a draining anchor at once.** The table above is from then. If the provider refused to go on, as it does once an answer has expired, the drain broke an answer that would have finished. Now the answer stays until it ends or the deadline
+passes. So a drain takes as long as it did in 0.3.0, and users still move at once.
+
 ## What is left
 
 - None of this has met a real provider. The formats are from the SDKs (openai 3.80, google-genai 3.12) and the providers' documents, and the fake model follows the same.
   If OpenAI's numbers have gaps of their own, a break at one ends the answer with an error.
-- An answer that is compressed [though the anchor declined that](review-of-sleepers-followers-and-answers.md) is passed on as it is, and cannot be taken up. Inflating it needs a decoder whose state an anchor can hand to its successor.
-- A move from a slow or draining anchor can meet a provider that refuses to go on, and so break an answer that would have finished. Keeping the old stream until
+- An answer that is compressed with brotli or zstd is passed on as it is, and cannot be taken up.
+- A move from a slow anchor can meet a provider that refuses to go on, and so break an answer that would have finished. Keeping the old stream until
   the new one has answered would close that, at the price of two streams for one answer.
 - The cancellation is sent once. One that is lost costs tokens, and no right answer.

@@ -62,5 +62,4 @@ The longest wait after each anchor's death was 1.0 to 2.1 s. That is presumably 
 
 - A goodbye is not confirmed. If it is lost with its socket, the program waits for the window, and may miss the input just before it.
 - That a request is delivered once rests on the host remembering names: for the window, the last 256 for good, and 16,384 at most. A challenge before each request would need no memory, and cost each a commit and a round trip.
-- An absent user answers no pings. The host could, but would have to insert bytes in a stream whose offsets the client owns.
-- An anchor does not ping resuming users. One whose network is silent is a slow reader until it resumes or TCP gives up, and only then absent.
+- An absent user answered no pings, and a silent one was not noticed. [Both are fixed](absent-users.md).

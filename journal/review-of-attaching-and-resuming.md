@@ -29,6 +29,8 @@ connection's name, and frames wait for a 101.
 
 ## What is left
 
+Both have been dealt with since: see [witnesses](witnesses.md) and [absent users](absent-users.md).
+
 - **The check for divergence is weaker than it was.** This is from reading, and no run has shown it. Every anchor that answered in 250 ms used to be heard before the program served. Now an anchor without streams is heard first
   only if its question reached the leader in the second or two before the `Assign`. Later questions go 512 a second, so after a large failover or a new leader, evidence can be seconds late.
   An anchor that is cut off until the program is in the store gets `Stored`, and forgets its evidence. This matters only if the journal or the replay has already lost a whole stream.
