@@ -14,6 +14,7 @@ import argparse
 import asyncio
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
@@ -26,32 +27,31 @@ KINDS = ["first", "first at another anchor", "later"]
 MANIFEST = 'name = "counter"\nmodule = "counter.wasm"\ningress.create = "on-first-request"\n'
 
 
-def build_app(work: Path) -> None:
+def build_counter(work: Path) -> None:
     zig = [f"{REPOSITORY}/.deps/known-issues/bin/python", "-m", "ziglang", "cc", "-O2", "-s"]
     caches = {f"ZIG_{it}_CACHE_DIR": f"{REPOSITORY}/target/zig" for it in ("GLOBAL", "LOCAL")}
     files = [f"{REPOSITORY}/benchmarks/sleepers/counter.c", "-o", f"{work}/counter.wasm"]
     subprocess.run([*zig, "--target=wasm32-wasi", *files], env=os.environ | caches, check=True)
-    (work / "driftwood.toml").write_text(MANIFEST)
 
 
-async def time_request(url: str, count: int) -> float:
+async def time_request(url: str, expected: bytes) -> float:
     began, parts = time.perf_counter(), urlsplit(url)
     reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
     writer.write(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nConnection: close\r\n\r\n".encode())
-    head, body = await reader.readuntil(b"\r\n\r\n"), await reader.readexactly(9)
+    head, body = await reader.readuntil(b"\r\n\r\n"), await reader.readexactly(len(expected))
     writer.close()
-    if body != b"%09d" % count:
-        raise RuntimeError(f"request {count} of {parts.path} got {head + body!r}")
+    if not head.startswith(b"HTTP/1.1 200") or body != expected:
+        raise RuntimeError(f"{parts.path} got {head + body!r}")
     return 1000 * (time.perf_counter() - began)
 
 
-async def visit(urls: list[str], after_s: float) -> list[float]:
-    await asyncio.sleep(after_s)
-    return [await time_request(urls[count % 2], count) for count in (1, 2, 3)]
+async def visit_all(names: list[list[str]], args: argparse.Namespace) -> list[list[float]]:
+    async def visit(index: int, urls: list[str]) -> list[float]:
+        await asyncio.sleep(index / args.rate)
+        bodies = [b"" if args.module else b"%09d" % count for count in (1, 2, 3)]
+        return [await time_request(urls[turn % 2], body) for turn, body in enumerate(bodies)]
 
-
-async def visit_all(names: list[list[str]], rate: float) -> list[list[float]]:
-    return await asyncio.gather(*(visit(urls, index / rate) for index, urls in enumerate(names)))
+    return await asyncio.gather(*(visit(index, urls) for index, urls in enumerate(names)))
 
 
 def measure(args: argparse.Namespace, work: Path) -> None:
@@ -63,13 +63,17 @@ def measure(args: argparse.Namespace, work: Path) -> None:
         ticket = driftwood("ticket", f"counter/{index}", "--ttl", "1h", "--json")
         return list(json.loads(ticket)["urls"].values())
 
-    build_app(work)
+    if args.module:
+        shutil.copy(args.module, work / "counter.wasm")
+    else:
+        build_counter(work)
+    (work / "driftwood.toml").write_text(MANIFEST)
     try:
         driftwood("up", "--detach", "--replicated")
         driftwood("deploy", str(work))
         with ThreadPoolExecutor(8) as pool:
             names = list(pool.map(urls_of, range(args.warm_up + args.names)))
-        times = asyncio.run(visit_all(names, args.rate))
+        times = asyncio.run(visit_all(names, args))
     finally:
         driftwood("down")
     print(f"the cluster's very first request: {times[0][0]:.1f} ms")
@@ -86,6 +90,7 @@ def main() -> None:
     parser.add_argument("--names", type=int, default=500)
     parser.add_argument("--warm-up", type=int, default=100, help="names that are not counted")
     parser.add_argument("--rate", type=float, default=20, help="first requests a second")
+    parser.add_argument("--module", help="another guest, which must answer / with a 200")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="first-requests-") as work:
         measure(args, Path(work))

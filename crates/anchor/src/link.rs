@@ -107,11 +107,13 @@ async fn read_loop(
             let mut next = Some(inbound.recv::<ToAnchor>().await?);
             has_received.store(true, Ordering::Relaxed);
             while let Some(message) = next {
-                if matches!(message, ToAnchor::Ping { .. }) {
-                    *pinged_at.lock() = Instant::now();
-                }
-                if let ToAnchor::Named(name, holder) = &message {
-                    hub.directory.handle_executors_answer(name, *holder);
+                match &message {
+                    ToAnchor::Ping { .. } => *pinged_at.lock() = Instant::now(),
+                    ToAnchor::Named(name, it) => hub.directory.handle_executors_answer(name, *it),
+                    ToAnchor::LookedUp(number, answer) => {
+                        hub.directory.handle_leaders_answer(*number, answer.clone());
+                    }
+                    _ => {}
                 }
                 let dial = hub.switchboard().handle_message(link, message);
                 if let Some(dial) = dial {

@@ -229,6 +229,9 @@ impl Dialler {
                 }
                 return;
             }
+            FromAnchor::LookUp(number, lookup) => {
+                return self.outbox.report(Report::LookUp(anchor, number, lookup));
+            }
             FromAnchor::Inquire(inquiries) => {
                 return self.outbox.report(Report::Inquire(anchor, inquiries));
             }

@@ -12,7 +12,6 @@ use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
     micros,
 };
-use driftwood_protocol::inquiry::Fate;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::{Boot, History, Offset, Page, Pages, ProgramId, Spec};
@@ -125,7 +124,10 @@ impl Supervisor {
                     self.report_modules();
                 }
             }
-            Order::Relay(anchor, fates) => self.relay(anchor, fates),
+            Order::Relay(anchor, fates) => self.relay(anchor, ToAnchor::Fates(fates)),
+            Order::LookedUp(anchor, number, it) => {
+                self.relay(anchor, ToAnchor::LookedUp(number, it))
+            }
             Order::Sought(anchor, programs) => {
                 programs.into_iter().for_each(|program| self.post(program, Mail::Sought(anchor)));
             }
@@ -461,9 +463,9 @@ impl Supervisor {
     }
 
     /// These need not wait at the gate, as the metadata store holds them.
-    fn relay(&self, anchor: Boot, fates: Vec<(ProgramId, Fate)>) {
+    fn relay(&self, anchor: Boot, answer: ToAnchor) {
         if let Some((_, link)) = self.ports.links.current(anchor) {
-            link.send(ToAnchor::Fates(fates));
+            link.send(answer);
         }
     }
 

@@ -174,6 +174,8 @@ pub enum Order {
     Modules(Page<(ModuleHash, ModuleUse)>),
     /// The answer to `Inquire`, to be passed on to that anchor.
     Relay(Boot, Vec<(ProgramId, Fate)>),
+    /// Likewise, to `LookUp`.
+    LookedUp(Boot, u64, Result<Holder, Denial>),
     /// That anchor wants these programs to attach.
     Sought(Boot, Vec<ProgramId>),
     /// Run this.
@@ -399,6 +401,8 @@ pub enum Report {
     },
     /// That anchor has had no answer from the leader, and asks through this executor. Answered by `Relay`.
     Inquire(Boot, Vec<Inquiry>),
+    /// Likewise. Answered by `LookedUp`.
+    LookUp(Boot, u64, Lookup),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,
 }

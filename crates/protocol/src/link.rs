@@ -21,7 +21,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::inquiry::{Fate, Inquiry};
-use crate::naming::Holder;
+use crate::naming::{Denial, Holder, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess};
 use crate::round::Round;
 use crate::stream::Progress;
@@ -86,6 +86,8 @@ pub enum ToAnchor {
     Probe(ProgramId, std::time::Duration),
     /// The answer to `SeekName`, from an executor that has the program.
     Named(String, Holder),
+    /// The leader's answer to `LookUp`.
+    LookedUp(u64, Result<Holder, Denial>),
 }
 
 /// When an anchor sends events from the middle of an answer.
@@ -150,6 +152,8 @@ pub enum FromAnchor {
     Probe(ProgramId, std::time::Duration),
     /// Which program has this name? Only the executor that has it answers.
     SeekName(String),
+    /// Passed on like `Inquire`, with a number for the answer to carry.
+    LookUp(u64, Lookup),
 }
 
 /// A program's side of the attach handshake.

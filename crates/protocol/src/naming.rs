@@ -4,7 +4,8 @@
 //!   anchor ── Lookup ──▶ leader, which may create the program ── Holder ──▶ anchor
 //! ```
 //!
-//! An anchor that gets no answer [asks every executor](crate::link::FromAnchor::SeekName).
+//! An anchor that gets no answer [asks every executor](crate::link::FromAnchor::SeekName), and has one of them
+//! pass the question on.
 
 use std::cmp::Ordering;
 

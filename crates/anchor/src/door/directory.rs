@@ -85,7 +85,10 @@ impl Directory {
             if let Ok(Ok(answer)) = timeout(pause, &mut answer).await {
                 return answer.map_err(explain);
             }
-            pause = INQUIRY_PERIOD;
+            // A leader that is only busy must not get each question several times.
+            if std::mem::replace(&mut pause, INQUIRY_PERIOD) != LEADER_TIMEOUT {
+                hub.switchboard().relay_lookup(number, lookup);
+            }
             let is_first = self.0.lock().lookups_for(name).next() == Some(number);
             if is_first {
                 hub.switchboard().seek_name(name);

@@ -7,6 +7,7 @@ use std::task::Waker;
 use driftwood_protocol::control::LIST_ITEMS_MAX;
 use driftwood_protocol::inquiry::{Fate, Inquiry};
 use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Epoch, ProgramId, Serial};
 
@@ -99,6 +100,13 @@ impl Switchboard {
     /// Asks every executor which program has this name.
     pub fn seek_name(&mut self, name: &str) {
         self.links.notify_all(&FromAnchor::SeekName(name.to_owned()));
+    }
+
+    /// Asks the leader through a few executors that have one.
+    pub fn relay_lookup(&mut self, number: u64, lookup: &Lookup) {
+        for link in self.links.relays() {
+            self.links.notify(link, FromAnchor::LookUp(number, lookup.clone()));
+        }
     }
 
     pub(super) fn handle_fate(&mut self, id: ProgramId, fate: Fate) {

@@ -264,8 +264,8 @@ impl Switchboard {
             ToAnchor::Ping { echo, has_leader, pace } => {
                 self.links.handle_ping(link, echo, has_leader, pace)
             }
-            // The link gives it to the directory.
-            ToAnchor::Named(..) => {}
+            // The link gives these to the directory.
+            ToAnchor::Named(..) | ToAnchor::LookedUp(..) => {}
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None

@@ -5,6 +5,7 @@ mod effects;
 mod executor;
 mod lifecycle;
 mod logins;
+mod names;
 mod outgoing_websockets;
 mod raw;
 mod refusals;

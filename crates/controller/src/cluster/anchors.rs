@@ -6,6 +6,7 @@ use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorContact, AnchorOrder, AnchorReport, AnchorSettings};
 
 use super::anchor_states::Anchor;
+use super::door::Asker;
 use super::{Cluster, Output, SessionId};
 use crate::view::Cause;
 
@@ -28,7 +29,9 @@ impl Cluster {
             }
             AnchorReport::Witness(programs) => self.handle_witness(boot, programs),
             AnchorReport::Child(request) => self.handle_child_request(session, request),
-            AnchorReport::LookUp(number, lookup) => self.handle_lookup(session, number, lookup),
+            AnchorReport::LookUp(number, lookup) => {
+                self.handle_lookup(Asker::Anchor(session), number, lookup)
+            }
             AnchorReport::Ticket(number, program, terms) => {
                 let order = AnchorOrder::Ticket(number, self.make_own_ticket(program, terms));
                 self.outputs.push_back(Output::AnchorOrder(session, order));

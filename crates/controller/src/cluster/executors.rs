@@ -9,6 +9,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
 use driftwood_protocol::{Boot, Page};
 
+use super::door::Asker;
 use super::fleet::{Deferred, Departure, Executor, is_log_moving};
 use super::restatements::Restate;
 use super::{Answer, Cluster, Output, RequestId, SessionId};
@@ -72,7 +73,7 @@ impl Cluster {
             return;
         };
         // A relayed list may have waited for so long that its executor has died since.
-        if !matches!(report, Report::Inquire(..)) {
+        if !matches!(report, Report::Inquire(..) | Report::LookUp(..)) {
             self.detector.handle_report(boot);
             self.handle_sign_of_life(boot);
         }
@@ -112,6 +113,9 @@ impl Cluster {
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 self.handle_not_upgraded(boot, incarnation, &uid, &why);
+            }
+            Report::LookUp(anchor, number, it) => {
+                self.handle_lookup(Asker::Through(boot, anchor), number, it)
             }
             Report::Inquire(anchor, inquiries) => {
                 self.handle_relayed_inquiries(boot, anchor, inquiries)

@@ -38,7 +38,7 @@ impl Inbox {
     /// the executor's own reports must not wait behind it.
     pub async fn send(&self, message: Incoming) {
         match message {
-            Incoming::Input(list @ Input::Report(_, Report::Inquire(..))) => {
+            Incoming::Input(list @ Input::Report(_, Report::Inquire(..) | Report::LookUp(..))) => {
                 _ = self.lists.try_send(list);
             }
             Incoming::Input(

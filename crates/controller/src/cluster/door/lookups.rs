@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use driftwood_protocol::control::{AnchorOrder, UrlId};
+use driftwood_protocol::Boot;
+use driftwood_protocol::control::{AnchorOrder, Order, UrlId};
 use driftwood_protocol::naming::{Denial, Holder, Lookup, Match, Proof};
 use driftwood_protocol::stop_point::StopPoint;
 
@@ -22,8 +23,15 @@ const WAITING_MAX: usize = 16_384;
 #[derive(Default)]
 pub struct Waiting(VecDeque<(u64, Question)>);
 
+#[derive(Clone, Copy)]
+pub enum Asker {
+    Anchor(SessionId),
+    /// This executor, for that anchor.
+    Through(Boot, Boot),
+}
+
 struct Question {
-    session: SessionId,
+    asker: Asker,
     number: u64,
     lookup: Lookup,
 }
@@ -38,13 +46,8 @@ enum Finding {
 }
 
 impl Cluster {
-    pub(in crate::cluster) fn handle_lookup(
-        &mut self,
-        session: SessionId,
-        number: u64,
-        lookup: Lookup,
-    ) {
-        let question = Question { session, number, lookup };
+    pub(in crate::cluster) fn handle_lookup(&mut self, asker: Asker, number: u64, lookup: Lookup) {
+        let question = Question { asker, number, lookup };
         match check_program_name(&question.lookup.name) {
             Ok(()) => self.advance_lookup(question, false),
             Err(refusal) => self.answer_lookup(&question, Err(refusal.into())),
@@ -81,8 +84,15 @@ impl Cluster {
     }
 
     fn answer_lookup(&mut self, question: &Question, answer: Result<Holder, Denial>) {
-        let order = AnchorOrder::LookedUp(question.number, answer);
-        self.outputs.push_back(Output::AnchorOrder(question.session, order));
+        match question.asker {
+            Asker::Anchor(session) => {
+                let order = AnchorOrder::LookedUp(question.number, answer);
+                self.outputs.push_back(Output::AnchorOrder(session, order));
+            }
+            Asker::Through(executor, anchor) => {
+                self.order(executor, Order::LookedUp(anchor, question.number, answer));
+            }
+        }
     }
 
     fn look_up(&mut self, lookup: &Lookup) -> Finding {

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use driftwood_protocol::naming::JwtAuth;
 
+pub use self::lookups::Asker;
 use super::Cluster;
 
 #[derive(Default)]

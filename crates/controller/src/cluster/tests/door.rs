@@ -1,7 +1,7 @@
 //! Programs by name: first requests, tickets and lifetimes.
 
 use driftwood_protocol::ModuleHash;
-use driftwood_protocol::control::{AnchorReport, Outcome, Report, millis};
+use driftwood_protocol::control::{AnchorReport, Order, Outcome, Report, millis};
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::naming::{Lookup, Match, Proof};
 use driftwood_protocol::ticket::{Terms, Ticket};
@@ -82,6 +82,16 @@ fn no_anchor_is_told_of_a_program_or_refused_before_the_next_leader_would_say_th
     assert_eq!(world.visit("chat/a", LOGIN), Ok(2));
     world.elect();
     assert_eq!((world.visit("chat/a", ticket), &*world.names()), (Ok(2), "chat/a chat/b"));
+}
+
+#[test]
+fn an_anchor_that_has_lost_the_leader_is_answered_through_an_executor() {
+    let mut world = world(CREATING);
+    let anchor = world.node("a0").hello.boot;
+    let lookup = Lookup { name: "chat/a".into(), proof: LOGIN, may_create: true };
+    world.report("e0", Report::LookUp(anchor, 7, lookup));
+    let is_answer = |it: &Order| matches!(it, Order::LookedUp(to, 7, Ok(_)) if *to == anchor);
+    assert!(world.node("e0").received.iter().any(is_answer));
 }
 
 #[test]
