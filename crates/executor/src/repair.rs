@@ -167,15 +167,17 @@ impl Repairer {
 
     /// It also mends this disk's copy.
     async fn check_module(&self, hash: &ModuleHash) -> Result<Condition, Error> {
-        // The code goes first, so that a module stays damaged until both are back.
-        self.restorer.modules.audit_code(hash).await?;
         let (cache, key, object) =
             (&self.auditor().cache, hash.key(), Object::Module(hash.clone()));
         let ours = match cache.verify(&key).await {
             Some(bytes) => self.auditor().sound(&object, bytes).await.ok(),
             None => None,
         };
-        match (ours, self.read(&object).await) {
+        let reading = self.read(&object).await;
+        // Only the module is listed. So its code is read after it, in case both have just been lost, and is
+        // written before it, so that the module stays damaged until both are back.
+        self.restorer.modules.audit_code(hash).await?;
+        match (ours, reading) {
             // The store's copy is overwritten only while there is another.
             (Some(ours), Reading::UnderOldKey) => {
                 self.replace(&object, ours, Condition::Sound).await
