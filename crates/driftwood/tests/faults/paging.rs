@@ -46,8 +46,10 @@ fn a_live_program_that_needs_a_bad_page_is_restored_again_and_its_heap_is_whole(
         let waited = wait::until("it to be given up for that page", || {
             let program = cluster.program(&name)?;
             ensure!(!["failed", "diverged"].contains(&&*program.state), "it is {}", program.state);
-            // If the damage is found before it runs, it replays from its start instead.
-            Ok(program.epoch > 2 || finished.is_finished())
+            // If the damage is found before it runs, it goes on from its fallback, or waits if that has
+            // the same layer.
+            let is_given_up = program.epoch == 2 && program.executor.is_none();
+            Ok(program.epoch > 2 || is_given_up || finished.is_finished())
         });
         flip_a_bit()?;
         finished.join().expect("no panic").and(waited)
