@@ -27,6 +27,13 @@ pub(crate) struct WriteBack {
     progressed: Condvar,
 }
 
+impl Flow {
+    /// Slowly writes out a new file that belongs to no cache.
+    pub fn write_back(self: &Arc<Self>, path: PathBuf, bytes: u64) {
+        Arc::new(WriteBack::new(self.clone())).push(path, bytes);
+    }
+}
+
 impl WriteBack {
     pub fn new(flow: Arc<Flow>) -> Self {
         Self { flow, queue: Mutex::default(), progressed: Condvar::new() }

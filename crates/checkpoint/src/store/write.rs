@@ -59,7 +59,8 @@ impl Store {
         };
         let last_start = (bytes - TRAILER_BYTES) / PART_BYTES * PART_BYTES;
         let last = read(last_start..bytes).await?;
-        let expected = Outgoing(Ciphertext::expected(&self.keys, key, contents, &last.1)?.into(), None);
+        let expected =
+            Outgoing(Ciphertext::expected(&self.keys, key, contents, &last.1)?.into(), None);
         let others =
             Vec::from_iter((0..last_start).step_by(PART_BYTES).map(|at| read(at..at + PART_BYTES)));
         let mut parts = stream::iter([Ok(last)])
