@@ -22,7 +22,7 @@ const DEAD_SLOTS_UP_TO_BYTES: usize = 3 << 30;
 ///
 /// A new base is checked against the checksums that its pages were captured with.
 pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
-    let layers = open_all(layers)?;
+    let layers = open_all(layers, Layer::open)?;
     let mut fold = Fold::new(&layers)?;
     let plans = fold.plan(&layers)?;
     let mut writer = Writer::new(Buffer::with_capacity(fold.bytes_at_most(&plans)));
@@ -31,6 +31,7 @@ pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
 }
 
 /// A [`merge`] that is given a chain in parts, from the top down, so that no two need be in memory at once.
+/// It reads only the blocks that it needs, once, and verifies each as it does.
 pub struct Merger {
     writer: Writer<Spool>,
     fold: Fold,
@@ -39,13 +40,13 @@ pub struct Merger {
 impl Merger {
     /// Begins with the last layers of the chain.
     pub fn new(layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
-        let layers = open_all(layers)?;
+        let layers = open_all(layers, Layer::reopen)?;
         Self { writer: Writer::new(Spool::default()), fold: Fold::new(&layers)? }.copy(&layers)
     }
 
     /// Adds the layers that come just before those so far.
     pub fn add_below(self, layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
-        let layers = open_all(layers)?;
+        let layers = open_all(layers, Layer::reopen)?;
         let (_, last) = layer::ends_of_chain(&layers)?;
         if !layer::builds_on(&self.fold.bottom, &last.headers()) {
             return Err(Corrupt::BrokenChain { index: layers.len() });
@@ -140,8 +141,11 @@ impl Fold {
     }
 }
 
-fn open_all(layers: &[impl Into<Source> + Clone]) -> Result<Vec<Layer>, Corrupt> {
-    layers.iter().cloned().map(Layer::open).collect()
+fn open_all(
+    layers: &[impl Into<Source> + Clone],
+    open: fn(Source) -> Result<Layer, Corrupt>,
+) -> Result<Vec<Layer>, Corrupt> {
+    layers.iter().map(|layer| open(layer.clone().into())).collect()
 }
 
 pub(crate) fn copy_live_pages(
@@ -152,7 +156,7 @@ pub(crate) fn copy_live_pages(
     let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
     for (block, layer) in plan.iter() {
         if is_worth_keeping(plan, block, memory_bytes) {
-            writer.push_block(block, layer.read_into(block.stored.clone(), &mut buffer)?);
+            writer.push_block(block, block.verified(layer, &mut buffer)?);
             continue;
         }
         let contents = plan.read((block, layer), &mut inflater)?;

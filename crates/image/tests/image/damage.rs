@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use driftwood_image::{Corrupt, Image, Mode, PAGE_BYTES, merge};
+use driftwood_image::{Corrupt, Image, Merger, Mode, PAGE_BYTES, merge};
 use driftwood_protocol::FormatLevel;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -33,6 +33,22 @@ fn with_layer(index: usize, layer: Vec<u8>) -> Vec<Bytes> {
     let mut layers = CHAIN.clone();
     layers[index] = layer.into();
     layers
+}
+
+#[test]
+fn a_merge_in_parts_refuses_a_flipped_bit_unless_it_has_no_need_of_it() {
+    let merged = |layers: &[Bytes]| Merger::new(layers)?.finish().map(|it| it.read_all().unwrap());
+    let sound = merged(&CHAIN).unwrap();
+    for (index, layer) in CHAIN.iter().enumerate() {
+        for at in 0..layer.len() {
+            let mut damaged = layer.to_vec();
+            damaged[at] ^= 0x10;
+            assert!(
+                merged(&with_layer(index, damaged)).ok().is_none_or(|it| it == sound),
+                "{index}, {at}"
+            );
+        }
+    }
 }
 
 #[test]
