@@ -92,6 +92,7 @@ impl Copies {
             Some((page, shadow.update(page, contents, slot.sum, slot.is_hot)?))
         });
         self.lines = lines.collect();
+        shadow.end_capture(self.compressed_pages + self.slots.len());
     }
 
     /// In the order of their numbers.

@@ -104,10 +104,6 @@ impl Tracker {
     /// Keeps copies of up to so many of the pages that change most often, and stores only the lines of
     /// those that have changed.
     ///
-    /// With 256, a Python agent's drafts are a third of the size. It is off because the copies cost
-    /// memory and comparing them lengthens the guest's pause, which spaces drafts out. Turn it on once
-    /// that is done after the pause. See `journal/layer-format-2.md`.
-    ///
     /// # Panics
     ///
     /// If that is more than [`MAX_LINED_PAGES`].

@@ -25,6 +25,10 @@ use crate::preview2::Misuse;
 use crate::recorder::{Attempt, Import, Recorder, State};
 use crate::{Fault, backtrace};
 
+/// Only the changed lines of so many busy pages are captured, at the price of a copy of each. More would
+/// lengthen the guest's pause. See `journal/less-state.md`.
+const LINED_PAGES: usize = 256;
+
 /// What host functions find in the store.
 pub(crate) struct Context {
     recorder: Arc<Mutex<Recorder>>,
@@ -130,7 +134,7 @@ impl Guest {
         let tracker = unsafe {
             Tracker::new(vm.memory.data_mut(&mut vm.store), RESERVED_BYTES, code.tracking())
         };
-        Ok(Self { tracker, parked: Some(vm), running: None })
+        Ok(Self::parked(vm, tracker))
     }
 
     pub fn restore(
@@ -151,7 +155,12 @@ impl Guest {
         let tracker = unsafe {
             image.load(vm.memory.data_mut(&mut vm.store), RESERVED_BYTES, code.tracking())
         }?;
-        Ok(Self { tracker, parked: Some(vm), running: None })
+        Ok(Self::parked(vm, tracker))
+    }
+
+    fn parked(vm: Box<Vm>, mut tracker: Tracker) -> Self {
+        tracker.store_lines_of(LINED_PAGES);
+        Self { tracker, parked: Some(vm), running: None }
     }
 
     /// Runs the guest until it pauses at a host call, uses up its slice, exits or has unwound.
