@@ -89,6 +89,8 @@ impl Confined {
         let mut command = (self.command)();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         command.env("RAYON_NUM_THREADS", cores.min(THREADS_MAX).to_string());
+        // Faulting in small pages would be a third of the work that only one thread can do.
+        command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         let limits = self.allowance.for_input(input_bytes);
         let answer: Result<Bytes, String> =
             call(command, limits, request, OUTPUT_BYTES_MAX).map_err(explain)?;

@@ -87,15 +87,20 @@ async fn store_module(
         |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));
     let stored = api.stores.store.list(&hash.prefix()).await.map_err(unavailable)?;
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
-    if !stored.contains(&artifact_key) {
+    let store_artifact = async {
+        if stored.contains(&artifact_key) {
+            return Ok(());
+        }
         let earlier = current_artifact(&api, &app).await.unwrap_or_default();
         let (compiler, module) = (api.compiler.clone(), module.clone());
         let artifact = off_thread(move || compiler.compile(&module, &earlier)).await?;
-        api.stores.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)?;
-    }
+        api.stores.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)
+    };
     // Written even if it is there, so that deploying again repairs a corrupt copy.
-    api.stores.store.put(&hash.key(), module).await.map_err(unavailable)?;
-    Ok(hash)
+    let store_module = async { api.stores.store.put(&hash.key(), module.clone()).await };
+    // Neither is given up if the other fails, or a compiler would run on without its turn.
+    let (artifact, module) = tokio::join!(store_artifact, store_module);
+    artifact.and(module.map_err(unavailable)).map(|()| hash)
 }
 
 async fn current_artifact(api: &Api, app: &str) -> Option<Bytes> {
