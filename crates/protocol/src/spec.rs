@@ -98,7 +98,8 @@ pub enum JournalMode {
     /// Only output: the guest runs ahead.
     #[default]
     Pipelined,
-    /// Every input, before the guest sees it.
+    /// Every input, before the guest sees it. That doubles the delay, and no peer can tell the difference
+    /// otherwise. It is for a guest that must never see an input that could still be lost: see `journal/output-gate.md`.
     Strict,
 }
 

@@ -46,6 +46,8 @@ pub struct Args {
     shared_listen: Option<SocketAddr>,
     /// Take the token only from this user's and root's processes. The API must be on a loopback address
     #[arg(long)]
+    // It makes a stolen token useless to the machine's other users, but shuts out remote clients too. `up` turns
+    // it on. See `journal/bug-a-local-user-got-the-token-from-a-stopped-cluster.md`.
     own_user_only: bool,
     /// Where executors, anchors and other controllers connect
     #[arg(long, value_name = "HOST:PORT")]
@@ -74,9 +76,13 @@ pub struct Args {
     evict_after_ms: u64,
     /// Never move a program just to even out the load
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
+    // It spares users those moves' short stalls, but a new executor fills only slowly. It is for those who
+    // place programs by hand. See `journal/controller-parts-and-one-placer.md`.
     no_rebalance: bool,
     /// Lead even if records are missing from the metadata; what only they named is then deleted
     #[arg(long, env = "DRIFTWOOD_TRUST_METADATA")]
+    // It gets a cluster going again once records are known to be lost for good, and is for that one start.
+    // See `journal/bug-data-was-deleted-on-one-servers-word.md`.
     trust_metadata: bool,
 }
 

@@ -43,6 +43,7 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever reaches this node can then read and change all
     #[arg(long, global = true, env = "DRIFTWOOD_INSECURE", value_parser = FalseyValueParser::new())]
     #[arg(help_heading = "Every role")]
+    // It spares making certificates, for a network that only the cluster can reach. See `journal/mutual-tls.md`.
     insecure: bool,
     /// Without TLS: a long random text that executors, anchors and controllers prove to each other,
     /// which keeps this machine's other users out. Set it in the environment, where they cannot see it

@@ -91,6 +91,8 @@ pub struct Args {
     threads: NonZeroUsize,
     /// How long events may gather under load, to share a wake-up. It adds about twice as much delay
     #[arg(long, env = "DRIFTWOOD_ANCHOR_PACE_US", default_value_t = 0)]
+    // 200 takes a third off the CPU of an anchor that is measured alone, but only 2 µs an event in a cluster.
+    // Try it if anchors are short of cores. See `journal/where-the-delay-goes.md`.
     pace_us: u64,
     /// Take over from the anchor that runs in --dir, with all its connections. That one then exits
     #[arg(long)]

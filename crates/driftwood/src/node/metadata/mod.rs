@@ -54,6 +54,8 @@ pub struct Args {
     disk_fingerprint: Option<PathBuf>,
     /// Vote with this disk at once; if it is old or empty, acknowledged writes can be lost
     #[arg(long)]
+    // It brings back a quorum once no two sound nodes are left, and is for that one start.
+    // See `journal/old-and-empty-metadata-disks.md`.
     trust_disk: bool,
     /// The most memory for Java's heap. Give 4096 if store nodes keep over 5,000 programs: more
     /// than 1024 also tunes ZooKeeper for a large tree
