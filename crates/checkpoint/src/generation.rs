@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Store};
 
-const PREFIX: &str = "cluster/generation-";
+/// Store nodes list a directory of this depth with one request, and a higher one by reading every name.
+const DIRECTORY: &str = "cluster/generations";
 
 /// How far a cluster has got. Each is noted in its metadata before it is put in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct Generation {
 
 impl Generation {
     fn parse(key: &str) -> Option<Self> {
-        let (number, tag) = key.strip_prefix(PREFIX)?.split_once('-')?;
+        let (number, tag) = key.strip_prefix(DIRECTORY)?.strip_prefix('/')?.split_once('-')?;
         Some(Self { number: number.parse().ok()?, tag: Tag(u64::from_str_radix(tag, 16).ok()?) })
     }
 }
@@ -29,7 +30,7 @@ impl Generation {
 /// Its key.
 impl fmt::Display for Generation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{PREFIX}{}-{}", self.number, self.tag)
+        write!(f, "{DIRECTORY}/{}-{}", self.number, self.tag)
     }
 }
 
@@ -52,7 +53,8 @@ impl Store {
                 stamp: format!("{written_ms} {}", object.e_tag.unwrap_or_default()),
             })
         };
-        let mut sightings = Vec::from_iter(self.markers().await?.into_iter().filter_map(sight));
+        let mut sightings =
+            Vec::from_iter(self.markers(DIRECTORY).await?.into_iter().filter_map(sight));
         sightings.sort_by_key(|it| it.generation);
         Ok(sightings)
     }

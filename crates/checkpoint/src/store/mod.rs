@@ -150,14 +150,14 @@ impl Store {
 
     /// The clusters that have claimed the store. There should be one.
     pub async fn owners(&self) -> Result<Vec<ClusterId>, Error> {
-        let markers = self.markers().await?;
+        let markers = self.markers(OWNERS).await?;
         Ok(markers.iter().filter_map(|it| it.location.filename()?.parse().ok()).collect())
     }
 
-    /// The claims, and whatever else lies beside them.
-    pub(crate) async fn markers(&self) -> Result<Vec<ObjectMeta>, Error> {
-        let (mut listing, mut markers) = (self.objects.list(Some(&path(OWNERS)?)), Vec::new());
-        while let Some(object) = self.explain(Action::List, next(OWNERS, &mut listing).await)? {
+    /// Lists the directory of the claims, or one below it.
+    pub(crate) async fn markers(&self, directory: &str) -> Result<Vec<ObjectMeta>, Error> {
+        let (mut listing, mut markers) = (self.objects.list(Some(&path(directory)?)), Vec::new());
+        while let Some(object) = self.explain(Action::List, next(directory, &mut listing).await)? {
             markers.push(object);
         }
         Ok(markers)
@@ -209,7 +209,7 @@ impl Store {
                 let trial = async {
                     self.try_write().await?;
                     self.download(TRIAL_KEY, Urgency::Bulk).await?;
-                    self.markers().await
+                    self.markers(OWNERS).await
                 };
                 has_worked = trial.await.is_ok();
                 self.refusal.lock().take_if(|_| has_worked);

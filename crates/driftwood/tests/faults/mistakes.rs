@@ -161,7 +161,7 @@ fn a_second_cluster_is_refused_the_checkpoint_store_of_the_first() -> Result<()>
     wait::until("a new claim", || {
         // The leader soon puts other objects beside it, which claim nothing.
         let mut claims = listing(&store.join("cluster"));
-        claims.retain(|name| !name.starts_with("generation-") && name != "trial");
+        claims.retain(|name| name != "generations" && name != "trial");
         Ok(claims == [id.clone()])
     })?;
     load.finish().map(drop)

@@ -172,7 +172,7 @@ fn nodes_that_start_without_the_stores_disk_can_be_told_to_do_without() -> Resul
     with_own_mounts(|| {
         let (cluster, _disk, at) = start_without_disk(["mv", "-T"])?;
         let claim = at.join(wait_for_refusal(&cluster)?);
-        fs::create_dir(at.join("cluster"))?;
+        fs::create_dir_all(at.join("cluster/generations"))?;
         fs::write(claim, "")?;
         wait::until("the store to be used", || Ok(deploy(&cluster, "second").is_ok()))
     })
@@ -182,10 +182,11 @@ fn nodes_that_start_without_the_stores_disk_can_be_told_to_do_without() -> Resul
 fn nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point() -> Result<()> {
     with_own_mounts(|| {
         let (cluster, disk, at) = start_without_disk(["cp", "-aT"])?;
-        let markers = listing(&at.join("cluster"));
+        let markers = || ["cluster", "cluster/generations"].map(|it| listing(&at.join(it)));
+        let before = markers();
         wait_for_refusal(&cluster)?;
         assert!(deploy(&cluster, "second").is_err() && !at.join("modules").exists());
-        assert_eq!(listing(&at.join("cluster")), markers);
+        assert_eq!(markers(), before);
 
         mount(&disk.path().join("files"), &at)?;
         wait::until("the store to be used", || Ok(deploy(&cluster, "second").is_ok()))

@@ -14,8 +14,8 @@ use crate::{DRIFTWOOD, cluster, idle, inspect, listing};
 
 /// The highest number that a generation in this store has.
 pub fn newest_generation(store: &Path) -> u64 {
-    let number = |name: &String| name.strip_prefix("generation-")?.split_once('-')?.0.parse().ok();
-    listing(&store.join("cluster")).iter().filter_map(number).max().unwrap_or(0)
+    let number = |name: &String| name.split_once('-')?.0.parse().ok();
+    listing(&store.join("cluster/generations")).iter().filter_map(number).max().unwrap_or(0)
 }
 
 fn store(cluster: &Cluster) -> PathBuf {
