@@ -48,7 +48,7 @@ impl Launch<'_> {
             let name = program_name(&options.app, harness);
             // Building many heaps at once can overload a small cluster for a moment.
             let start = || match client.start(&options.app, &name, &self.env(harness)) {
-                Err(refusal) if refusal.to_string().contains("is overloaded") => Ok(None),
+                Err(refusal) if refusal.to_string().contains("overloaded") => Ok(None),
                 outcome => outcome.map(Some),
             };
             let what = "an executor that is not overloaded";
