@@ -26,6 +26,7 @@ from typing import Any
 from .counters import Counters, Reading, children
 
 READ_EVERY_S = 5
+SHOWN_LOG_CHARACTERS = 1500
 
 Report = dict[str, Any]
 
@@ -58,7 +59,7 @@ def play(
     try:
         while "the clock is running" not in log.read_text():
             if lab.poll() is not None:
-                sys.exit(log.read_text())
+                sys.exit(log.read_text()[-SHOWN_LOG_CHARACTERS:])
             time.sleep(0.1)
         began = time.time()
         counters = Counters(nodes(folder) or [("native", pid) for pid in children(lab.pid)])
@@ -71,7 +72,7 @@ def play(
         lab.terminate()
         lab.wait()
     if not report.read_text():
-        sys.exit(log.read_text())
+        sys.exit(log.read_text()[-SHOWN_LOG_CHARACTERS:])
     return json.loads(report.read_text()), first, last
 
 
