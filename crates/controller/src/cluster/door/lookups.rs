@@ -121,6 +121,7 @@ impl Cluster {
             .filter(|it| *may_create && it.ingress.create == Create::OnFirstRequest)
             .ok_or_else(|| NotFound.because("no program has this name"))?;
         self.check_all_names_known()?;
+        self.check_quota(&manifest.name, 1, manifest.memory_bytes)?;
         let (app, per_minute) = (manifest.name.clone(), manifest.ingress.creates_per_minute);
         if subject.is_some_and(|it| !self.door.creators.may_create(it, per_minute, self.now)) {
             let why =

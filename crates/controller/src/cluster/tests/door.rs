@@ -9,7 +9,7 @@ use driftwood_protocol::ticket::{Terms, Ticket};
 use super::world::*;
 use crate::cluster::{Answer, Command, Input};
 use crate::records::App;
-use crate::view::{Fork, RefusalKind};
+use crate::view::{Fork, Quota, RefusalKind};
 
 const CREATING: &str = "ingress.create = 'on-first-request'\n";
 const LOGIN: Proof = Proof::Login(1);
@@ -167,6 +167,14 @@ fn one_user_creates_only_so_many_programs_in_a_minute() {
     assert_eq!(world.visit("chat/d", Proof::Login(2)), Ok(3));
     world.pass(secs(30));
     assert_eq!(["chat/c", "chat/e"].map(|it| world.visit(it, LOGIN)), [Ok(4), Err(429)]);
+}
+
+#[test]
+fn a_first_request_beyond_its_apps_quota_is_refused_at_once() {
+    let mut world = world(CREATING);
+    let quota = Quota { programs: Some(1), memory_bytes: None };
+    world.command(Command::SetQuota("chat".into(), quota)).unwrap();
+    assert_eq!(["chat/a", "chat/b"].map(|it| world.visit(it, LOGIN)), [Ok(1), Err(429)]);
 }
 
 #[test]
