@@ -37,7 +37,8 @@ def build_counter(work: Path) -> None:
 async def time_request(url: str, expected: bytes) -> float:
     began, parts = time.perf_counter(), urlsplit(url)
     reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
-    writer.write(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nConnection: close\r\n\r\n".encode())
+    headers = f"Host: {parts.netloc}\r\nConnection: close\r\n"
+    writer.write(f"GET {parts.path}?{parts.query} HTTP/1.1\r\n{headers}\r\n".encode())
     head, body = await reader.readuntil(b"\r\n\r\n"), await reader.readexactly(len(expected))
     writer.close()
     if not head.startswith(b"HTTP/1.1 200") or body != expected:
