@@ -22,11 +22,12 @@ pub struct Backing {
 }
 
 impl Backing {
-    /// That of the first memory. It reads the indexes of `layers`, base first, whose bytes have been
+    /// That of each memory. It reads the indexes of `layers`, base first, whose bytes have been
     /// verified before.
-    pub fn open(layers: Vec<Source>) -> Result<Self, Corrupt> {
+    pub fn open(layers: Vec<Source>) -> Result<Vec<Self>, Corrupt> {
         let layers = layers.into_iter().map(Layer::reopen).collect::<Result<_, _>>()?;
-        Image::chain(layers)?.backing()
+        let image = Image::chain(layers)?;
+        (0..).map_while(|memory| image.of_memory(memory)).map(|it| it.backing()).collect()
     }
 
     pub(crate) fn new(plan: Plan, &Header { id: tip, memory_bytes, .. }: &Header) -> Self {

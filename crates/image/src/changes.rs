@@ -102,6 +102,11 @@ impl Changes {
         self.captures
     }
 
+    /// Of the checksums of all pages.
+    pub fn sum(&self) -> u64 {
+        self.sums.total()
+    }
+
     /// Whether no pass since so many `captures` has found `page` changed.
     pub fn is_unchanged_since(&self, page: usize, captures: u32) -> bool {
         !self.wants_all && self.captured_in[page] <= captures

@@ -120,6 +120,11 @@ impl Layer {
         self.parts[0].header.parent.0
     }
 
+    /// Names the contents that `memory` has with this layer, unless there is no such memory.
+    pub fn id_of(&self, memory: usize) -> Option<u128> {
+        Some(self.parts.get(memory)?.header.id.0)
+    }
+
     /// The state given to the last capture that it holds. This may block on the disk.
     pub fn state(&self) -> Result<Vec<u8>, Corrupt> {
         self.state.inflate(&self.source)
@@ -131,9 +136,14 @@ impl Layer {
 }
 
 /// Whether a layer with the memories `above` can come straight after one with those `below`.
+///
+/// One memory may begin again while another goes on, as when new code has a new heap and the old files.
 pub(crate) fn builds_on(above: &[Header], below: &[Header]) -> bool {
-    above.len() >= below.len()
-        && above.iter().enumerate().all(|(memory, header)| header.builds_on(below.get(memory)))
+    let goes_on = above.iter().any(|header| !header.is_base());
+    let fits = |(memory, header): (usize, &Header)| {
+        header.builds_on(below.get(memory)) || goes_on && header.is_base()
+    };
+    above.len() >= below.len() && above.iter().enumerate().all(fits)
 }
 
 /// Checks that each layer builds on the one before, and returns the first and the last.

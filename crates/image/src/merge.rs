@@ -93,9 +93,8 @@ impl Fold {
     fn plan(&mut self, layers: &[Layer]) -> Result<Vec<Plan>, Corrupt> {
         self.bottom = layers[0].headers();
         let plans = self.memories.iter_mut().enumerate().map(|(memory, (header, newer))| {
-            let first = layers.iter().find_map(|layer| layer.parts.get(memory));
-            header.parent = first.map_or(header.parent, |part| part.header.parent);
             let mut plan = Plan::beneath(layers, memory, newer)?;
+            header.parent = newer.parent.unwrap_or(header.parent);
             // Pages that are repacked then share a block with their neighbours.
             plan.sort();
             Ok(plan)

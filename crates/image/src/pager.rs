@@ -135,6 +135,16 @@ impl Paging {
         unsafe { watch.as_ref().expect(WATCHED).discard(bytes) }
     }
 
+    /// # Safety
+    ///
+    /// As for [`Watch::zero`].
+    pub unsafe fn zero(&self, bytes: Range<usize>) -> io::Result<()> {
+        // They are missing for a moment, in which no other thread may load their old contents.
+        let state = self.0.state.write();
+        // SAFETY: the caller's promise.
+        unsafe { state.watch.as_ref().expect(WATCHED).zero(bytes) }
+    }
+
     pub fn has_backing(&self) -> bool {
         self.0.state.read().backing.is_some()
     }

@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 
 use crate::block::{Block, DEAD, Inflater};
+use crate::layer::Id;
 use crate::lines::{self, LinesByPage};
 use crate::page_sums::PageSums;
 use crate::table::Table;
@@ -23,11 +24,13 @@ pub(crate) struct Newer {
     taken: Table<bool>,
     /// Those that they have only lines of.
     pub lines: LinesByPage,
+    /// What the lowest of them builds on. Below a base, the layers are of a memory that is gone.
+    pub parent: Option<Id>,
 }
 
 impl Newer {
     pub fn none(pages: usize) -> Self {
-        Self { taken: Table(vec![false; pages]), lines: LinesByPage::new() }
+        Self { taken: Table(vec![false; pages]), lines: LinesByPage::new(), parent: None }
     }
 
     fn add_beneath(&mut self, earlier: LinesByPage) {
@@ -49,6 +52,10 @@ impl Plan {
         let mut blocks = Table(Vec::with_capacity(parts().map(|(_, it)| it.blocks.len()).sum()));
         let mut lines = LinesByPage::new();
         for (index, part) in parts().rev() {
+            if newer.parent == Some(Id::BASELINE) {
+                break;
+            }
+            newer.parent = Some(part.header.parent);
             let stored = part.lines.inflate(&chain[index].source)?;
             newer.add_beneath(lines::decode(&stored, part.header.pages())?);
             for mut block in part.blocks.iter().cloned() {

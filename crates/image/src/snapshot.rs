@@ -147,6 +147,12 @@ impl Snapshot {
         Self { level: FormatLevel::OLDEST, memories: vec![(header, copies)], state }
     }
 
+    /// One that has no page and no state.
+    pub(crate) fn empty(header: Header) -> Self {
+        let memories = vec![(header, Copies::default())];
+        Self { level: FormatLevel::OLDEST, memories, state: Vec::new() }
+    }
+
     /// Makes it a layer at `level` rather than at the oldest. A merge takes its last layer's level.
     #[must_use]
     pub fn at_level(mut self, level: FormatLevel) -> Self {

@@ -1,6 +1,7 @@
 //! Follows a memory from one capture to the next.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -8,7 +9,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use crate::changes::{Changes, Precopy, Shared};
 use crate::eviction::Eviction;
 use crate::hasher::Hasher;
-use crate::layer::{Id, MAX_MEMORY_BYTES};
+use crate::layer::{Header, Id, MAX_MEMORY_BYTES};
 use crate::page_sums::PageSums;
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
@@ -146,6 +147,28 @@ impl Tracker {
             self.tips.remove(1);
         }
         snapshot
+    }
+
+    /// A capture of a memory that is known to be as it was at the last.
+    pub(crate) fn unchanged(&self, memory_bytes: usize) -> Snapshot {
+        let (id, baseline_bytes, sum) = (self.tip, self.baseline_bytes, self.changes().sum());
+        Snapshot::empty(Header { id, parent: id, baseline_bytes, memory_bytes, sum })
+    }
+
+    /// Writes zeros to `pages`, which are beyond the baseline, and frees them if the kernel allows.
+    pub(crate) fn clear(&mut self, memory: &mut [u8], pages: Range<usize>) {
+        let bytes = pages.start * PAGE_BYTES..pages.end * PAGE_BYTES;
+        assert!(self.baseline_bytes <= bytes.start && bytes.end <= memory.len());
+        let is_freed = match &self.detector {
+            // SAFETY: pages beyond the baseline are anonymous, and the caller has lent us the memory.
+            Detector::Paged(paging) => unsafe { paging.zero(bytes.clone()) }.is_ok(),
+            // SAFETY: the same.
+            Detector::Kernel(watch) => unsafe { watch.zero(bytes.clone()) }.is_ok(),
+            Detector::HashEveryPage => false,
+        };
+        if !is_freed {
+            memory[bytes].fill(0);
+        }
     }
 
     /// Fails if the memory was given a page that could not be loaded. Call it before using anything

@@ -25,6 +25,7 @@ const UFFDIO_API: libc::Ioctl = libc::_IOWR::<[u64; 3]>(0xAA, 0x3F);
 const UFFDIO_REGISTER: libc::Ioctl = libc::_IOWR::<[u64; 4]>(0xAA, 0x00);
 const UFFDIO_UNREGISTER: libc::Ioctl = libc::_IOR::<[u64; 2]>(0xAA, 0x01);
 const UFFDIO_COPY: libc::Ioctl = libc::_IOWR::<[u64; 5]>(0xAA, 0x03);
+const UFFDIO_ZEROPAGE: libc::Ioctl = libc::_IOWR::<[u64; 4]>(0xAA, 0x04);
 const UFFDIO_WRITEPROTECT: libc::Ioctl = libc::_IOWR::<[u64; 3]>(0xAA, 0x06);
 const COPY_MODE_DONTWAKE: u64 = 1 << 0;
 const COPY_MODE_WP: u64 = 1 << 1;
@@ -151,6 +152,20 @@ impl Watch {
         // SAFETY: the caller's promise.
         let result = unsafe { libc::madvise(start, bytes.len(), libc::MADV_DONTNEED) };
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
+    /// Frees `bytes` of the memory, and maps the kernel's page of zeros there, which counts as a write.
+    ///
+    /// # Safety
+    ///
+    /// They are anonymous, and nobody is writing to them. After an error their contents are unspecified.
+    pub unsafe fn zero(&self, bytes: Range<usize>) -> io::Result<()> {
+        let [start, length] = self.span(bytes.clone());
+        // SAFETY: the caller's promise, and then a `struct uffdio_zeropage`.
+        unsafe {
+            self.discard(bytes)?;
+            ioctl(&self.kernel.userfault, UFFDIO_ZEROPAGE, &mut [start, length, 0, 0]).map(drop)
+        }
     }
 
     /// Gives missing pages from `offset` on their contents, atomically and without counting as a

@@ -34,6 +34,12 @@ pub struct Spec {
     pub edits: BTreeMap<String, Bytes>,
     /// The most that its linear memory may grow to. A retry can raise this.
     pub memory_bytes: u64,
+    /// The most that its files may hold.
+    #[serde(default)]
+    pub file_limits: FileLimits,
+    /// The `uid` that it had before it last got new code. That code's last checkpoint gave it its files.
+    #[serde(default)]
+    pub predecessor: Option<String>,
     /// Whether inputs wait for the journal.
     pub journal: JournalMode,
     /// How long the events of an answer that is under way may be delayed, so that they gather.
@@ -60,6 +66,31 @@ impl Spec {
         let mut env = self.env.clone();
         env.insert(Self::NAME_VARIABLE.into(), name.clone());
         Self { id, uid, name, env, ..self.clone() }
+    }
+}
+
+/// The most that a program's files may hold. A lower limit takes nothing away that is there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLimits {
+    /// Under `/tmp`.
+    pub tmp_bytes: u64,
+    /// Under `/workspace`. With zero, it has none.
+    pub workspace_bytes: u64,
+}
+
+impl FileLimits {
+    /// The highest that a manifest may set.
+    pub const MAX: Self = Self { tmp_bytes: 256 << 20, workspace_bytes: 4 << 30 };
+
+    /// Whether neither is above its maximum.
+    pub fn are_possible(self) -> bool {
+        self.tmp_bytes <= Self::MAX.tmp_bytes && self.workspace_bytes <= Self::MAX.workspace_bytes
+    }
+}
+
+impl Default for FileLimits {
+    fn default() -> Self {
+        Self { tmp_bytes: 32 << 20, workspace_bytes: 0 }
     }
 }
 

@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Layer, Position};
 
 /// The most state that old code can hand to new.
 pub const STATE_BYTES_MAX: usize = 64 << 20;
@@ -28,6 +28,8 @@ pub struct Successor {
     pub uid: String,
     /// None of its records lies before this.
     pub from: Position,
+    /// The old code's last checkpoint, if it has files from there. Its own layers go on top of these.
+    pub files: Vec<Layer>,
 }
 
 /// Why the old code goes on.

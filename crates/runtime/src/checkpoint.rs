@@ -34,7 +34,8 @@ pub(crate) struct Idle {
 convert!(struct Idle as stored::Idle { timer_ns });
 
 pub(crate) struct Decoded {
-    pub guest: Saved,
+    /// `None` in a predecessor's checkpoint, of which only the files pass on.
+    pub guest: Option<Saved>,
     pub state: State,
     pub idle: Option<Idle>,
 }
@@ -50,19 +51,27 @@ pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u
     postcard::to_stdvec(&(level.version(), checkpoint)).expect("stored types are plain data")
 }
 
-pub(crate) fn decode(owner: &Owner, bytes: &[u8]) -> Result<Decoded, Fault> {
+/// It may also be the last checkpoint of the owner's `predecessor`.
+pub(crate) fn decode(
+    owner: &Owner,
+    predecessor: Option<&str>,
+    bytes: &[u8],
+) -> Result<Decoded, Fault> {
     let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
     let level = FormatLevel::of_version(*version)
         .map_err(|format| Fault::Unsupported("checkpoint", format))?;
     let checkpoint = format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?;
     let found = Owner::load(checkpoint.owner)?;
+    if predecessor == Some(&found.uid) {
+        return Ok(Decoded { guest: None, state: State::load(checkpoint.state)?, idle: None });
+    }
     if found != *owner {
         return Err(Fault::Corrupt(format!(
             "the checkpoint belongs to {found:?}, not to {owner:?}"
         )));
     }
     Ok(Decoded {
-        guest: Saved::load(checkpoint.guest)?,
+        guest: Some(Saved::load(checkpoint.guest)?),
         state: State::load(checkpoint.state)?,
         idle: Convert::load(checkpoint.idle)?,
     })

@@ -38,7 +38,7 @@ pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
 pub use format::{decode_spec, encode_spec};
-pub use host::{Channel, Demands, Files};
+pub use host::{Channel, Demands, FILES_MEMORY, Files};
 pub use module::{attach_files, detach_files, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
 pub use sleeper::Sleeper;

@@ -3,7 +3,7 @@
 //! Reads, write counts and readiness follow from host state, so a call at which nothing new had
 //! arrived leaves no trace.
 
-use driftwood_protocol::{Boot, Offset};
+use driftwood_protocol::{Boot, FileLimits, Offset};
 
 use crate::format::stored::Record as Stored;
 use crate::format::{Convert, Malformed};
@@ -43,6 +43,8 @@ pub(crate) enum Record<'a> {
     MemoryLimit {
         bytes: u64,
     },
+    /// The guest's files may grow to these sizes. A program's first incarnation makes one, too.
+    FileLimits(FileLimits),
     /// The egress rules from now on, encoded. A program's first incarnation makes one, too.
     Egress(&'a [u8]),
     /// The same, as level 1 encoded them.
@@ -63,7 +65,7 @@ pub(crate) enum Record<'a> {
     },
     /// What new code keeps of the old apart from its streams, encoded.
     Predecessor(&'a [u8]),
-    /// A piece of the old code's `/tmp`, encoded. New code gets them all before it first runs.
+    /// A piece of level 1's `/tmp`, encoded. New code gets them all before it first runs.
     Files {
         piece: &'a [u8],
         more: bool,
@@ -116,6 +118,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::KeyTag(tag) => Stored::KeyTag { tag },
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
+            Self::FileLimits(limits) => Stored::FileLimits(limits.store()),
             Self::Egress(rules) => Stored::Rules(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
             Self::OwnAnswer { socket, bytes } => {
@@ -169,6 +172,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::RemoveAlarm { id } => return Ok(Self::RemoveAlarm { id }),
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
+            Stored::FileLimits(limits) => return Convert::load(limits).map(Self::FileLimits),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),

@@ -30,7 +30,8 @@ impl Sleeper {
     /// Reads the `state` of a checkpoint's last layer. Returns `None` if the guest had work to do.
     pub fn new(spec: &Spec, state: &[u8]) -> Result<Option<Self>, Fault> {
         let owner = Owner { module: spec.module.clone(), uid: spec.uid.clone() };
-        let checkpoint::Decoded { state, idle, .. } = checkpoint::decode(&owner, state)?;
+        let checkpoint::Decoded { state, idle, .. } =
+            checkpoint::decode(&owner, spec.predecessor.as_deref(), state)?;
         let (Some(idle), host) = (idle, state.host) else { return Ok(None) };
         Ok(Some(Self {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),

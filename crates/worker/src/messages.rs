@@ -118,12 +118,12 @@ pub enum Command {
 pub struct Inheritance {
     /// Its monotonic clock goes on from here.
     pub clock: ClockReading,
-    /// The pieces of `/tmp`.
+    /// The pieces of `/tmp`, if 0.3.0 started the old code.
     pub files: Vec<Bytes>,
 }
 
 /// What a guest's monotonic clock read at some uptime.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ClockReading {
     pub(crate) guest: Duration,
     pub(crate) uptime: Duration,
@@ -132,9 +132,11 @@ pub struct ClockReading {
 /// How near to the guest a prefetch brings its pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {
-    /// Into the page cache, compressed.
+    /// Its heap into the page cache, compressed.
     Cache,
-    /// Into its memory. The worker then needs its layers no more.
+    /// Its heap into its memory.
+    Heap,
+    /// Its files too. The worker then needs its layers no more.
     Memory,
 }
 
@@ -185,7 +187,9 @@ pub enum Event {
     Streams(Vec<Summary>),
     /// The answer to `ReadClock`.
     Clock(ClockReading),
-    /// A piece of the guest's `/tmp`. All come just before `Clock`, and again before `HandedOver`.
+    /// The guest has files, which are in its layers. This comes just before `Clock`, and again before `HandedOver`.
+    PagedFiles,
+    /// In its place, a piece of the `/tmp` of a guest that 0.3.0 started.
     Files(Bytes),
     /// A piece of what the guest hands over.
     Legacy(Bytes),
@@ -235,7 +239,7 @@ pub struct Status {
     pub activity: Activity,
     /// Whether it is copying, compressing or loading pages beside the guest.
     pub has_job: bool,
-    /// The size of the guest's memory.
+    /// The size of the guest's memory and of its files.
     pub memory_bytes: u64,
     /// The CPU time of the guest's thread since the process began.
     pub cpu: Duration,

@@ -68,7 +68,7 @@ impl Apps {
         env.retain(|name, _| old.own_env.contains(name));
         let (app, name) = (old.app.clone(), old.name.clone());
         let new = self.specify(&Start { app, name, env, ..Start::default() })?;
-        Ok(Spec { id: old.id, uid: old.uid.clone(), ..new })
+        Ok(Spec { id: old.id, uid: old.uid.clone(), predecessor: old.predecessor.clone(), ..new })
     }
 
     /// A spec that lacks only its ids.
@@ -89,6 +89,8 @@ impl Apps {
             env: manifest.env.into_iter().chain(start.env.clone()).collect(),
             edits: start.edits.clone(),
             memory_bytes: manifest.memory_bytes,
+            file_limits: manifest.file_limits,
+            predecessor: None,
             journal: manifest.journal,
             max_delay_ms: manifest.max_delay_ms,
             resume_ms: manifest.ingress.resume_ms,

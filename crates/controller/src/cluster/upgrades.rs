@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, History, Position, ProgramId, Span, Spec};
+use driftwood_protocol::{Boot, Checkpoint, History, Layer, Position, ProgramId, Span, Spec};
 
 use super::Cluster;
 use super::fleet::Program;
@@ -109,7 +109,7 @@ impl Cluster {
 
         if !is_in_place {
             // Effect keys are made from it, and the new code counts its own from one.
-            spec.uid = self.leader.random_uid();
+            spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
         }
         let order = self.fleet.change(id, |program| {
             program.upgrade = Some(Box::new(Upgrade::Ordered { spec: Arc::new(spec), wait_ms }));
@@ -141,11 +141,13 @@ impl Cluster {
         at: Position,
         successor: Successor,
     ) {
+        let checkpoint = self.first_checkpoint(id, successor.files);
         let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let is_ordered = matches!(
-            program.upgrade.as_deref(),
-            Some(Upgrade::Ordered { spec, .. }) if spec.uid == successor.uid
-        );
+        let is_ordered = checkpoint.is_some()
+            && matches!(
+                program.upgrade.as_deref(),
+                Some(Upgrade::Ordered { spec, .. }) if spec.uid == successor.uid
+            );
         let spec = if is_ordered { program.take_ordered_spec() } else { None };
         drop(program);
         // Its module may have been replaced and collected while the program was busy.
@@ -166,6 +168,7 @@ impl Cluster {
         let Some(mut program) = self.fleet.program_mut(id) else { return };
         let record = &mut program.record;
         record.history = History::default();
+        record.history.latest.checkpoint = checkpoint.unwrap_or_default();
         let trial = Span { epoch: record.epoch, log: owner, from: successor.from, to: Some(at) };
         record.history.latest.spans.push(trial);
         let is_stopping = record.stopping;
@@ -217,6 +220,19 @@ impl Cluster {
             format!("was not upgraded: {}", why.lines().next().unwrap_or_default()),
         );
         self.progressed = true;
+    }
+
+    /// What the lineage of new code that has its files from `layers` begins with. There is none if some
+    /// of them may be damaged, or have been deleted for newer ones.
+    fn first_checkpoint(&self, id: ProgramId, layers: Vec<Layer>) -> Option<Checkpoint> {
+        if layers.is_empty() {
+            return Some(Checkpoint::default());
+        }
+        let history = &self.fleet.program(id)?.record.history;
+        let checkpoint = history.admit(Checkpoint { layers, chunks: 0 }).ok()?;
+        let is_newest = checkpoint.layers.last() >= history.latest.checkpoint.layers.last();
+        (is_newest && !self.audit.is_damaged(id, &checkpoint))
+            .then_some(Checkpoint { chunks: 0, ..checkpoint })
     }
 
     fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {

@@ -2,6 +2,7 @@
 
 mod door;
 mod mistakes;
+mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -9,7 +10,7 @@ use std::str::FromStr;
 
 use driftwood_protocol::egress::RequestPattern;
 use driftwood_protocol::naming;
-use driftwood_protocol::{EgressRule, JournalMode, Target};
+use driftwood_protocol::{EgressRule, FileLimits, JournalMode, Target};
 use serde::{Deserialize, Deserializer, de};
 
 pub use self::door::{Create, Ingress, Lifetime};
@@ -40,6 +41,9 @@ pub struct Manifest {
     /// The most that a program's linear memory may grow to.
     #[serde(rename = "memory", default = "default_memory", deserialize_with = "memory")]
     pub memory_bytes: u64,
+    /// The `[workspace]` table.
+    #[serde(rename = "workspace", default, deserialize_with = "workspace::limits")]
+    pub file_limits: FileLimits,
     /// Whether inputs wait for the journal.
     #[serde(default)]
     pub journal: JournalMode,
@@ -297,6 +301,9 @@ mod tests {
         for (rest, complaint) in [
             ("memroy = '1GiB'", "line 3"),
             ("memory = '5GiB'", "to \"4GiB\""),
+            ("[workspace]\nsize = '5GiB'", "at most \"4GiB\""),
+            ("[workspace]\ntmp = '1GiB'", "at most \"256MiB\""),
+            ("[workspace]", "needs a size"),
             ("memory = 'lots'", "lots"),
             ("max_delay = '2s'", "to \"1s\""),
             ("[ingress]\nresume = '2h'", "to \"1h\""),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use driftwood_protocol::naming::JwtAuth;
-use driftwood_protocol::{EgressRule, JournalMode, ModuleHash};
+use driftwood_protocol::{EgressRule, FileLimits, JournalMode, ModuleHash};
 use serde::{Deserialize, Serialize};
 
 use crate::Manifest;
@@ -30,6 +30,8 @@ pub struct AppRecord {
     files_path: Option<PathBuf>,
     args: Vec<String>,
     memory_bytes: u64,
+    #[serde(default)]
+    file_limits: FileLimits,
     journal: JournalMode,
     max_delay_ms: u64,
     #[serde(default = "driftwood_protocol::Spec::default_resume_ms")]
@@ -74,6 +76,7 @@ impl From<App> for AppRecord {
             files: files_path,
             args,
             memory_bytes,
+            file_limits,
             journal,
             max_delay_ms,
             env,
@@ -88,6 +91,7 @@ impl From<App> for AppRecord {
             files_path,
             args,
             memory_bytes,
+            file_limits,
             journal,
             max_delay_ms,
             env,
@@ -107,6 +111,7 @@ impl From<AppRecord> for App {
             files_path,
             args,
             memory_bytes,
+            file_limits,
             journal,
             max_delay_ms,
             env,
@@ -121,6 +126,7 @@ impl From<AppRecord> for App {
             files: files_path,
             args,
             memory_bytes,
+            file_limits,
             journal,
             max_delay_ms,
             env,

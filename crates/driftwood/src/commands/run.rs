@@ -75,6 +75,7 @@ impl Args {
             files,
             mut args,
             memory_bytes,
+            file_limits,
             journal,
             mut env,
             mut egress,
@@ -85,8 +86,18 @@ impl Args {
         check_args(&args).and(check_env(&env))?;
         egress.extend(self.allow.iter().cloned().map(EgressRule::new));
         let (uid, app) = (format!("{:032x}", rand::random::<u128>()), name.clone());
-        let spec =
-            Spec { uid, name, app, args, env, memory_bytes, journal, egress, ..Spec::default() };
+        let spec = Spec {
+            uid,
+            name,
+            app,
+            args,
+            env,
+            memory_bytes,
+            file_limits,
+            journal,
+            egress,
+            ..Spec::default()
+        };
         let files = match &self.files {
             Some(dir) => Some(project::read_files(dir, dir)),
             None => files.map(|dir| project::read_files(&self.file, &dir)),
@@ -110,6 +121,7 @@ impl Args {
                 memory_bytes,
                 journal,
                 max_delay_ms: 0,
+                file_limits: Default::default(),
                 ingress: Default::default(),
                 env,
                 egress,

@@ -184,12 +184,14 @@ impl Ownership {
 
 impl Holders {
     /// Stores the chain up to `top` as one layer on top of `layers`, merged with some of them if it is time
-    /// for that. Returns the new checkpoint's layers once it has been read back.
+    /// for that. Returns the new checkpoint's layers once it has been read back. One that `is_urgent` leaves
+    /// merging to the next, and gives way to nothing.
     pub async fn store(
         &self,
         id: Incarnation,
         layers: Vec<Layer>,
         top: Moment,
+        is_urgent: bool,
     ) -> Result<Vec<Layer>, LayerError> {
         let until_disk_hangs = async {
             while !self.layers.cache.hangs() || !self.needs_disk(id.program, top) {
@@ -198,7 +200,7 @@ impl Holders {
         };
         tokio::select! {
             biased;
-            stored = self.upload(id, layers, top) => stored,
+            stored = self.upload(id, layers, top, is_urgent) => stored,
             () = until_disk_hangs => Err(LayerError::Unreadable),
         }
     }
@@ -216,9 +218,10 @@ impl Holders {
         Incarnation { program, epoch }: Incarnation,
         mut layers: Vec<Layer>,
         top: Moment,
+        is_urgent: bool,
     ) -> Result<Vec<Layer>, LayerError> {
         for _ in 0..UPLOAD_YIELDS_MAX {
-            if self.layers.scheduler.running(Work::Seed) > 0 {
+            if self.layers.scheduler.running(Work::Seed) > 0 && !is_urgent {
                 sleep(REVIEW_EVERY).await;
             }
         }
@@ -240,7 +243,8 @@ impl Holders {
         let new_bytes = bytes_after(&layers).map(|(at_least, _)| at_least);
         let sizes = Vec::from_iter(layers.iter().map(|layer| layer.bytes).chain(new_bytes));
         let memory_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
-        layers.truncate(image::compaction(&sizes, memory_bytes).unwrap_or(layers.len()));
+        let merged_from = image::compaction(&sizes, memory_bytes).filter(|_| !is_urgent);
+        layers.truncate(merged_from.unwrap_or(layers.len()));
         // The chain here may have been merged across that layer's top.
         while bytes_after(&layers).is_none() && layers.pop().is_some() {}
         let bytes_at_most = bytes_after(&layers).map_or(0, |(_, at_most)| at_most);

@@ -1,8 +1,5 @@
 //! What an incarnation asks its driver to do, and what the driver tells it.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use bytes::Bytes;
 use driftwood_image as image;
 use driftwood_protocol::console::Excerpt;
@@ -12,14 +9,14 @@ use driftwood_protocol::holding::Moment;
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position, Spec};
+use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position};
 use driftwood_runtime::Sleeper;
-use driftwood_worker::{Command, Event, Inheritance, LinkId};
+use driftwood_worker::{Command, Event, LinkId};
 
 use crate::holder::{Backlog, Point};
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Urgency};
-use crate::restore::{RestoreError, Restored};
+use crate::restore::{RestoreError, Restored, Start};
 use crate::scheduler::Work;
 
 #[derive(Debug)]
@@ -55,6 +52,8 @@ pub enum Action {
     Store {
         below: Vec<Layer>,
         top: Moment,
+        /// Whether users wait for it.
+        is_urgent: bool,
     },
     /// The store has these layers of the chain.
     BuildOn(Vec<Layer>),
@@ -73,8 +72,8 @@ pub enum Action {
 /// What is done with new code, in this order. Each but the last is answered with [`Input::Successor`].
 #[derive(Debug)]
 pub enum SuccessorAction {
-    /// Run it on trial, in place of any earlier trial, until it listens. That may take so long.
-    Start(Arc<Spec>, Inheritance, Duration),
+    /// Run it on trial, until it listens. An earlier trial goes on if it began with the same files.
+    Start(Box<Start>),
     TakeOver(Vec<Bytes>),
     /// Append its chunks under the next epoch, and leave its worker for the next incarnation.
     Journal,

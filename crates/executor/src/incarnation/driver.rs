@@ -11,7 +11,6 @@ use driftwood_image as image;
 use driftwood_protocol::control::{self, Assignment, Memory, Status};
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Position, Spec};
 use driftwood_tasks::yield_turn;
 use driftwood_worker::{Anchors, Depth, Event};
@@ -36,7 +35,7 @@ use crate::long_sleep;
 use crate::mail::{Mail, News, Outbox, Urgency};
 use crate::platform::{Clock, Platform};
 use crate::progress::{PROBE_EVERY, Watch};
-use crate::restore::{Bequest, Preparation, Replica, RestoreError, Restorer, Trial};
+use crate::restore::{Bequest, Candidate, Preparation, Replica, RestoreError, Restorer};
 use crate::scheduled_worker::ScheduledWorker;
 use crate::scheduler::{LARGE_BYTES, Ticket, Work};
 
@@ -61,7 +60,7 @@ enum Done {
     Input(Input),
     /// The files of the chain, and whether to evict pages to them.
     Backing(Option<Vec<image::Source>>, bool),
-    Trial(Result<Box<Trial>, NotUpgraded>),
+    Trial(Box<Candidate>),
     Journaled(Box<Replica>),
 }
 
@@ -92,7 +91,7 @@ pub struct Driver {
     restore: Option<Restore>,
     worker: Option<Box<ScheduledWorker>>,
     /// New code, while no job has it, and where to leave it in the end.
-    successor: Option<Box<Trial>>,
+    successor: Option<Box<Candidate>>,
     bequest: Option<Bequest>,
     /// Whether new code may have records under the next epoch.
     has_journaled_successor: bool,
@@ -289,8 +288,9 @@ impl Driver {
             (Done::Input(input), _) => return Some(input),
             (Done::Backing(Some(files), evict), Some(worker)) => worker.back_with(files, evict),
             (Done::Backing(..), _) => {}
-            (Done::Trial(trial), _) => {
-                let outcome = trial.map(|trial| self.successor = Some(trial));
+            (Done::Trial(candidate), _) => {
+                let outcome =
+                    self.successor.insert(candidate).trial.as_ref().map(drop).map_err(Clone::clone);
                 return Some(Input::Successor(outcome.map(|()| self.ports.log.next())));
             }
             (Done::Journaled(replica), _) => {
@@ -425,7 +425,7 @@ impl Driver {
                 self.heap = heap.or(self.heap.take());
                 self.ownership.add(label, object, self.incarnation.usage().memory_bytes);
             }
-            Action::Store { below, top } => {
+            Action::Store { below, top, is_urgent } => {
                 let (holders, log) = (ports.restorer.holders.clone(), ports.log.clone());
                 holders.begin_upload(id, top);
                 self.spawn(async move {
@@ -433,7 +433,7 @@ impl Driver {
                     if Safeguard::DraftGate.is_disabled() {
                         log.sync().await;
                     }
-                    Done::Input(Input::Stored(top, holders.store(id, below, top).await))
+                    Done::Input(Input::Stored(top, holders.store(id, below, top, is_urgent).await))
                 });
             }
             Action::BuildOn(stored) => {
@@ -473,15 +473,16 @@ impl Driver {
     fn drive_successor(&mut self, action: SuccessorAction) {
         let ports = self.ports.clone();
         match (action, self.successor.take()) {
-            (SuccessorAction::Start(spec, inheritance, within), _) => self.spawn(async move {
-                let trial =
-                    ports.restorer.start_successor(&spec, inheritance, within, ports.clock.clone());
-                Done::Trial(trial.await.map(Box::new))
+            (SuccessorAction::Start(start), earlier) => self.spawn(async move {
+                Done::Trial(
+                    ports.restorer.start_successor(*start, earlier, ports.clock.clone()).await,
+                )
             }),
-            (SuccessorAction::TakeOver(legacy), Some(trial)) => {
-                self.spawn(async { Done::Trial(trial.take_over(legacy).await.map(Box::new)) });
+            (SuccessorAction::TakeOver(legacy), Some(candidate)) => {
+                self.spawn(candidate.take_over(legacy).map(Done::Trial));
             }
-            (SuccessorAction::Journal, Some(trial)) => {
+            (SuccessorAction::Journal, Some(candidate)) => {
+                let trial = candidate.trial.expect("it has taken over");
                 self.has_journaled_successor = true;
                 let id = control::Incarnation { epoch: self.id.epoch.next(), ..self.id };
                 self.spawn(async move {

@@ -28,7 +28,7 @@ pub use self::error::RestoreError;
 pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
-pub use self::trial::Trial;
+pub use self::trial::{Candidate, Start};
 use crate::holder::{Holders, Opened, Point};
 use crate::layers::{LayerError, Layers};
 use crate::log::batch::Chunk;
@@ -102,7 +102,7 @@ impl Restorer {
         // Only a planned move has a second round, and its user is not waiting yet.
         if let Some(worker) = earlier.as_mut().and_then(|replica| replica.worker.as_mut()) {
             let prefetch =
-                async { while worker.prefetch(Depth::Memory) && worker.recv().await.is_ok() {} };
+                async { while worker.prefetch(Depth::Heap) && worker.recv().await.is_ok() {} };
             waiting_for(Wait::Worker, hurry.run_until_cancelled(prefetch)).await;
         }
         let Assignment { spec, history, .. } = assignment;

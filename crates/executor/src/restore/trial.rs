@@ -6,18 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
-use driftwood_protocol::{Checkpoint, Position, Spec};
+use driftwood_protocol::{Checkpoint, Layer, Position, Spec};
+use driftwood_runtime::FILES_MEMORY;
 use driftwood_worker::{Activity, Command, Event, FailureKind, Inheritance};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Cost, Replica, RestoreError, Restorer};
+use super::{Cost, Failed, Replica, RestoreError, Restorer};
 use crate::log::Log;
 use crate::platform::Clock;
 use crate::scheduled_worker::ScheduledWorker;
 
 /// Users are waiting meanwhile.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(10);
-/// Its records stay in memory until it has passed. They hold the state, the streams and `/tmp`.
+/// Its records stay in memory until it has passed. They hold the state, the streams and any exported files.
 const RECORD_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
 /// The log's other programs wait behind at most this much of a large state.
 const INSTALMENT_BYTES: usize = 2 << 20;
@@ -33,24 +34,76 @@ pub struct Trial {
     timer: Option<Duration>,
 }
 
+/// What new code is started with.
+#[derive(Debug)]
+pub struct Start {
+    pub spec: Arc<Spec>,
+    pub inheritance: Inheritance,
+    /// The old code's checkpoint, if that has files.
+    pub layers: Vec<Layer>,
+    /// How long it may take to listen.
+    pub within: Duration,
+}
+
+/// New code that has been started, and how it has done so far.
+pub struct Candidate {
+    /// The files that it began with: those exported, and the id of those in a checkpoint.
+    files: (Vec<Bytes>, Option<u128>),
+    pub trial: Result<Trial, NotUpgraded>,
+}
+
 impl Restorer {
-    /// Starts new code, and runs it until it waits for users.
+    /// Starts new code, and runs it until it waits for users, unless `earlier` had the same files.
     pub async fn start_successor(
         &self,
-        spec: &Arc<Spec>,
-        inheritance: Inheritance,
-        within: Duration,
+        start: Start,
+        earlier: Option<Box<Candidate>>,
         clock: Arc<Clock>,
-    ) -> Result<Trial, NotUpgraded> {
-        let loaded = self.load(Replica::new(spec, Checkpoint::default(), None)).await;
-        let replica = loaded.map_err(|failed| match failed.error {
-            RestoreError::WorkerLost(why) => NotUpgraded::Interrupted(why),
-            error => NotUpgraded::Refused(format!("the new code cannot be started: {error}")),
-        })?;
-        let mut trial = Trial::begin(replica, Some(inheritance), clock);
-        let late = "does not listen. It gets no network until it has taken over";
-        trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
-        Ok(trial)
+    ) -> Box<Candidate> {
+        let Start { spec, inheritance, layers, within } = start;
+        let checkpoint = Checkpoint { layers, chunks: 0 };
+        let opened =
+            in_time(within, async { Ok(self.open(&spec, &checkpoint, None).await??) }).await;
+        let top = opened.as_ref().ok().and_then(|replica| replica.chain.layers.last());
+        let files = (inheritance.files.clone(), top.and_then(|top| top.id_of(FILES_MEMORY)));
+        if let Some(mut earlier) = earlier.filter(|it| it.files == files && opened.is_ok()) {
+            if let Ok(trial) = &mut earlier.trial {
+                trial.replica.restored.checkpoint = checkpoint;
+            }
+            return earlier;
+        }
+        let trial = async {
+            let replica = in_time(within, self.load(opened?)).await?;
+            let mut trial = Trial::begin(replica, Some(inheritance), clock);
+            let late = "does not listen. It gets no network until it has taken over";
+            trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
+            Ok(trial)
+        };
+        Box::new(Candidate { files, trial: trial.await })
+    }
+}
+
+async fn in_time(
+    within: Duration,
+    step: impl Future<Output = Result<Replica, Failed>>,
+) -> Result<Replica, NotUpgraded> {
+    match timeout(within, step).await.map(|outcome| outcome.map_err(|failed| failed.error)) {
+        Ok(Ok(replica)) => Ok(replica),
+        Ok(Err(RestoreError::WorkerLost(why))) => Err(NotUpgraded::Interrupted(why)),
+        Ok(Err(error)) => {
+            Err(NotUpgraded::Refused(format!("the new code cannot be started: {error}")))
+        }
+        Err(_) => Err(NotUpgraded::Interrupted("the new code was not loaded in time".into())),
+    }
+}
+
+impl Candidate {
+    /// Gives new code what the old has handed over.
+    pub async fn take_over(mut self: Box<Self>, legacy: Vec<Bytes>) -> Box<Self> {
+        if let Ok(trial) = self.trial {
+            self.trial = trial.take_over(legacy).await;
+        }
+        self
     }
 }
 
@@ -67,8 +120,7 @@ impl Trial {
         trial
     }
 
-    /// Gives new code what the old has handed over.
-    pub async fn take_over(mut self, legacy: Vec<Bytes>) -> Result<Self, NotUpgraded> {
+    async fn take_over(mut self, legacy: Vec<Bytes>) -> Result<Self, NotUpgraded> {
         self.worker().send(Command::TakeOver(legacy));
         let late = "does not answer. It gets no network until it has taken over";
         self.run_until(TAKE_OVER_WITHIN, late, |event| matches!(event, Event::TookOver)).await?;

@@ -95,10 +95,23 @@ fn assert_holds(layers: &[Bytes], memories: &[Memory; 2], mode: Mode) {
     assert!(image.of_memory(2).is_none());
 }
 
+/// The same, until a smaller heap takes the place of the first. It leaves a page as zeros that the first did not.
+fn with_a_new_heap(mode: Mode) -> (Vec<Bytes>, [Memory; 2]) {
+    let ((mut layers, [_, mut files]), mut heap) = (two_memories(mode), random_memory(0, 0, mode));
+    heap.grow(2 * PAGE_BYTES);
+    for turn in 0..2 {
+        (heap[PAGE_BYTES + turn], files[turn]) = (1, 1);
+        layers.push(heap.capture(b"later").and(files.capture(&[])).encode());
+    }
+    (layers, [heap, files])
+}
+
 #[test]
-fn a_second_memory_joins_a_chain_and_is_merged_and_restored_with_the_first() {
-    for mode in MODES {
-        let (layers, memories) = two_memories(mode);
+fn a_second_memory_joins_a_chain_is_merged_with_the_first_and_outlives_it() {
+    for (mode, chain) in
+        MODES.into_iter().flat_map(|it| [two_memories, with_a_new_heap].map(|f| (it, f)))
+    {
+        let (layers, memories) = chain(mode);
         assert_holds(&layers, &memories, mode);
         for from in 0..layers.len() {
             let (kept, merged) = layers.split_at(from);

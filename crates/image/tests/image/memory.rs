@@ -73,7 +73,7 @@ impl Memory {
 
     pub fn back_with(&mut self, layers: &[Bytes], evict: bool) {
         let backing = Backing::open(layers.iter().cloned().map(Source::from).collect());
-        self.tracker().back_with(backing.unwrap(), evict);
+        self.tracker().back_with(backing.unwrap().remove(0), evict);
     }
 
     /// Finishes the round of eviction, if there is one.

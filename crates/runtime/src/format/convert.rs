@@ -107,6 +107,7 @@ macro_rules! stored_unchanged {
 }
 
 stored_unchanged!(bool, u8, u16, u32, u64, i32, i64, [u8; 16], [u8; 32], [u64; 7], String, Bytes);
+stored_unchanged!([u32; 3], [u32; 18]);
 
 impl Convert<u64> for usize {
     fn store(&self) -> u64 {

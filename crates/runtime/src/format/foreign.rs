@@ -10,8 +10,8 @@ use driftwood_protocol::stream::{
     Digest, Ending, Failure, Opening, Progress, Receiver, ReceiverState, Sender, SenderState,
 };
 use driftwood_protocol::{
-    Boot, EgressRule, FormatLevel, JournalMode, ModuleHash, Offset, ProgramId, Resume, Retry,
-    Scheme, Serial, Spec, StreamId, Target,
+    Boot, EgressRule, FileLimits, FormatLevel, JournalMode, ModuleHash, Offset, ProgramId, Resume,
+    Retry, Scheme, Serial, Spec, StreamId, Target,
 };
 
 use super::{Convert, Malformed, convert, stored};
@@ -40,7 +40,9 @@ convert!(struct ModuleHash(String));
 
 convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
-} without { resume_ms, own_env });
+    predecessor,
+} without { resume_ms, own_env, file_limits });
+convert!(struct FileLimits as stored::FileLimits { tmp_bytes, workspace_bytes });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
 convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only, resume });
 convert!(struct EgressRule as stored::RuleWithoutResume {

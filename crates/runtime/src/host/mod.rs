@@ -33,8 +33,8 @@ use self::entropy::Entropy;
 pub(crate) use self::entropy::{MAX_DRAW_BYTES, Seed};
 pub(crate) use self::error::Error;
 use self::fs::FileSystem;
-pub use self::fs::Files;
-pub(crate) use self::fs::{Bundle, Inode, Kind, Open};
+pub(crate) use self::fs::{AFTER_DOTS, Bundle, Inode, Kind, NameError, Open, Pages};
+pub use self::fs::{FILES_MEMORY, Files};
 pub(crate) use self::grants::Grants;
 use self::memory_limit::MemoryLimit;
 use self::net::Net;
@@ -126,6 +126,7 @@ impl Host {
                 self.console.stdin_open = more;
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
+            Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
             Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
             Record::OwnAnswer { socket, bytes } => self.net.answer_own_request(socket, bytes)?,

@@ -1,12 +1,13 @@
 //! WASI 0.1's error codes.
 
-use crate::host::Error;
+use crate::host::{Error, NameError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Errno {
     Access = 2,
     Again = 6,
     BadDescriptor = 8,
+    Busy = 10,
     ConnectionRefused = 14,
     ConnectionReset = 15,
     Exists = 20,
@@ -28,6 +29,7 @@ pub(super) enum Errno {
     BrokenPipe = 64,
     ReadOnly = 69,
     NotSeekable = 70,
+    CrossDevice = 75,
 }
 
 impl From<Error> for Errno {
@@ -71,6 +73,16 @@ impl Stop {
 impl From<Errno> for Stop {
     fn from(errno: Errno) -> Self {
         Self::Errno(errno)
+    }
+}
+
+impl From<NameError> for Stop {
+    fn from(error: NameError) -> Self {
+        Self::Errno(match error {
+            NameError::Other(error) => error.into(),
+            NameError::CrossDevice => Errno::CrossDevice,
+            NameError::Busy => Errno::Busy,
+        })
     }
 }
 

@@ -113,6 +113,9 @@ impl Call<'_> {
                 out[used..used + count].copy_from_slice(&part[..count]);
                 used += count;
             }
+            if used == out.len() {
+                break;
+            }
         }
         Ok(self.memory.write_size(used_out, used)?)
     }

@@ -14,7 +14,8 @@ functions! { call;
 impl Call<'_> {
     fn read_whole_file(&self, path: &str) -> Option<Vec<u8>> {
         let fs = &self.host.fs;
-        let inode = fs.lookup(Inode::ROOT, path, true).ok()?;
+        // `/` may be the program's own root.
+        let inode = fs.lookup(Inode::ROOT, path.trim_start_matches('/'), true).ok()?;
         let mut bytes = vec![0; usize::try_from(fs.metadata(inode).ok()?.size).ok()?];
         fs.read_at(inode, 0, &mut bytes).ok()?;
         Some(bytes)

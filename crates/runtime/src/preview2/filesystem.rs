@@ -7,16 +7,13 @@ use super::handles::Handle;
 use super::streams::{Failure, Input, Output, PIECE_BYTES, at_most};
 use super::{Call, Outcome, Stop, functions};
 use crate::format::{convert, stored};
-use crate::host::{Error, Inode, Kind, Open};
+use crate::host::{AFTER_DOTS, Error, Inode, Kind, NameError, Open};
 
 const FOLLOW_SYMLINKS: u8 = 1;
 
 const READ: u8 = 1;
 const WRITE: u8 = 2;
 const MUTATE_DIRECTORY: u8 = 32;
-
-/// The cookie of `..`, which like `.` is not listed.
-pub(super) const AFTER_DOTS: u64 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Descriptor {
@@ -167,14 +164,14 @@ impl Call<'_> {
     }
 
     fn list(&mut self, directory: Inode) -> Outcome<Handle> {
-        self.host.fs.list(directory, u64::MAX)?;
+        self.host.fs.list(directory, u64::MAX).map(drop)?;
         self.handles.insert(Listing { directory, cookie: AFTER_DOTS })
     }
 
     fn next_entry(&mut self, listing: Handle) -> Outcome<Option<(Value<'static>, String)>> {
         self.handles.edit(listing, |listing: &mut Listing| {
-            let lines = self.host.fs.list(listing.directory, listing.cookie)?;
-            Ok(lines.first().map(|line| {
+            let mut lines = self.host.fs.list(listing.directory, listing.cookie)?;
+            Ok(lines.next().map(|line| {
                 listing.cookie = line.cookie;
                 (descriptor_type(line.kind), line.name.to_owned())
             }))
@@ -190,6 +187,16 @@ fn descriptor_type(kind: Kind) -> Value<'static> {
         Kind::Null => "character-device",
     };
     Value::case(name, ())
+}
+
+impl From<NameError> for Stop {
+    fn from(error: NameError) -> Self {
+        match error {
+            NameError::Other(error) => error.into(),
+            NameError::CrossDevice => Self::code("cross-device"),
+            NameError::Busy => Self::code("busy"),
+        }
+    }
 }
 
 pub(super) fn error_code(error: Error) -> &'static str {

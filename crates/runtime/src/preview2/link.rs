@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Call, Function, Resources, Stop};
 use super::{
-    cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, random, sockets,
-    stacks, stdio, streams, tmp,
+    cli, clocks, egress, files, filesystem, handles, http, ingress, names, poll, posix, random,
+    sockets, stacks, stdio, streams,
 };
 use crate::guest::{Context, Exited, host_call};
 use crate::host::Error;
@@ -46,7 +46,7 @@ pub(crate) fn is_served(interface: &str) -> bool {
         http::fetch::INTERFACE,
         stacks::INTERFACE,
         stdio::INTERFACE,
-        tmp::INTERFACE,
+        posix::INTERFACE,
     ]
     .contains(&interface)
         || interface.starts_with("wasi:") && interface.contains("@0.2.")
@@ -87,7 +87,7 @@ impl Binding {
                 http::fetch::find,
                 ingress::find,
                 stdio::find,
-                tmp::find,
+                posix::find,
             ]
             .iter()
             .find_map(|find| find(rest)),

@@ -15,12 +15,12 @@ mod ingress;
 mod link;
 mod names;
 mod poll;
+mod posix;
 mod random;
 mod sockets;
 mod stacks;
 mod stdio;
 mod streams;
-mod tmp;
 
 use driftwood_component::{Value, Violation};
 

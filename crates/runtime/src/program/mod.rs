@@ -58,6 +58,8 @@ pub struct Program {
     recorder: Arc<Mutex<Recorder>>,
     id: ProgramId,
     owner: Owner,
+    /// What this machine can give its memory and its files together.
+    room_bytes: u64,
     awaiting_sync: bool,
     fault: Option<Fault>,
 }
@@ -65,14 +67,22 @@ pub struct Program {
 impl Program {
     /// A program that has not run yet.
     pub fn new(code: &Code, spec: &Spec) -> Result<Self, Fault> {
-        let state = State::new(spec, code.interface(), code.bundle(spec)?);
+        let mut state = State::new(spec, code.interface(), code.bundle(spec)?);
+        state.host.fs.attach(code.tracking(), None)?;
         Self::assemble(code, spec, state, |recorder| Guest::new(code, recorder))
     }
 
-    /// A program as it was at a checkpoint.
+    /// A program as it was at a checkpoint. If that is its predecessor's, it has not run yet, and has
+    /// only the files from there.
     pub fn restore(code: &Code, spec: &Spec, image: Image) -> Result<Self, Fault> {
         let Decoded { guest, mut state, .. } =
-            checkpoint::decode(&owner(code, spec), image.state())?;
+            checkpoint::decode(&owner(code, spec), spec.predecessor.as_deref(), image.state())?;
+        state.host.fs.attach(code.tracking(), Some(&image))?;
+        let Some(guest) = guest else {
+            let mut new = State::new(spec, code.interface(), code.bundle(spec)?);
+            new.host.fs.inherit(state.host.fs);
+            return Self::assemble(code, spec, new, |recorder| Guest::new(code, recorder));
+        };
         state.host.reattach(spec, code.interface(), code.bundle(spec)?);
         Self::assemble(code, spec, state, |recorder| Guest::restore(code, recorder, &guest, &image))
     }
@@ -240,6 +250,12 @@ impl Program {
         self.recorder.lock().memory_bytes
     }
 
+    /// The same, with the memory that its files are in.
+    pub fn paged_bytes(&self) -> usize {
+        let recorder = self.recorder.lock();
+        recorder.memory_bytes + recorder.state.host.fs.paged_bytes()
+    }
+
     /// A hash of the guest's memory, unless it is in the middle of a call.
     pub fn memory_hash(&self) -> Option<u128> {
         self.guest.memory().map(xxh3_128)
@@ -278,7 +294,10 @@ impl Program {
     ) -> Result<Self, Fault> {
         let recorder = Arc::new(Mutex::new(Recorder::new(state, spec)));
         let (guest, owner) = (guest(&recorder)?, owner(code, spec));
-        Ok(Self { guest, recorder, id: spec.id, owner, awaiting_sync: false, fault: None })
+        let (id, room_bytes) = (spec.id, code.room_bytes());
+        let program =
+            Self { guest, recorder, id, owner, room_bytes, awaiting_sync: false, fault: None };
+        program.check_files().map(|()| program)
     }
 
     /// Admits what has arrived. Returns how the slice ends if the guest is not to run.
@@ -300,7 +319,8 @@ impl Program {
     /// The recorder must not be locked: the guest's host calls lock it.
     fn run_guest(&mut self) -> Result<(), Fault> {
         self.recorder.lock().pause = None;
-        self.guest.run().map_err(|fault| self.fail(fault))
+        let ran = self.guest.run();
+        self.check_files().and(ran).map_err(|fault| self.fail(fault))
     }
 
     fn fail(&mut self, fault: Fault) -> Fault {

@@ -19,7 +19,12 @@ impl Program {
         Duration::from_nanos(self.recorder.lock().state.host.clock.at(uptime_ns))
     }
 
-    /// Its `/tmp`, for new code to [inherit](Self::inherit_files). Nothing if that is empty.
+    /// Whether it has files that new code must [restore](Self::restore) from its last checkpoint.
+    pub fn has_paged_files(&self) -> bool {
+        self.recorder.lock().state.host.fs.has_paged_files()
+    }
+
+    /// If 0.3.0 started it, its `/tmp`, for new code to [inherit](Self::inherit_files).
     pub fn export_files(&self) -> Vec<u8> {
         self.recorder.lock().state.host.fs.export()
     }

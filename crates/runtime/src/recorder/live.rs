@@ -53,6 +53,10 @@ impl Recorder {
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
         self.limit_memory(self.state.host.spec().memory_bytes);
+        let file_limits = self.state.host.spec().file_limits;
+        if self.state.host.fs.lacks(file_limits, self.state.calls > 0) {
+            self.admit_own(Record::FileLimits(file_limits));
+        }
         if let Some(rules) = self.state.host.new_egress() {
             self.admit_own(Record::Egress(&rules));
         }

@@ -24,8 +24,8 @@ const OOM_SCORE_ADJUSTMENT: &str = "500";
 /// of its memory at most, and then the layer that is made of that.
 const MEMORY_PER_GUEST_MEMORY: u64 = 3;
 /// The backstop allows for any limit. The present one will not do, since a replay grows under those
-/// that the program had at the time.
-const GUEST_MEMORY_BYTES_MAX: u64 = 4 << 30;
+/// that the program had at the time. This is the largest heap, and the most memory that files can take.
+const GUEST_MEMORY_BYTES_MAX: u64 = 14 << 30;
 /// The guest's stack, its connections' buffers and `/tmp`, which come to 0.7 GiB at their limits,
 /// and their copies in a capture.
 const OTHER_MEMORY_BYTES: u64 = 2 << 30;

@@ -78,7 +78,8 @@ impl Capture {
             }
             return Ok(false);
         }
-        if let Some(precopy) = program.precopy().filter(|_| self.wants_precopy()) {
+        let precopy = program.precopy();
+        if !precopy.is_empty() && self.wants_precopy() {
             self.step = Step::Precopying;
             outbox.jobs.push_back(Job::Precopy(precopy));
             return Ok(false);

@@ -378,6 +378,7 @@ impl Live {
 }
 
 fn send_files(program: &Program, outbox: &mut Outbox) {
+    outbox.events.extend(program.has_paged_files().then_some(Event::PagedFiles));
     let files = Bytes::from(program.export_files());
     let pieces = files.chunks(LEGACY_PIECE_BYTES).map(|piece| files.slice_ref(piece));
     outbox.events.extend(pieces.map(Event::Files));

@@ -27,9 +27,9 @@ const STATUS_EVERY: Duration = Duration::from_millis(25);
 
 /// Work that is done beside the guest, on another thread.
 pub enum Job {
-    Precopy(Precopy),
+    Precopy(Vec<Precopy>),
     Compress(Box<Snapshot>),
-    Prefetch(Prefetch, Depth),
+    Prefetch(Vec<Prefetch>, Depth),
     Index { layers: Vec<Source>, evict: bool },
 }
 
@@ -38,22 +38,22 @@ pub enum Done {
     Precopied,
     Compressed(Source),
     Prefetched,
-    Indexed { backing: Result<Backing, Corrupt>, evict: bool },
+    Indexed { backing: Result<Vec<Backing>, Corrupt>, evict: bool },
 }
 
 impl Job {
     pub fn run(self) -> Done {
         match self {
             Self::Precopy(precopy) => {
-                precopy.run();
+                precopy.into_iter().for_each(Precopy::run);
                 Done::Precopied
             }
             Self::Compress(snapshot) => Done::Compressed(snapshot.finish()),
             Self::Prefetch(prefetch, depth) => {
-                match depth {
-                    Depth::Cache => prefetch.cache(),
-                    Depth::Memory => prefetch.load(),
-                }
+                prefetch.into_iter().for_each(match depth {
+                    Depth::Cache => Prefetch::cache,
+                    Depth::Heap | Depth::Memory => Prefetch::load,
+                });
                 Done::Prefetched
             }
             Self::Index { layers, evict } => {
@@ -232,9 +232,9 @@ impl Runner {
             (
                 Command::Prefetch(depth),
                 Stage::Replaying(program, _) | Stage::Attached(program, _),
-            ) => match program.prefetch() {
-                Some(prefetch) => outbox.jobs.push_back(Job::Prefetch(prefetch, depth)),
-                None => outbox.events.push_back(Event::Prefetched),
+            ) => match program.prefetch(depth == Depth::Memory) {
+                none if none.is_empty() => outbox.events.push_back(Event::Prefetched),
+                prefetch => outbox.jobs.push_back(Job::Prefetch(prefetch, depth)),
             },
             (Command::Prefetch(_), _) => outbox.events.push_back(Event::Prefetched),
             (Command::ReadConsole(from), _) => {
@@ -261,8 +261,8 @@ impl Runner {
         program
             .go_live(self.world.clone(), clock.map(|it| it.guest + now.saturating_sub(it.uptime)));
         let chunks = program.inherit_files(&files.unwrap_or_default());
-        let chunks =
-            chunks.ok_or_else(|| trial::refusal(&program, "the old code's files are malformed"))?;
+        let chunks = chunks
+            .ok_or_else(|| trial::refusal(&program, "the old code's files do not fit its /tmp"))?;
         self.outbox.events.extend(chunks.into_iter().map(|chunk| Event::Chunk(chunk.into())));
         // A fork that is tried out has no old code to wait for.
         clock.inspect(|_| driftwood_runtime::Takeover::prepare(&mut program));
@@ -317,7 +317,7 @@ impl Runner {
             commands: self.commands,
             activity: self.activity(),
             has_job: self.has_job(),
-            memory_bytes: self.program().map_or(0, Program::memory_bytes) as u64,
+            memory_bytes: self.program().map_or(0, Program::paged_bytes) as u64,
             cpu: last.cpu,
         };
         if status != last || !self.outbox.events.is_empty() || now >= last_at + STATUS_EVERY {

@@ -1,174 +1,406 @@
-// Keeps the names and contents of `node:fs` in the host's /tmp, which has a limit, and which an upgrade
-// carries over. The package still walks the paths, and has the descriptors and the permissions.
+// The storage beneath `node:fs`, which is the host's. The package checks arguments, and has the streams, promises,
+// `cp` and `glob`. This takes the place of its `Superblock`, so nothing of a file stays in the heap.
 
-import * as host from "driftwood:host/tmp@0.1.0";
+import * as host from "driftwood:host/posix@0.1.0";
 import { Buffer } from "node:buffer";
+import { basename, dirname } from "node:path";
 
 import { coded } from "./errors.js";
 
-/** All of `/` can be written to. What is outside /tmp is kept in this directory there. */
-const OUTSIDE = ".driftwood-root";
-const MODES = { directory: 0o40777, file: 0o100666, symlink: 0o120777 };
-const WORDS = { ENOSPC: "no space left on device", ENOTEMPTY: "directory not empty", ENAMETOOLONG: "name too long" };
+const [O_RDONLY, O_WRONLY, O_ACCMODE, O_CREAT, O_APPEND] = [0, 1, 3, 0o100, 0o2000];
+const [S_IFMT, S_IFDIR, S_IFLNK, UMASK] = [0o170000, 0o40000, 0o120000, 0o22];
+/** The package's kinds of change, for `watch`. */
+const [CREATED, DELETED, MODIFIED] = [0, 1, 2];
+const DESCRIPTORS_MAX = 65_536;
 
-/** @type {<T>(syscall: string, call: () => T) => T} */
-function attempt(syscall, call) {
+/** @type {Record<string, [number, string]>} */
+const ERRORS = {
+  EPERM: [1, "operation not permitted"],
+  ENOENT: [2, "no such file or directory"],
+  EBADF: [9, "bad file descriptor"],
+  EBUSY: [16, "resource busy or locked"],
+  EEXIST: [17, "file already exists"],
+  EXDEV: [18, "cross-device link not permitted"],
+  ENOTDIR: [20, "not a directory"],
+  EISDIR: [21, "illegal operation on a directory"],
+  EINVAL: [22, "invalid argument"],
+  EMFILE: [24, "too many open files"],
+  ENOSPC: [28, "no space left on device"],
+  EROFS: [30, "read-only file system"],
+  ENAMETOOLONG: [36, "name too long"],
+  ENOTEMPTY: [39, "directory not empty"],
+  ELOOP: [40, "too many symbolic links encountered"],
+};
+
+/** @type {(code: string, syscall: string, path?: string, dest?: string) => Error} */
+function failure(code, syscall, path, dest) {
+  const [errno, words] = ERRORS[code];
+  const where = (path === undefined ? "" : ` '${path}'`) + (dest === undefined ? "" : ` -> '${dest}'`);
+  return coded(Error, code, `${code}: ${words}, ${syscall}${where}`, { errno: -errno, syscall, ...(path === undefined ? {} : { path }), ...(dest === undefined ? {} : { dest }) });
+}
+
+/** @type {<T>(call: () => T, syscall: string, path?: string, dest?: string) => T} */
+function attempt(call, syscall, path, dest) {
   try {
     return call();
-  } catch ({ payload: code }) {
-    throw coded(Error, code, `${code}: ${WORDS[/** @type {keyof typeof WORDS} */ (code)] ?? "refused"}, ${syscall}`, { syscall });
+  } catch (/** @type {any} */ error) {
+    throw error.payload ? failure(error.payload, syscall, path, dest) : error;
   }
 }
 
-/** They take the place of a node's own methods. `inode` is the host's. @type {Record<string, Function> & ThisType<any>} */
-const CONTENT = {
-  /** @type {(bytes: Uint8Array, offset?: number, length?: number, position?: number) => number} */
-  write(bytes, offset = 0, length = bytes.length, position = 0) {
-    const part = new Uint8Array(bytes.buffer, bytes.byteOffset, bytes.byteLength).subarray(offset, offset + length);
-    if (part.length === 0) return 0;
-    attempt("write", () => host.writeAt(this.inode, BigInt(position), part));
-    this.size = Math.max(this.size, position + part.length);
-    this.touch();
-    return part.length;
+/** What was known of a file at one moment. */
+class Node {
+  uid = 0;
+  gid = 0;
+  rdev = 0;
+
+  /** @param {[number, bigint?, bigint?, bigint?, bigint?, bigint?]} status A listing gives only the mode. */
+  constructor([mode, inode, links, size, accessed, modified]) {
+    this.mode = mode;
+    this.inode = inode;
+    this.ino = Number(inode);
+    this.nlink = Number(links);
+    this.size = Number(size);
+    if (accessed === undefined || modified === undefined) return;
+    this.atime = new Date(Number(accessed / 1_000_000n));
+    this.mtime = this.ctime = this.btime = new Date(Number(modified / 1_000_000n));
+  }
+
+  isDirectory() {
+    return (this.mode & S_IFMT) === S_IFDIR;
+  }
+
+  isSymlink() {
+    return (this.mode & S_IFMT) === S_IFLNK;
+  }
+
+  // The program is root.
+  canRead() {
+    return true;
+  }
+
+  canWrite() {
+    return true;
+  }
+
+  canExecute() {
+    return this.isDirectory() || (this.mode & 0o111) !== 0;
+  }
+
+  getSize() {
+    return this.size;
+  }
+
+  getBuffer() {
+    const bytes = Buffer.allocUnsafe(this.size);
+    readAt(this.inode, bytes, 0);
+    return bytes;
+  }
+}
+
+/** A path, and what it led to. */
+class Link {
+  /** @param {string} path @param {Node} node */
+  constructor(path, node) {
+    this.path = path;
+    this.node = node;
+  }
+
+  getNode() {
+    return this.node;
+  }
+
+  getName() {
+    return basename(this.path);
+  }
+
+  getPath() {
+    return realPath(this.path);
+  }
+
+  get steps() {
+    return stepsOf(this.path);
+  }
+
+  /** @returns {[string, Link][]} */
+  get children() {
+    /** @type {[string, number][]} */
+    const entries = attempt(() => host.entries(this.path), "scandir", this.path);
+    const prefix = this.path.replace(/\/*$/, "/");
+    return entries.map(([name, mode]) => [name, new Link(prefix + name, new Node([mode]))]);
+  }
+}
+
+/** @typedef {{ fd: number, inode: bigint, path: string, flags: number, position: number }} OpenFile */
+/** @type {Map<number, OpenFile>} */
+const files = new Map();
+/** @type {number[]} */
+const closed = [];
+/** @type {Set<(event: object) => void>} */
+const listeners = new Set();
+/** The package knows what it watches by its link. @type {Map<string, Link>} */
+const watched = new Map();
+/** `copyFile` knows that two descriptors are of one file by their node. @type {Node | undefined} */
+let lastNode;
+
+/** @type {(path: string, follow: boolean, syscall: string) => Node} */
+const nodeAt = (path, follow, syscall) => new Node(attempt(() => host.status(path, follow), syscall, path) ?? raise("ENOENT", syscall, path));
+
+/** @type {(...reason: Parameters<typeof failure>) => never} */
+function raise(...reason) {
+  throw failure(...reason);
+}
+
+/** @type {(fd: number, syscall: string, refusedAccess?: number) => OpenFile} */
+function fileOf(fd, syscall, refusedAccess) {
+  const file = files.get(fd);
+  return file && (file.flags & O_ACCMODE) !== refusedAccess ? file : raise("EBADF", syscall);
+}
+
+/** @type {(inode: bigint | undefined, room: Uint8Array, position: number) => number} */
+function readAt(inode, room, position) {
+  let count = 0;
+  while (count < room.length) {
+    const piece = attempt(() => host.readAt(inode, BigInt(position + count), BigInt(room.length - count)), "read");
+    if (piece.length === 0) break;
+    room.set(piece, count);
+    count += piece.length;
+  }
+  return count;
+}
+
+/** @type {(view: ArrayBufferView, offset?: number, length?: number) => Uint8Array} */
+function bytesOf(view, offset = 0, length = view.byteLength - offset) {
+  if (offset < 0 || length < 0 || offset + length > view.byteLength) throw coded(RangeError, "ERR_OUT_OF_RANGE", "The offset and the length must be within the buffer.");
+  return new Uint8Array(view.buffer, view.byteOffset + offset, length);
+}
+
+/** @type {(position: unknown) => boolean} */
+const isGiven = (position) => (typeof position === "number" || typeof position === "bigint") && position >= 0;
+
+/** Only for a path that the host has followed to its end. @type {(path: string, from?: string) => string} */
+function realPath(path, from = "/") {
+  return path.split("/").reduce((dir, name) => {
+    if (name === "" || name === "." || name === "..") return name === ".." ? dirname(dir) : dir;
+    const next = dir === "/" ? `/${name}` : `${dir}/${name}`;
+    return nodeAt(next, false, "realpath").isSymlink() ? realPath(host.readLink(next), dir) : next;
+  }, path.startsWith("/") ? "/" : from);
+}
+
+/** @type {(path: string) => string[]} */
+const stepsOf = (path) => path.split("/").filter((name) => name !== "" && name !== ".");
+
+/** @type {(type: number, path: string) => void} */
+function announce(type, path) {
+  if (listeners.size === 0) return;
+  const steps = stepsOf(path);
+  for (const listener of listeners) queueMicrotask(() => listeners.has(listener) && listener({ type, steps, link: watched.get(steps.join("/")) }));
+}
+
+/** @type {(file: { inode?: bigint }, path: string, mode: number) => void} */
+function setMode({ inode }, path, mode) {
+  attempt(() => host.setMode(inode, mode & 0o7777), "chmod", path);
+  announce(MODIFIED, path);
+}
+
+/** Times are seconds. @type {(file: { inode?: bigint }, path: string, ...times: number[]) => void} */
+function setTimes({ inode }, path, ...times) {
+  attempt(() => host.setTimes(inode, ...times.map((time) => BigInt(Math.round(Math.max(time, 0) * 1e6)) * 1000n)), "utime", path);
+  announce(MODIFIED, path);
+}
+
+/** @type {(link: Link) => void} */
+function removeTree(link) {
+  if (!link.node.isDirectory()) return storage.unlink(link.path);
+  for (const [, child] of link.children) removeTree(child);
+  storage.rmdir(link.path);
+}
+
+/** The package calls these without their `this`. */
+export const storage = {
+  inodes: {},
+  changes: {
+    /** @type {(listener: (event: object) => void) => () => void} */
+    listen(listener) {
+      listeners.add(listener);
+      return () => void (listeners.delete(listener) && listeners.size === 0 && watched.clear());
+    },
   },
 
-  /** @type {(target: ArrayBufferView, offset?: number, length?: number, position?: number) => number} */
-  read(target, offset = 0, length = target.byteLength, position = 0) {
-    const room = new Uint8Array(target.buffer, target.byteOffset, target.byteLength).subarray(offset, offset + length);
-    let count = 0;
-    while (count < room.length && position + count < this.size) {
-      const piece = attempt("read", () => host.readAt(this.inode, BigInt(position + count), BigInt(room.length - count)));
-      room.set(piece, count);
-      count += piece.length;
+  /** @type {(path: string, syscall: string) => Link} */
+  getLinkOrThrow(path, syscall) {
+    const node = nodeAt(path, false, syscall);
+    return new Link(path, node.isSymlink() ? Object.assign(node, { symlink: host.readLink(path) }) : node);
+  },
+
+  /** @type {(path: string, syscall: string) => Link} */
+  getResolvedLinkOrThrow(path, syscall) {
+    const link = new Link(path, nodeAt(path, true, syscall));
+    if (syscall !== "watch") return link;
+    const key = link.steps.join("/");
+    return watched.get(key) ?? (watched.set(key, link), link);
+  },
+
+  /** @type {(path: string, syscall: string) => object} */
+  getResolvedLinkResult(path, syscall) {
+    let code = "ENOENT";
+    try {
+      const status = host.status(path, true);
+      if (status) return { ok: true, value: new Link(path, new Node(status)) };
+    } catch (/** @type {any} */ error) {
+      code = error.payload;
     }
+    return { ok: false, err: { code, toError: () => failure(code, syscall, path) } };
+  },
+
+  /** @type {(fd: number) => object} */
+  getFileByFd: (fd) => storage.getFileByFdOrThrow(fd, "fstat"),
+
+  /** @type {(fd: number, syscall: string) => object} */
+  getFileByFdOrThrow(fd, syscall) {
+    const file = fileOf(fd, syscall);
+    const fresh = new Node(attempt(() => host.statusOf(file.inode), syscall));
+    const node = (lastNode = lastNode?.inode === file.inode ? Object.assign(lastNode, fresh) : fresh);
+    return Object.assign(file, { node, getBuffer: () => node.getBuffer() });
+  },
+
+  /** @type {(path: string, flags: number, mode?: number) => number} */
+  open(path, flags, mode = 0o666) {
+    if (files.size === DESCRIPTORS_MAX) raise("EMFILE", "open", path);
+    const hasOwnMode = (mode & 0o7777 & ~UMASK) !== 0o644;
+    const isNew = flags & O_CREAT && (hasOwnMode || listeners.size > 0) && !attempt(() => host.status(path, true), "open", path);
+    const inode = attempt(() => host.open(path, flags), "open", path);
+    const fd = closed.pop() ?? files.size + 3;
+    files.set(fd, { fd, inode, path, flags, position: 0 });
+    if (isNew && hasOwnMode) host.setMode(inode, mode & 0o7777 & ~UMASK);
+    if (isNew) announce(CREATED, path);
+    return fd;
+  },
+
+  /** @type {(fd: number) => void} */
+  close(fd) {
+    host.close(fileOf(fd, "close").inode);
+    files.delete(fd);
+    closed.push(fd);
+  },
+
+  /** @type {(fd: number, view: ArrayBufferView, offset?: number, length?: number, position?: unknown) => number} */
+  read(fd, view, offset, length, position) {
+    if (length === 0) return 0;
+    const [room, file] = [bytesOf(view, offset, length), fileOf(fd, "read", O_WRONLY)];
+    const count = readAt(file.inode, room, isGiven(position) ? Number(position) : file.position);
+    if (!isGiven(position)) file.position += count;
     return count;
   },
 
-  truncate(length = 0) {
-    attempt("ftruncate", () => host.resize(this.inode, BigInt(Math.max(length, 0))));
-    this.size = Math.max(length, 0);
-    this.touch();
+  /** @type {(fd: number, views: ArrayBufferView[], position: unknown) => number} */
+  readv: (fd, views, position) => views.reduce((count, view) => count + storage.read(fd, view, 0, view.byteLength, isGiven(position) && Number(position) + count), 0),
+
+  /** @type {(fd: number, view: ArrayBufferView, offset?: number, length?: number, position?: unknown) => number} */
+  write(fd, view, offset, length, position) {
+    const [bytes, file] = [bytesOf(view, offset, length), fileOf(fd, "write", O_RDONLY)];
+    const at = file.flags & O_APPEND ? undefined : BigInt(isGiven(position) ? Number(position) : file.position);
+    const end = attempt(() => host.writeAt(file.inode, at, bytes), "write");
+    if (!isGiven(position)) file.position = Number(end);
+    announce(MODIFIED, file.path);
+    return bytes.length;
   },
 
-  getBuffer() {
-    const bytes = Buffer.alloc(this.size);
-    this.read(bytes);
-    return bytes;
+  /** @type {(target: number | string | Buffer | URL, bytes: Buffer, flags: number, mode: number) => void} */
+  writeFile(target, bytes, flags, mode) {
+    if (typeof target === "number") return void storage.write(target, bytes);
+    const isPath = typeof target === "string" || target instanceof Uint8Array || target?.protocol === "file:";
+    if (!isPath) throw coded(TypeError, "ERR_INVALID_ARG_TYPE", "The path must be a string, a Buffer or a file URL.");
+    const fd = storage.open(target instanceof URL ? decodeURIComponent(target.pathname) : String(target), flags, mode);
+    try {
+      storage.write(fd, bytes);
+    } finally {
+      storage.close(fd);
+    }
   },
+
+  /** @type {(fd: number, length?: number) => void} */
+  ftruncate(fd, length = 0) {
+    const { inode, flags, path } = fileOf(fd, "ftruncate");
+    if ((flags & O_ACCMODE) === O_RDONLY) raise("EINVAL", "ftruncate");
+    attempt(() => host.resize(inode, BigInt(Math.max(length, 0))), "ftruncate");
+    announce(MODIFIED, path);
+  },
+
+  /** @type {(path: string, mode: number) => void} */
+  mkdir(path, mode) {
+    attempt(() => host.makeDirectory(path), "mkdir", path);
+    if ((mode & 0o7777 & ~UMASK) !== 0o755) host.setMode(nodeAt(path, false, "mkdir").inode, mode & 0o7777 & ~UMASK);
+    announce(CREATED, path);
+  },
+
+  /** Returns the first directory that it made. @type {(path: string, mode: number, hasParent?: boolean) => string | undefined} */
+  mkdirp(path, mode, hasParent = false) {
+    const status = attempt(() => host.status(path, true), "mkdir", path);
+    if (status && new Node(status).isDirectory()) return undefined;
+    if (status || hasParent || path === "") return (storage.mkdir(path, mode), path);
+    const [above, own] = [storage.mkdirp(dirname(path), mode), storage.mkdirp(path, mode, true)];
+    return above ?? own;
+  },
+
+  /** @type {(path: string, recursive?: boolean) => void} */
+  rmdir(path, recursive) {
+    if (recursive && nodeAt(path, false, "rmdir").isDirectory()) return storage.rm(path, false, true);
+    attempt(() => host.removeDirectory(path), "rmdir", path);
+    announce(DELETED, path);
+  },
+
+  /** @type {(path: string) => void} */
+  unlink(path) {
+    attempt(() => host.unlink(path), "unlink", path);
+    announce(DELETED, path);
+  },
+
+  /** @type {(path: string, force?: boolean, recursive?: boolean) => void} */
+  rm(path, force, recursive) {
+    if (force && !attempt(() => host.status(path, false), "lstat", path)) return;
+    const link = new Link(path, nodeAt(path, false, "lstat"));
+    if (link.node.isDirectory() && !recursive) throw coded(Error, "ERR_FS_EISDIR", `Path is a directory: rm returned EISDIR (is a directory) ${path}`, { path });
+    removeTree(link);
+  },
+
+  /** @type {(from: string, to: string) => void} */
+  rename(from, to) {
+    attempt(() => host.rename(from, to), "rename", from, to);
+    announce(DELETED, from);
+    announce(CREATED, to);
+  },
+
+  /** @type {(from: string, to: string) => void} */
+  link(from, to) {
+    attempt(() => host.link(from, to), "link", from, to);
+    announce(CREATED, to);
+  },
+
+  /** @type {(target: string, path: string) => void} */
+  symlink(target, path) {
+    attempt(() => host.symlink(target, path), "symlink", target, path);
+    announce(CREATED, path);
+  },
+
+  /** @type {(path: string, mode: number) => void} */
+  chmod: (path, mode) => setMode(nodeAt(path, true, "chmod"), path, mode),
+  /** @type {(path: string, mode: number) => void} */
+  lchmod: (path, mode) => setMode(nodeAt(path, false, "lchmod"), path, mode),
+  /** @type {(fd: number, mode: number) => void} */
+  fchmod: (fd, mode) => setMode(fileOf(fd, "fchmod"), fileOf(fd, "fchmod").path, mode),
+  /** @type {(path: string, accessed: number, modified: number, follow: boolean) => void} */
+  utimes: (path, accessed, modified, follow) => setTimes(nodeAt(path, follow, "utime"), path, accessed, modified),
+  /** @type {(fd: number, accessed: number, modified: number) => void} */
+  futimes: (fd, accessed, modified) => setTimes(fileOf(fd, "futime"), fileOf(fd, "futime").path, accessed, modified),
+
+  // Files have no owner.
+  /** @type {(path: string) => void} */
+  chown: (path) => void nodeAt(path, true, "chown"),
+  /** @type {(path: string) => void} */
+  lchown: (path) => void nodeAt(path, false, "lchown"),
+  /** @type {(fd: number) => void} */
+  fchown: (fd) => void fileOf(fd, "fchown"),
 };
 
-/**
- * Gives an empty volume the files that the host has, and from then on makes each change there first.
- * @param {any} core The package's `Superblock`.
- */
-export function keepOnHost(core) {
-  const links = Object.getPrototypeOf(core.root);
-  const { createChild } = links;
-  const { deleteLink, getLinkParentAsDirOrThrow, rename, rm, symlink } = core;
-  /** Set while a symbolic link is being made, which the package first makes as a file. @type {string | undefined} */
-  let target;
-
-  /** @type {(node: any, inode: bigint) => any} */
-  const bind = (node, inode) => Object.assign(node, { inode }, node.isFile() && CONTENT);
-  /** @type {(link: any) => bigint} */
-  const inodeOf = ({ node }) => (node.inode ??= attempt("mkdir", () => host.make(host.top(), OUTSIDE, { tag: "directory" })));
-  /** @type {(link: any) => any[]} */
-  const childrenOf = (link) => [...link.children].filter(([name]) => name !== "." && name !== "..").map(([, child]) => child);
-
-  /** @type {(parent: any, known: Map<bigint, any>) => void} */
-  function load(parent, known) {
-    for (const [name, inode, { tag, val }, size, modified] of host.entries(parent.node.inode)) {
-      if (name === OUTSIDE && parent.node.inode === host.top()) {
-        bind(core.root.node, inode);
-        load(core.root, known);
-        continue;
-      }
-      if (known.has(inode)) known.get(inode).nlink++;
-      else known.set(inode, Object.assign(bind(core.createNode(MODES[/** @type {keyof typeof MODES} */ (tag)]), inode), { symlink: val, size: tag === "file" ? Number(size) : 0 }));
-      const link = createChild.call(parent, name, known.get(inode));
-      if (tag === "directory") load(link, known);
-      link.node.mtime = new Date(Number(modified / 1_000_000n));
-    }
-  }
-
-  /**
-   * A file that is open outlives its name, so it moves to the program's memory.
-   * @type {(node: any, removeName: () => void) => void}
-   */
-  function keepIfOpen(node, removeName) {
-    const bytes = node?.isFile() && node.nlink <= 1 && Object.values(core.fds).some((file) => file.node === node) && node.getBuffer();
-    removeName();
-    if (!bytes) return;
-    for (const name of Object.keys(CONTENT)) delete node[name];
-    node.setBuffer(bytes);
-  }
-
-  /** @param {any} link */
-  function remove(link) {
-    for (const child of childrenOf(link)) remove(child);
-    keepIfOpen(link.node, () => attempt("unlink", () => host.remove(inodeOf(link.parent), link.name)));
-    if (link.node.isDirectory() || --link.node.nlink <= 0) delete core.inodes[link.node.ino];
-  }
-
-  /**
-   * The package would remove or rename what a symbolic link points to.
-   * @type {(work: Function) => (...args: any[]) => void}
-   */
-  const onLinkItself = (work) => (...args) => {
-    core.getResolvedLinkOrThrow = core.getLinkOrThrow;
-    try {
-      work(...args);
-    } finally {
-      delete core.getResolvedLinkOrThrow;
-    }
-  };
-
-  const tmp = createChild.call(core.root, "tmp", bind(core.createNode(MODES.directory), host.top()));
-  load(tmp, new Map());
-
-  links.createChild = function (/** @type {string} */ name, node = core.createNode(MODES.file)) {
-    const dir = inodeOf(this);
-    if (node.inode !== undefined) attempt("link", () => host.link(node.inode, dir, name));
-    else {
-      const kind = target ? { tag: "symlink", val: target } : { tag: node.isDirectory() ? "directory" : "file" };
-      bind(node, attempt("open", () => host.make(dir, name, kind)));
-    }
-    return createChild.call(this, name, node);
-  };
-
-  Object.assign(core, {
-    deleteLink(/** @type {any} */ link) {
-      if (link === tmp || link === core.root) throw coded(Error, "EBUSY", "EBUSY: resource busy or locked, rmdir");
-      remove(link);
-      return deleteLink.call(core, link);
-    },
-    /** The package would refuse a directory that is named by a symbolic link. */
-    getLinkParentAsDirOrThrow(/** @type {string | string[]} */ path, /** @type {string} */ syscall) {
-      const steps = Array.isArray(path) ? path : core.filenameToSteps(path);
-      const dir = core.getResolvedLink(steps.slice(0, -1));
-      return dir?.node.isDirectory() ? dir : getLinkParentAsDirOrThrow.call(core, path, syscall);
-    },
-    rm: onLinkItself(rm),
-    unlink(/** @type {string} */ path) {
-      if (core.getLinkOrThrow(path, "unlink").node.isDirectory()) throw coded(Error, "EISDIR", `EISDIR: illegal operation on a directory, unlink '${path}'`);
-      core.rm(path);
-    },
-    rename: onLinkItself((/** @type {string} */ from, /** @type {string} */ to) => {
-      const [link, dir, name] = [core.getLinkOrThrow(from, "rename"), core.getLinkParentAsDirOrThrow(to, "rename"), core.filenameToSteps(to).at(-1)];
-      const old = dir.getChild(name);
-      if (old?.node === link.node) return;
-      keepIfOpen(old?.node, () => attempt("rename", () => host.rename(inodeOf(link.parent), link.name, inodeOf(dir), name)));
-      if (old) dir.deleteChild(old);
-      if (old && --old.node.nlink <= 0) core.deleteNode(old.node);
-      rename(from, to);
-    }),
-    symlink(/** @type {string} */ pointee, /** @type {string} */ path) {
-      target = pointee;
-      try {
-        return symlink(pointee, path);
-      } finally {
-        target = undefined;
-      }
-    },
-  });
-}
+host.enterOwnRoot();

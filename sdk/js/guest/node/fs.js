@@ -1,14 +1,26 @@
-// `node:fs`, on files that start as an empty /tmp, and move with the program.
+// `node:fs`, on files that move with the program.
 
 import { Buffer } from "node:buffer";
 
 import { createFsFromVolume, Volume } from "memfs";
 
 import { print } from "../console.js";
-import { keepOnHost } from "./fs-storage.js";
+import { storage } from "./fs-storage.js";
 
-const volume = new Volume();
-keepOnHost(volume._core);
+const volume = new Volume(storage);
+
+/** In place of the package's, which sorts in script and needs every link's parent. */
+volume._readdir = (path, { encoding, recursive, withFileTypes }) => {
+  const [found, dirs] = [[], [["", storage.getResolvedLinkOrThrow(path, "scandir")]]];
+  const encode = (name) => (!encoding || encoding === "utf8" ? name : encoding === "buffer" ? Buffer.from(name) : Buffer.from(name).toString(encoding));
+  for (const [prefix, dir] of dirs) {
+    for (const [name, link] of dir.children) {
+      found.push(withFileTypes ? fs.Dirent.build(link, encoding, dir.path) : encode(prefix + name));
+      if (recursive && link.node.isDirectory()) dirs.push([`${prefix}${name}/`, link]);
+    }
+  }
+  return found;
+};
 
 /** The package would write anything but a Uint8Array as its text, such as "1.5" or "[object Object]". */
 function contentOf(data) {

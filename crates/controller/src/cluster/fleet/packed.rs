@@ -38,6 +38,7 @@ struct Entry {
 #[derive(Serialize, Deserialize)]
 struct Own {
     uid: String,
+    predecessor: Option<String>,
     name: String,
     /// The values of the spec's `own_env`, in order.
     env: Vec<Option<String>>,
@@ -105,6 +106,7 @@ impl Packed {
         *self.modules.entry(spec.module.clone()).or_default() += 1;
         let own = Own {
             uid: take(&mut spec.uid),
+            predecessor: spec.predecessor.take(),
             name: take(&mut spec.name),
             env: spec.own_env.iter().map(|name| spec.env.remove(name)).collect(),
             epoch: take(&mut record.epoch),
@@ -164,6 +166,9 @@ impl Entry {
             ..rest.unwrap_or_default()
         };
         record.history.latest.checkpoint = own.checkpoint;
-        Program::found(Spec { id, uid: own.uid, name: own.name, ..spec }, record)
+        Program::found(
+            Spec { id, uid: own.uid, predecessor: own.predecessor, name: own.name, ..spec },
+            record,
+        )
     }
 }

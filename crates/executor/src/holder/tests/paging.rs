@@ -112,7 +112,7 @@ async fn assert_builds_nothing(heir: &Node, owner: &mut Owner) {
     owner.capture(100);
     let (top, below) = (owner.tip.unwrap(), owner.history.latest.checkpoint.layers.clone());
     heir.holders.begin_upload(owner.id, top);
-    let stored = heir.holders.store(owner.id, below, top).await;
+    let stored = heir.holders.store(owner.id, below, top, false).await;
     assert!(matches!(stored, Err(LayerError::Store(Error::Corrupt(_)))), "{stored:?}");
     owner.tip = tip;
 }

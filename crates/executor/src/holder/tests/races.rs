@@ -50,11 +50,11 @@ async fn an_earlier_incarnations_upload_that_lands_late_overwrites_nothing() {
     owner.store().await;
     owner.capture(KIB);
     let (top, below) = (owner.tip.unwrap(), owner.history.latest.checkpoint.layers.clone());
-    let late = a.holders.store(owner.id, below, top).await.unwrap()[1].key(PROGRAM);
+    let late = a.holders.store(owner.id, below, top, false).await.unwrap()[1].key(PROGRAM);
     let delta = cluster.store.get(&late).await.unwrap();
 
     owner.fail_over(&a);
-    let base = a.holders.store(owner.id, Vec::new(), top).await.unwrap()[0].key(PROGRAM);
+    let base = a.holders.store(owner.id, Vec::new(), top, false).await.unwrap()[0].key(PROGRAM);
     cluster.store.put(&late, delta).await.unwrap();
     Image::chain(vec![Layer::open(cluster.store.get(&base).await.unwrap()).unwrap()]).unwrap();
 }

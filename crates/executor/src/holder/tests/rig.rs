@@ -320,7 +320,7 @@ impl Owner {
     pub async fn store(&mut self) {
         let (top, below) = (self.tip.unwrap(), self.history.latest.checkpoint.layers.clone());
         self.holders.begin_upload(self.id, top);
-        let layers = self.holders.store(self.id, below, top).await.unwrap();
+        let layers = self.holders.store(self.id, below, top, false).await.unwrap();
         self.ownership.build_on(layers.clone());
         assert!(self.history.advance(Checkpoint { layers, chunks: top.serial }, Position(0)));
         self.holders.own(self.id, &self.history);

@@ -71,6 +71,8 @@ pub struct Checkpointer {
     shift: Option<ClockShift>,
     /// The size of the guest's memory at the last capture.
     captured_bytes: Option<u64>,
+    /// So many chunks are to be in the store at once, whatever the policy says, and whether users wait for that.
+    hurry: Option<(u64, bool)>,
 }
 
 impl Checkpointer {
@@ -97,11 +99,22 @@ impl Checkpointer {
             lost,
             shift,
             captured_bytes,
+            hurry: None,
         }
     }
 
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
+    }
+
+    /// The last durable checkpoint, if it is sound and has at least so many `chunks`.
+    pub fn covering(&self, chunks: u64) -> Option<&Checkpoint> {
+        Some(&self.checkpoint).filter(|it| it.chunks >= chunks && !self.is_lost())
+    }
+
+    /// Makes such a checkpoint next.
+    pub fn hurry(&mut self, chunks: u64, is_urgent: bool) {
+        self.hurry = self.covering(chunks).is_none().then_some((chunks, is_urgent));
     }
 
     pub fn draft(&self) -> Option<Point> {
@@ -203,6 +216,7 @@ impl Checkpointer {
         let shift = self.shift.filter(|_| top.epoch < self.span.epoch);
         actions.extend(shift.map(|shift| Action::Tell(News::Adopted(id, shift))));
         self.replace_if_lost();
+        self.hurry = self.hurry.filter(|(chunks, _)| self.covering(*chunks).is_none());
     }
 
     /// Returns whether memory may be given up, by a program that has so many `chunks`. The `outcome` says
@@ -290,7 +304,8 @@ impl Checkpointer {
                 let is_whole =
                     self.is_lost() || guest == Guest::Asleep && stored_bytes <= ONE_OBJECT_BYTES;
                 let below = if is_whole { Vec::new() } else { self.checkpoint.layers.clone() };
-                Action::Store { below, top: draft.moment }
+                let is_urgent = self.hurry.is_some_and(|(_, is_urgent)| is_urgent);
+                Action::Store { below, top: draft.moment, is_urgent }
             }
             (Task::Sleep, _, Some(tip)) => Action::Secure(*self.securing.insert(tip)),
             _ => self.capture(),
@@ -318,6 +333,15 @@ impl Checkpointer {
     }
 
     fn next_task(&self, around: &Conditions, guest: Guest) -> Option<(Duration, Task)> {
+        if let Some((chunks, _)) =
+            self.hurry.filter(|_| !self.needs_worker() && guest != Guest::Asleep)
+        {
+            if self.draft.is_none_or(|draft| draft.resume.chunks < chunks) {
+                return Some((Duration::ZERO, Task::Capture));
+            } else if self.upload.is_none() {
+                return Some((Duration::ZERO, Task::Store));
+            }
+        }
         let guest =
             if self.securing.is_some() && guest != Guest::Asleep { Guest::Busy } else { guest };
         self.policy.next(around, guest, self.upload.is_some())

@@ -63,7 +63,7 @@ impl Rig {
     }
 
     fn begin_store(&mut self) -> Vec<Layer> {
-        let Some(Action::Store { below, top }) = self.next_for(Guest::Asleep) else {
+        let Some(Action::Store { below, top, .. }) = self.next_for(Guest::Asleep) else {
             panic!("no upload")
         };
         let new = Layer { epoch: top.epoch, serial: top.serial, tag: Tag::of(SPAN.log), bytes: 1 };

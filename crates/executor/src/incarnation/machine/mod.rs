@@ -222,6 +222,7 @@ impl Incarnation {
                     live.linger.as_ref().and_then(Linger::deadline),
                     checkpointer.and_then(|it| it.deadline(&self.around, guest)),
                     self.limiter.deadline(),
+                    self.upgrade.as_ref().and_then(|it| it.deadline()),
                 ];
                 deadlines.into_iter().flatten().min()
             }
@@ -239,6 +240,7 @@ impl Incarnation {
 
     /// The deadline has come.
     pub fn handle_timeout(&mut self, now: Duration) {
+        self.handle_upgrade_timeout(now);
         let live = match &mut self.state {
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),

@@ -206,6 +206,7 @@ impl Incarnation {
             _ => {}
         }
         self.keeping(|it, actions| it.handle_stored(top, stored, actions));
+        self.start_successor_if_stored();
         self.tell_if_storable();
     }
 

@@ -1,15 +1,20 @@
 //! The steps of an upgrade, up to the end of the old code's incarnation.
 //!
 //! ```text
-//!   Due ─▶ ReadingClock ─▶ Starting ─▶ Asking ─▶ TakingOver ─▶ the incarnation ends as `Upgraded`
-//!                              └──────────┴───────────┴──▶ `NotUpgraded`, and the old code goes on
+//!   Due ─▶ ReadingClock ─▶ [Storing] ─▶ Starting ─▶ Asking ─▶ [Storing] ─▶ Starting ─▶ TakingOver ─▶ `Upgraded`
+//!          └───── the old code serves ─────┘          └───────────── users wait ─────────────┘
 //! ```
 //!
-//! New code is started early, with a copy of `/tmp`, so that users do not wait for that. If the old code
-//! has changed its files by the time that it hands over, the new code is started again with those. That also
+//! From any step it may end as `NotUpgraded`, and the old code goes on.
+//!
+//! New code is started early, with a copy of the files, so that users do not wait for that. The second
+//! start does nothing unless the old code has changed its files by the time that it hands over. That also
 //! goes for new code that has failed on the copy, in which a file may have been half written.
 //!
-//! Nothing here is durable. If the incarnation ends in any other way, the upgrade has not happened.
+//! The copy is a checkpoint of the old code. The last one becomes the first of the new code's lineage, so
+//! it must be in the store, which takes as long as what has changed since the early one.
+//!
+//! Nothing else here is durable. If the incarnation ends in any other way, the upgrade has not happened.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,52 +22,88 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX, Successor};
-use driftwood_protocol::{Position, Spec};
-use driftwood_worker::{Command, Event, Inheritance};
+use driftwood_protocol::{Layer, Position, Spec};
+use driftwood_worker::{ClockReading, Command, Event, Inheritance};
 
 use super::{Incarnation, State, ending};
 use crate::incarnation::action::{Action, End, SuccessorAction};
+use crate::restore::Start;
 
-/// For the state with the unacknowledged output of every stream, and likewise for the files.
+/// For the state with the unacknowledged output of every stream, and likewise for exported files.
 const LEGACY_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
-/// Nobody is waiting meanwhile.
-const START_WITHIN: Duration = Duration::from_secs(60);
-/// Users are.
-const START_AGAIN_WITHIN: Duration = Duration::from_secs(15);
+/// For storing the files, and likewise for starting the new code, while nobody waits.
+const STEP_WITHIN: Duration = Duration::from_secs(60);
+/// The same while users do.
+const FROZEN_STEP_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Upgrade {
     spec: Arc<Spec>,
     give_up_at: Duration,
     step: Step,
-    /// What the old code has handed over so far.
-    files: Vec<Bytes>,
+    /// The new code's monotonic clock goes on from the old one's.
+    clock: ClockReading,
+    /// Whether the old code has handed over, and so no longer runs.
+    is_frozen: bool,
+    /// What it has said of its files since the last start, and has handed over.
+    has_paged_files: bool,
+    exported_files: Vec<Bytes>,
     legacy: Vec<Bytes>,
+    /// The checkpoint that the new code has its files from, if any.
+    layers: Vec<Layer>,
     /// Why the new code did not start with the early copy.
     false_start: Option<NotUpgraded>,
 }
 
+#[derive(Clone, Copy)]
 enum Step {
     /// The program is not live yet.
     Due,
-    /// The new code's monotonic clock goes on from the old one's.
     ReadingClock,
-    /// With what the new code has been started with.
-    Starting(Inheritance),
-    Asking(Inheritance),
-    StartingAgain,
+    /// Until a checkpoint covers so many chunks.
+    Storing {
+        chunks: u64,
+        until: Duration,
+    },
+    Starting {
+        has_files: bool,
+    },
+    Asking,
     TakingOver,
+}
+
+impl Upgrade {
+    /// When to [give up](Incarnation::handle_upgrade_timeout) waiting for the store.
+    pub(super) fn deadline(&self) -> Option<Duration> {
+        if let Step::Storing { until, .. } = self.step { Some(until) } else { None }
+    }
+
+    fn step_within(&self) -> Duration {
+        if self.is_frozen { FROZEN_STEP_WITHIN } else { STEP_WITHIN }
+    }
+
+    fn start(&mut self, layers: Vec<Layer>) -> Action {
+        let files = std::mem::take(&mut self.exported_files);
+        self.step = Step::Starting { has_files: !files.is_empty() || !layers.is_empty() };
+        self.layers.clone_from(&layers);
+        let (inheritance, within) = (Inheritance { clock: self.clock, files }, self.step_within());
+        let start = Start { spec: self.spec.clone(), inheritance, layers, within };
+        Action::Successor(SuccessorAction::Start(Box::new(start)))
+    }
 }
 
 impl Incarnation {
     pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, give_up_at: Duration) {
         if self.upgrade.is_none() {
-            let (step, files, legacy) = (Step::Due, Vec::new(), Vec::new());
             self.upgrade = Some(Box::new(Upgrade {
                 spec,
                 give_up_at,
-                step,
-                files,
-                legacy,
+                step: Step::Due,
+                clock: ClockReading::default(),
+                is_frozen: false,
+                has_paged_files: false,
+                exported_files: Vec::new(),
+                legacy: Vec::new(),
+                layers: Vec::new(),
                 false_start: None,
             }));
             self.wake();
@@ -80,48 +121,56 @@ impl Incarnation {
     }
 
     pub(super) fn handle_upgrade_event(&mut self, now: Duration, event: Event) {
-        let Some(Upgrade { spec, step, files, legacy, false_start, .. }) =
-            self.upgrade.as_deref_mut()
+        let Some(upgrade) = self.upgrade.as_deref_mut() else { return };
+        let Upgrade {
+            step: step @ (Step::ReadingClock | Step::Asking),
+            exported_files,
+            legacy,
+            ..
+        } = upgrade
         else {
             return;
         };
-        let (next, action) = match (&*step, event) {
-            (Step::ReadingClock | Step::Asking(_), Event::Files(piece)) if has_room(files) => {
-                return files.push(piece);
+        match (*step, event) {
+            (_, Event::PagedFiles) => return upgrade.has_paged_files = true,
+            (_, Event::Files(piece)) if has_room(exported_files) => {
+                return exported_files.push(piece);
             }
-            (Step::Asking(_), Event::Legacy(piece)) if has_room(legacy) => {
-                return legacy.push(piece);
-            }
-            (Step::ReadingClock | Step::Asking(_), Event::Files(_) | Event::Legacy(_)) => {
+            (Step::Asking, Event::Legacy(piece)) if has_room(legacy) => return legacy.push(piece),
+            (_, Event::Files(_) | Event::Legacy(_)) => {
                 return self.handle_worker_lost(now, "its worker hands over too much".into());
             }
-            (Step::ReadingClock, Event::Clock(clock)) => {
-                let given = Inheritance { clock, files: std::mem::take(files) };
-                let start = SuccessorAction::Start(spec.clone(), given.clone(), START_WITHIN);
-                (Step::Starting(given), start)
-            }
-            (Step::Asking(given), Event::HandedOver(Ok(()))) if given.files == *files => {
-                if let Some(why) = false_start.take() {
-                    self.command(Command::GoOn);
-                    return self.call_off_upgrade(why);
-                }
-                (Step::TakingOver, SuccessorAction::TakeOver(std::mem::take(legacy)))
-            }
-            (Step::Asking(given), Event::HandedOver(Ok(()))) => {
-                let given = Inheritance { clock: given.clock, files: std::mem::take(files) };
-                (
-                    Step::StartingAgain,
-                    SuccessorAction::Start(spec.clone(), given, START_AGAIN_WITHIN),
-                )
-            }
-            (Step::Asking(_), Event::HandedOver(Err(why))) => {
-                let why = false_start.take().unwrap_or(why);
+            (Step::ReadingClock, Event::Clock(clock)) => upgrade.clock = clock,
+            (Step::Asking, Event::HandedOver(Ok(()))) => upgrade.is_frozen = true,
+            (Step::Asking, Event::HandedOver(Err(why))) => {
+                let why = upgrade.false_start.take().unwrap_or(why);
                 return self.call_off_upgrade(why);
             }
             _ => return,
-        };
-        *step = next;
-        self.actions.push_back(Action::Successor(action));
+        }
+        if !std::mem::take(&mut upgrade.has_paged_files) {
+            return self.actions.push_back(upgrade.start(Vec::new()));
+        }
+        let (chunks, is_urgent) = (self.usage.chunks, upgrade.is_frozen);
+        upgrade.step = Step::Storing { chunks, until: now + upgrade.step_within() };
+        self.checkpointing(|it, _| it.hurry(chunks, is_urgent));
+        self.start_successor_if_stored();
+    }
+
+    pub(super) fn start_successor_if_stored(&mut self) {
+        if let (Some(upgrade), State::Live(_)) = (&mut self.upgrade, &self.state)
+            && let Step::Storing { chunks, .. } = upgrade.step
+            && let Some(checkpoint) = self.checkpointer.as_ref().and_then(|it| it.covering(chunks))
+        {
+            self.actions.push_back(upgrade.start(checkpoint.layers.clone()));
+        }
+    }
+
+    pub(super) fn handle_upgrade_timeout(&mut self, now: Duration) {
+        if self.upgrade.as_ref().and_then(|it| it.deadline()).is_some_and(|at| at <= now) {
+            let why = "the checkpoint store has not taken its files in time";
+            self.call_off_upgrade(NotUpgraded::Interrupted(why.into()));
+        }
     }
 
     pub(super) fn handle_successor(&mut self, outcome: Result<Position, NotUpgraded>) {
@@ -130,40 +179,37 @@ impl Incarnation {
             (State::Live(_), Some(upgrade)) => upgrade,
             _ => return,
         };
-        match (&upgrade.step, outcome) {
-            (Step::TakingOver, Ok(from)) => {
-                let end = End::Upgraded(Successor { uid: upgrade.spec.uid.clone(), from });
+        match (upgrade.step, upgrade.is_frozen, outcome) {
+            (Step::TakingOver, _, Ok(from)) => {
+                let (uid, files) = (upgrade.spec.uid.clone(), upgrade.layers.clone());
+                let end = End::Upgraded(Successor { uid, from, files });
                 self.state = State::Ending(end, ending::Step::JournalingSuccessor);
                 // This keeps the log's watermarks below the successor's chunks until a span names them.
                 self.usage.chunks += 1;
                 self.actions.push_back(Action::Successor(SuccessorAction::Journal));
             }
-            (Step::StartingAgain, Ok(_)) => {
+            (Step::Starting { .. }, true, Ok(_)) => {
                 upgrade.step = Step::TakingOver;
                 let take_over = SuccessorAction::TakeOver(std::mem::take(&mut upgrade.legacy));
                 self.actions.push_back(Action::Successor(take_over));
             }
-            (Step::StartingAgain | Step::TakingOver, Err(why)) => {
-                self.command(Command::GoOn);
-                self.call_off_upgrade(why);
-            }
-            (Step::Starting(given), started)
-                if started.is_ok()
-                    || !given.files.is_empty()
-                        && matches!(started, Err(NotUpgraded::Refused(_))) =>
+            (Step::Starting { .. }, false, started @ Ok(_))
+            | (Step::Starting { has_files: true }, false, started @ Err(NotUpgraded::Refused(_))) =>
             {
                 let until = upgrade.give_up_at;
-                upgrade.false_start = started.err();
-                upgrade.step = Step::Asking(given.clone());
+                (upgrade.false_start, upgrade.step) = (started.err(), Step::Asking);
                 self.command(Command::HandOver(until));
             }
-            (_, Ok(_)) => unreachable!("new code has done a step that it was not given"),
-            (_, Err(why)) => self.call_off_upgrade(why),
+            (.., Ok(_)) => unreachable!("new code has done a step that it was not given"),
+            (.., Err(why)) => self.call_off_upgrade(why),
         }
     }
 
     fn call_off_upgrade(&mut self, why: NotUpgraded) {
         let Some(upgrade) = self.upgrade.take() else { return };
+        if upgrade.is_frozen {
+            self.command(Command::GoOn);
+        }
         let report = Report::NotUpgraded(self.id, upgrade.spec.uid.clone(), why);
         self.actions.extend([Action::Successor(SuccessorAction::Drop), Action::Answer(report)]);
     }

@@ -123,4 +123,5 @@ pub(crate) enum Record<'a> {
         id: &'a str,
     },
     AlarmCall(#[serde(with = "serde_bytes")] &'a [u8]),
+    FileLimits(super::FileLimits),
 }

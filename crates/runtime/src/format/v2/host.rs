@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Clock, Entropy, FileSystem, Grants, MemoryLimit, Net, Wait, v1};
+use super::{Clock, Entropy, Grants, MemoryLimit, Net, Wait, WritableFiles, v1};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Host {
     pub clock: Clock,
     pub entropy: Entropy,
     pub console: Console,
-    pub fs: FileSystem,
+    pub fs: WritableFiles,
     pub net: Net,
     pub grants: Grants,
     pub alarms: Alarms,
@@ -55,7 +55,7 @@ impl From<v1::Host> for Host {
             clock: old.clock,
             entropy: old.entropy,
             console: old.console.into(),
-            fs: old.fs,
+            fs: old.fs.into(),
             net: old.net.into(),
             grants: old.grants.into(),
             alarms: Alarms::default(),

@@ -9,6 +9,7 @@
 mod answers;
 mod chunk;
 mod effects;
+mod files;
 mod host;
 mod net;
 mod spec;
@@ -21,6 +22,7 @@ pub(crate) use self::effects::{
     Abandoned, CallName, EffectKeys, Fate, HttpConnection, NamedCalls, NamedTry, Remembered,
     Repeats, SdkTry,
 };
+pub(crate) use self::files::{FileLimits, Paged, Storage, VolumeHeader, WritableFiles};
 pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{
     Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Pings, Place,

@@ -21,6 +21,7 @@ pub(crate) struct Spec {
     pub journal: JournalMode,
     pub max_delay_ms: u64,
     pub egress: Vec<EgressRule>,
+    pub predecessor: Option<String>,
 }
 
 impl From<v1::Spec> for Spec {
@@ -38,6 +39,7 @@ impl From<v1::Spec> for Spec {
             journal: old.journal,
             max_delay_ms: old.max_delay_ms,
             egress: old.egress.into_iter().map(Into::into).collect(),
+            predecessor: None,
         }
     }
 }

@@ -1,37 +1,47 @@
-//! The guest's files: a read-only bundle at `/`, and a small `/tmp` that lives in host state.
+//! The guest's files: a read-only bundle at `/`, and `/tmp` and `/workspace`, which it can change.
 //!
 //! No host file is behind any of it, so paths need no confinement: `..` stops at the root.
+//!
+//! ```text
+//!   WASI adapters ─▶ Operations ─┬─ paged: paths and Linux's errors ─▶ volume: the layout ─▶ a second memory
+//!                                └─ level_1: what 0.3.0 had, for the programs that it started
+//! ```
 
 mod bundle;
-mod inheritance;
+mod level_1;
 mod node;
-mod tree;
+mod paged;
+mod volume;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use driftwood_image::{Corrupt, Image, Mode};
+use driftwood_protocol::FileLimits;
 
 pub(crate) use self::bundle::Bundle;
 pub use self::bundle::Files;
-use self::node::{Content, Directory, Node};
 pub(crate) use self::node::{Inode, Kind, Metadata};
-pub(crate) use self::tree::Open;
+use self::paged::Paged;
+pub(crate) use self::volume::Pages;
 use super::Error;
 use crate::format::{Malformed, convert, require, stored};
 
-/// Every checkpoint carries all of `/tmp`.
-const TMP_BYTES: usize = 32 << 20;
+/// The number of the files' memory in a program's layers. The heap's is 0.
+pub const FILES_MEMORY: usize = 1;
 
 /// The quota charged for each directory entry, which bounds the number of empty files and links.
 const ENTRY_BYTES: usize = 1024;
 
+/// It passes [`Operations`] on to the kind of storage that the program has.
 pub(crate) struct FileSystem {
-    bundle: Arc<Bundle>,
-    /// A node can be changed if and only if it is here.
-    tmp: BTreeMap<Inode, Node>,
-    next_inode: Inode,
-    used_bytes: usize,
-    /// The start of an [import](Self::import). No checkpoint is taken before that is whole.
-    arriving: Vec<u8>,
+    storage: Storage,
+    tracking: Mode,
+}
+
+/// A replay begins with level 1's, and the journal says when a program that has not run leaves that.
+enum Storage {
+    Level1(level_1::FileSystem),
+    Paged(Box<Paged>),
 }
 
 /// One line of a directory's listing.
@@ -43,190 +53,197 @@ pub(crate) struct Listed<'a> {
     pub kind: Kind,
 }
 
+pub(crate) type Listing<'a> = Box<dyn Iterator<Item = Listed<'a>> + 'a>;
+
+/// The cookie of `..`, which comes after `.` and before all names.
+pub(crate) const AFTER_DOTS: u64 = 2;
+
+/// How to open a path, as in `open(2)`.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Open {
+    pub follow: bool,
+    pub create: bool,
+    pub exclusive: bool,
+    pub truncate: bool,
+    pub directory: bool,
+    pub write: bool,
+}
+
+/// Why a node got no new name. A checkpoint can hold an [`Error`], and never one of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NameError {
+    Other(Error),
+    /// The two places are not both in `/tmp`, or both in `/workspace`.
+    CrossDevice,
+    Busy,
+}
+
+/// Defines [`Operations`], and a method of [`FileSystem`] for each. `&` stands for `&self`.
+macro_rules! operations {
+    ($($(#[$doc:meta])* fn $name:ident(&$($mutable:ident)?, $($argument:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
+        /// What a guest can do. One that fails has changed nothing. `now` is the wall clock, in nanoseconds.
+        trait Operations {
+            $($(#[$doc])* fn $name(&$($mutable)? self, $($argument: $type),*) $(-> $result)?;)*
+        }
+
+        impl FileSystem {$(
+            $(#[$doc])*
+            pub fn $name(&$($mutable)? self, $($argument: $type),*) $(-> $result)? {
+                match &$($mutable)? self.storage {
+                    Storage::Level1(old) => old.$name($($argument),*),
+                    Storage::Paged(paged) => paged.$name($($argument),*),
+                }
+            }
+        )*}
+    };
+}
+
+operations! {
+    fn lookup(&, from: Inode, path: &str, follow: bool) -> Result<Inode, Error>;
+    fn metadata(&, inode: Inode) -> Result<Metadata, Error>;
+    fn read_link(&, inode: Inode) -> Result<&str, Error>;
+    /// The entries of `dir` after `cookie`, starting with `.` and `..` when that is zero.
+    fn list(&, dir: Inode, cookie: u64) -> Result<Listing<'_>, Error>;
+    fn read_at(&, inode: Inode, offset: u64, out: &mut [u8]) -> Result<usize, Error>;
+
+    /// Writes all of `data`, or none.
+    fn write_at(&mut, inode: Inode, offset: u64, data: &[u8], now: u64) -> Result<usize, Error>;
+    fn set_len(&mut, inode: Inode, len: u64, now: u64) -> Result<(), Error>;
+    fn set_times(&mut, inode: Inode, accessed: Option<u64>, modified: Option<u64>) -> Result<(), Error>;
+    fn set_mode(&mut, inode: Inode, mode: u16) -> Result<(), Error>;
+
+    /// Returns a handle, to be given to [`Self::close`].
+    fn open(&mut, from: Inode, path: &str, how: Open, now: u64) -> Result<Inode, Error>;
+    fn close(&mut, inode: Inode);
+
+    fn create_directory(&mut, from: Inode, path: &str, now: u64) -> Result<(), Error>;
+    fn symlink(&mut, target: &str, from: Inode, path: &str, now: u64) -> Result<(), Error>;
+    fn link(&mut, inode: Inode, from: Inode, path: &str, now: u64) -> Result<(), NameError>;
+    fn rename(&mut, old: (Inode, &str), new: (Inode, &str), now: u64) -> Result<(), NameError>;
+    fn remove_file(&mut, from: Inode, path: &str, now: u64) -> Result<(), Error>;
+    fn remove_directory(&mut, from: Inode, path: &str, now: u64) -> Result<(), Error>;
+
+    /// Supplies the bundle, which a checkpoint leaves out.
+    fn mount(&mut, bundle: Arc<Bundle>);
+    /// Takes the next piece of an [export](FileSystem::export). With the last, that becomes `/tmp`,
+    /// which must be empty.
+    fn import(&mut, piece: &[u8], more: bool) -> Result<(), Malformed>;
+}
+
 impl FileSystem {
     pub fn new(bundle: Arc<Bundle>) -> Self {
-        let tmp = [(Inode::TMP, Node::new(Content::directory_in(Inode::ROOT), 0))].into();
-        Self { next_inode: bundle.next_inode(), bundle, tmp, used_bytes: 0, arriving: Vec::new() }
-    }
-
-    /// Supplies what a checkpoint leaves out.
-    pub fn mount(&mut self, bundle: Arc<Bundle>) {
-        self.bundle = bundle;
-    }
-
-    pub fn metadata(&self, inode: Inode) -> Result<Metadata, Error> {
-        let node = self.node(inode)?;
-        let Node { links, accessed, modified, .. } = *node;
-        Ok(Metadata {
-            inode,
-            kind: node.kind(),
-            links,
-            size: node.size() as u64,
-            accessed,
-            modified,
-        })
-    }
-
-    pub fn read_at(&self, inode: Inode, offset: u64, out: &mut [u8]) -> Result<usize, Error> {
-        let bytes = match &self.node(inode)?.content {
-            Content::File(bytes) => bytes,
-            Content::Null => return Ok(0),
-            Content::Directory(_) | Content::Symlink(_) => return Err(Error::IsDirectory),
-        };
-        let rest = usize::try_from(offset).ok().and_then(|at| bytes.get(at..)).unwrap_or_default();
-        let count = rest.len().min(out.len());
-        out[..count].copy_from_slice(&rest[..count]);
-        Ok(count)
-    }
-
-    pub fn write_at(
-        &mut self,
-        inode: Inode,
-        offset: u64,
-        data: &[u8],
-        now: u64,
-    ) -> Result<usize, Error> {
-        let start = usize::try_from(offset).map_err(|_| Error::NoSpace)?;
-        let end = start.checked_add(data.len()).ok_or(Error::NoSpace)?;
-        if !data.is_empty() && inode != Inode::NULL {
-            let len = self.node(inode)?.size().max(end);
-            self.resize(inode, len, now)?[start..end].copy_from_slice(data);
+        Self {
+            storage: Storage::Level1(level_1::FileSystem::new(bundle)),
+            tracking: Mode::default(),
         }
-        Ok(data.len())
     }
 
-    pub fn set_len(&mut self, inode: Inode, len: u64, now: u64) -> Result<(), Error> {
-        self.resize(inode, usize::try_from(len).map_err(|_| Error::NoSpace)?, now).map(drop)
-    }
-
-    pub fn set_times(
-        &mut self,
-        inode: Inode,
-        accessed: Option<u64>,
-        modified: Option<u64>,
-    ) -> Result<(), Error> {
-        let node = self.node_mut(inode)?;
-        node.accessed = accessed.unwrap_or(node.accessed);
-        node.modified = modified.unwrap_or(node.modified);
+    /// Says how its memory is to be tracked, and gives it what the checkpoint has of that.
+    pub fn attach(&mut self, tracking: Mode, checkpoint: Option<&Image>) -> Result<(), Corrupt> {
+        self.tracking = tracking;
+        if let Storage::Paged(paged) = &mut self.storage {
+            let image = checkpoint.and_then(|image| image.of_memory(FILES_MEMORY));
+            *paged.pages_mut() = Pages::load(image.as_ref(), tracking)?;
+        }
         Ok(())
     }
 
-    pub fn read_link(&self, inode: Inode) -> Result<&str, Error> {
-        match &self.node(inode)?.content {
-            Content::Symlink(target) => Ok(target),
-            _ => Err(Error::Invalid),
-        }
-    }
-
-    /// The entries of `dir` after `cookie`, starting with `.` and `..` when that is zero.
-    pub fn list(&self, dir: Inode, cookie: u64) -> Result<Vec<Listed<'_>>, Error> {
-        let directory = self.directory(dir)?;
-        let named = directory
-            .entries
-            .iter()
-            .map(|(name, entry)| (entry.serial, name.as_str(), entry.inode));
-        let mut listing = Vec::new();
-        for (serial, name, inode) in
-            [(1, ".", dir), (2, "..", directory.parent)].into_iter().chain(named)
+    /// Gives code that has not run its predecessor's paged files, and none of the handles.
+    pub fn inherit(&mut self, predecessor: Self) {
+        if let (Storage::Level1(unused), Storage::Paged(mut paged)) =
+            (&self.storage, predecessor.storage)
         {
-            if serial > cookie {
-                listing.push(Listed {
-                    cookie: serial,
-                    name,
-                    inode,
-                    kind: self.node(inode)?.kind(),
-                });
+            paged.mount(unused.bundle());
+            paged.close_all();
+            paged.root = Inode::ROOT;
+            self.storage = Storage::Paged(paged);
+        }
+        self.tracking = predecessor.tracking;
+    }
+
+    /// Whether a record must give it `limits`. A guest that has seen level 1's files keeps those.
+    pub fn lacks(&self, limits: FileLimits, has_run: bool) -> bool {
+        match &self.storage {
+            Storage::Level1(old) => !has_run && old.is_unused(),
+            Storage::Paged(paged) => paged.limits != limits,
+        }
+    }
+
+    pub(super) fn set_limits(&mut self, limits: FileLimits) -> Result<(), Malformed> {
+        require(limits.are_possible(), "its files may be larger than any can be")?;
+        match &mut self.storage {
+            Storage::Level1(old) => {
+                require(old.is_unused(), "/tmp is in use")?;
+                self.storage =
+                    Storage::Paged(Paged::new(old.bundle(), limits, self.tracking).into());
             }
+            Storage::Paged(paged) => paged.limits = limits,
         }
-        listing.sort_unstable_by_key(|line| line.cookie);
-        Ok(listing)
-    }
-
-    /// Gives up a handle from [`Self::open`].
-    pub fn close(&mut self, inode: Inode) {
-        if let Some(node) = self.tmp.get_mut(&inode) {
-            node.opens = node.opens.saturating_sub(1);
-            self.collect(inode);
-        }
-    }
-
-    fn resize(&mut self, inode: Inode, len: usize, now: u64) -> Result<&mut [u8], Error> {
-        let node = self.tmp.get_mut(&inode).ok_or(Error::ReadOnly)?;
-        let Content::File(bytes) = &mut node.content else { return Err(Error::IsDirectory) };
-        let others = self.used_bytes - bytes.len();
-        if len > TMP_BYTES - others {
-            return Err(Error::NoSpace);
-        }
-        self.used_bytes = others + len;
-        bytes.resize(len, 0);
-        // Free the memory too, or a guest could hold more than its quota by truncating files.
-        if len < bytes.capacity() / 4 {
-            *bytes = bytes[..].into();
-        }
-        node.modified = now;
-        Ok(bytes)
-    }
-
-    fn charge(&mut self, bytes: usize) -> Result<(), Error> {
-        if bytes > TMP_BYTES - self.used_bytes {
-            return Err(Error::NoSpace);
-        }
-        self.used_bytes += bytes;
         Ok(())
     }
 
-    /// Frees a node that neither a name nor a handle leads to.
-    fn collect(&mut self, inode: Inode) {
-        if let Some(node) = self.tmp.get(&inode).filter(|node| node.links == 0 && node.opens == 0) {
-            self.used_bytes -= node.size();
-            self.tmp.remove(&inode);
+    /// Level 1's `/tmp`, encoded, unless it is empty. Paged files pass to new code in a checkpoint.
+    pub fn export(&self) -> Vec<u8> {
+        match &self.storage {
+            Storage::Level1(old) => old.export(),
+            Storage::Paged(_) => Vec::new(),
         }
     }
 
-    fn node(&self, inode: Inode) -> Result<&Node, Error> {
-        self.tmp.get(&inode).or_else(|| self.bundle.node(inode)).ok_or(Error::NotFound)
+    /// Makes `/` a directory that shares `/tmp`'s quota, in place of the bundle's. TypeScript may write anywhere.
+    pub fn enter_own_root(&mut self) {
+        if let Storage::Paged(paged) = &mut self.storage {
+            paged.root = Inode::OWN_ROOT;
+        }
     }
 
-    fn node_mut(&mut self, inode: Inode) -> Result<&mut Node, Error> {
-        self.tmp.get_mut(&inode).ok_or(Error::ReadOnly)
+    /// Whether its memory holds any file.
+    pub fn has_paged_files(&self) -> bool {
+        matches!(&self.storage, Storage::Paged(paged) if !paged.is_empty())
     }
 
-    fn directory(&self, inode: Inode) -> Result<&Directory, Error> {
-        match self.node(inode)? {
-            Node { links: 0, content: Content::Directory(_), .. } => Err(Error::NotFound),
-            Node { content: Content::Directory(directory), .. } => Ok(directory),
-            _ => Err(Error::NotDirectory),
+    /// How much of its memory is in use.
+    pub fn paged_bytes(&self) -> usize {
+        match &self.storage {
+            Storage::Level1(_) => 0,
+            Storage::Paged(paged) => paged.allocated_bytes(),
+        }
+    }
+
+    pub fn pages(&mut self) -> Option<&mut Pages> {
+        match &mut self.storage {
+            Storage::Level1(_) => None,
+            Storage::Paged(paged) => Some(paged.pages_mut()),
         }
     }
 }
 
-convert!(struct FileSystem as stored::FileSystem {
-    tmp, next_inode,
-} without { bundle, used_bytes, arriving } then Self::recounted);
-
-impl FileSystem {
-    /// Checks that `/tmp` is a tree whose link counts are right, and works out what it uses.
-    fn recounted(mut self) -> Result<Self, Malformed> {
-        let mut links = BTreeMap::<_, u64>::new();
-        let mut names = vec![(Inode::ROOT, Inode::TMP)];
-        while let Some((parent, inode)) = names.pop() {
-            let node = self.tmp.get(&inode).ok_or(Malformed("a name in /tmp leads nowhere"))?;
-            let found = links.entry(inode).or_default();
-            *found += 1;
-            if let Content::Directory(directory) = &node.content {
-                require(*found == 1 && directory.parent == parent, "/tmp is not a tree")?;
-                names.extend(directory.entries.values().map(|entry| (inode, entry.inode)));
-                self.used_bytes += directory.entries.len() * ENTRY_BYTES;
-            }
-        }
-        for (inode, node) in &self.tmp {
-            let found = links.get(inode).copied().unwrap_or_default();
-            require(node.links == found, "a link count in /tmp is wrong")?;
-            let was_issued =
-                *inode == Inode::TMP || (Inode::NULL < *inode && *inode < self.next_inode);
-            require(was_issued, "/tmp has an inode that was never issued")?;
-            self.used_bytes += node.size();
-        }
-        require(self.used_bytes <= TMP_BYTES, "/tmp is over its quota").map(|()| self)
+impl From<Error> for NameError {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
     }
 }
+
+impl NameError {
+    /// The name of Linux's `errno`.
+    pub fn errno(self) -> &'static str {
+        match self {
+            Self::CrossDevice => "EXDEV",
+            Self::Busy => "EBUSY",
+            Self::Other(Error::NoSpace) => "ENOSPC",
+            Self::Other(Error::NotFound) => "ENOENT",
+            Self::Other(Error::Exists) => "EEXIST",
+            Self::Other(Error::NotDirectory) => "ENOTDIR",
+            Self::Other(Error::IsDirectory) => "EISDIR",
+            Self::Other(Error::NotEmpty) => "ENOTEMPTY",
+            Self::Other(Error::NameTooLong) => "ENAMETOOLONG",
+            Self::Other(Error::Loop) => "ELOOP",
+            Self::Other(Error::ReadOnly) => "EROFS",
+            Self::Other(Error::Forbidden) => "EPERM",
+            Self::Other(_) => "EINVAL",
+        }
+    }
+}
+
+convert!(struct FileSystem as stored::WritableFiles { storage } without { tracking });
+convert!(enum Storage as stored::Storage { Level1(old), Paged(paged) });

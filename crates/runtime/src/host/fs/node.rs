@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::BytesMut;
 
+use super::Error;
 use crate::format::{convert, stored};
 
 /// Names a node for life, and is never reused.
@@ -26,11 +27,25 @@ pub(crate) enum Kind {
     Null,
 }
 
+impl Kind {
+    /// The permissions that a node is made with.
+    pub fn usual_mode(self) -> u16 {
+        match self {
+            Self::File => 0o644,
+            Self::Directory => 0o755,
+            Self::Symlink => 0o777,
+            Self::Null => 0o666,
+        }
+    }
+}
+
 /// What the guest may learn about a node. Times are wall nanoseconds, and zero in the bundle.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Metadata {
     pub inode: Inode,
     pub kind: Kind,
+    /// Its permissions, which forbid nothing. WASI has none, but `node:fs` and `driftwood cp` do.
+    pub mode: u16,
     pub links: u64,
     pub size: u64,
     pub accessed: u64,
@@ -78,6 +93,32 @@ impl Node {
             Content::Symlink(_) => Kind::Symlink,
             Content::Null => Kind::Null,
         }
+    }
+
+    pub fn metadata(&self, inode: Inode) -> Metadata {
+        let (Self { links, accessed, modified, .. }, kind) = (self, self.kind());
+        let (mode, size) = (kind.usual_mode(), self.size() as u64);
+        Metadata {
+            inode,
+            kind,
+            mode,
+            links: *links,
+            size,
+            accessed: *accessed,
+            modified: *modified,
+        }
+    }
+
+    pub fn read_at(&self, offset: u64, out: &mut [u8]) -> Result<usize, Error> {
+        let bytes = match &self.content {
+            Content::File(bytes) => bytes,
+            Content::Null => return Ok(0),
+            Content::Directory(_) | Content::Symlink(_) => return Err(Error::IsDirectory),
+        };
+        let rest = usize::try_from(offset).ok().and_then(|at| bytes.get(at..)).unwrap_or_default();
+        let count = rest.len().min(out.len());
+        out[..count].copy_from_slice(&rest[..count]);
+        Ok(count)
     }
 
     pub fn size(&self) -> usize {

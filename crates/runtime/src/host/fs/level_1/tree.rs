@@ -1,22 +1,14 @@
-//! Operations on names: walking paths, and making, moving and removing entries.
+//! The guest's operations, with the errors that 0.3.0 gave.
 
-use super::node::{Content, Directory, Node};
-use super::{ENTRY_BYTES, Error, FileSystem, Inode, Kind};
+use std::sync::Arc;
+
+use super::{Bundle, Content, Directory, ENTRY_BYTES, Error, FileSystem, Inode, Node};
+use crate::format::Malformed;
+use crate::host::fs::{Kind, Listed, Listing, Metadata, NameError, Open, Operations};
 
 const NAME_BYTES: usize = 255;
 const PATH_BYTES: usize = 4096;
 const SYMLINK_HOPS: u32 = 32;
-
-/// How to open a path, as in `open(2)`.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Open {
-    pub follow: bool,
-    pub create: bool,
-    pub exclusive: bool,
-    pub truncate: bool,
-    pub directory: bool,
-    pub write: bool,
-}
 
 /// Where a path leads: a name in a directory, which may or may not be taken.
 struct Place {
@@ -27,13 +19,93 @@ struct Place {
     slash: bool,
 }
 
-impl FileSystem {
-    pub fn lookup(&self, from: Inode, path: &str, follow: bool) -> Result<Inode, Error> {
+impl Operations for FileSystem {
+    fn mount(&mut self, bundle: Arc<Bundle>) {
+        self.bundle = bundle;
+    }
+
+    fn metadata(&self, inode: Inode) -> Result<Metadata, Error> {
+        Ok(self.node(inode)?.metadata(inode))
+    }
+
+    fn read_at(&self, inode: Inode, offset: u64, out: &mut [u8]) -> Result<usize, Error> {
+        self.node(inode)?.read_at(offset, out)
+    }
+
+    fn write_at(
+        &mut self,
+        inode: Inode,
+        offset: u64,
+        data: &[u8],
+        now: u64,
+    ) -> Result<usize, Error> {
+        let start = usize::try_from(offset).map_err(|_| Error::NoSpace)?;
+        let end = start.checked_add(data.len()).ok_or(Error::NoSpace)?;
+        if !data.is_empty() && inode != Inode::NULL {
+            let len = self.node(inode)?.size().max(end);
+            self.resize(inode, len, now)?[start..end].copy_from_slice(data);
+        }
+        Ok(data.len())
+    }
+
+    fn set_len(&mut self, inode: Inode, len: u64, now: u64) -> Result<(), Error> {
+        self.resize(inode, usize::try_from(len).map_err(|_| Error::NoSpace)?, now).map(drop)
+    }
+
+    fn set_times(
+        &mut self,
+        inode: Inode,
+        accessed: Option<u64>,
+        modified: Option<u64>,
+    ) -> Result<(), Error> {
+        let node = self.node_mut(inode)?;
+        node.accessed = accessed.unwrap_or(node.accessed);
+        node.modified = modified.unwrap_or(node.modified);
+        Ok(())
+    }
+
+    fn read_link(&self, inode: Inode) -> Result<&str, Error> {
+        match &self.node(inode)?.content {
+            Content::Symlink(target) => Ok(target),
+            _ => Err(Error::Invalid),
+        }
+    }
+
+    fn list(&self, dir: Inode, cookie: u64) -> Result<Listing<'_>, Error> {
+        let directory = self.directory(dir)?;
+        let named = directory
+            .entries
+            .iter()
+            .map(|(name, entry)| (entry.serial, name.as_str(), entry.inode));
+        let mut listing = Vec::new();
+        for (serial, name, inode) in
+            [(1, ".", dir), (2, "..", directory.parent)].into_iter().chain(named)
+        {
+            if serial > cookie {
+                listing.push(Listed {
+                    cookie: serial,
+                    name,
+                    inode,
+                    kind: self.node(inode)?.kind(),
+                });
+            }
+        }
+        listing.sort_unstable_by_key(|line| line.cookie);
+        Ok(Box::new(listing.into_iter()))
+    }
+
+    fn close(&mut self, inode: Inode) {
+        if let Some(node) = self.tmp.get_mut(&inode) {
+            node.opens = node.opens.saturating_sub(1);
+            self.collect(inode);
+        }
+    }
+
+    fn lookup(&self, from: Inode, path: &str, follow: bool) -> Result<Inode, Error> {
         self.place(from, path, follow || path.ends_with('/'))?.inode.ok_or(Error::NotFound)
     }
 
-    /// Returns a handle, to be given to [`Self::close`].
-    pub fn open(&mut self, from: Inode, path: &str, how: Open, now: u64) -> Result<Inode, Error> {
+    fn open(&mut self, from: Inode, path: &str, how: Open, now: u64) -> Result<Inode, Error> {
         let must_be_new = how.create && how.exclusive;
         let place = self.place(from, path, (how.follow || path.ends_with('/')) && !must_be_new)?;
         let inode = match place.inode {
@@ -56,18 +128,12 @@ impl FileSystem {
         Ok(inode)
     }
 
-    pub fn create_directory(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
+    fn create_directory(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
         let place = self.place(from, path, false)?;
         self.create(&place, Content::directory_in(place.dir), now).map(drop)
     }
 
-    pub fn symlink(
-        &mut self,
-        target: &str,
-        from: Inode,
-        path: &str,
-        now: u64,
-    ) -> Result<(), Error> {
+    fn symlink(&mut self, target: &str, from: Inode, path: &str, now: u64) -> Result<(), Error> {
         if target.len() > PATH_BYTES {
             return Err(Error::NameTooLong);
         }
@@ -75,11 +141,11 @@ impl FileSystem {
         self.create(&place, Content::Symlink(target.to_owned()), now).map(drop)
     }
 
-    pub fn link(&mut self, inode: Inode, from: Inode, path: &str, now: u64) -> Result<(), Error> {
+    fn link(&mut self, inode: Inode, from: Inode, path: &str, now: u64) -> Result<(), NameError> {
         let place = self.place(from, path, false)?;
         self.check_vacant(&place, Kind::File)?;
         if self.node_mut(inode)?.kind() == Kind::Directory {
-            return Err(Error::Forbidden);
+            return Err(Error::Forbidden.into());
         }
         self.charge(ENTRY_BYTES)?;
         self.node_mut(inode)?.links += 1;
@@ -87,20 +153,20 @@ impl FileSystem {
         Ok(())
     }
 
-    pub fn remove_file(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
+    fn remove_file(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
         self.remove(&self.place(from, path, false)?, Kind::File, now)
     }
 
-    pub fn remove_directory(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
+    fn remove_directory(&mut self, from: Inode, path: &str, now: u64) -> Result<(), Error> {
         self.remove(&self.place(from, path, false)?, Kind::Directory, now)
     }
 
-    pub fn rename(
+    fn rename(
         &mut self,
         old: (Inode, &str),
         new: (Inode, &str),
         now: u64,
-    ) -> Result<(), Error> {
+    ) -> Result<(), NameError> {
         let (old, new) = (self.place(old.0, old.1, false)?, self.place(new.0, new.1, false)?);
         let inode = old.inode.ok_or(Error::NotFound)?;
         let kind = self.node(inode)?.kind();
@@ -110,10 +176,10 @@ impl FileSystem {
             return Ok(());
         }
         if new.slash && kind != Kind::Directory {
-            return Err(Error::NotDirectory);
+            return Err(Error::NotDirectory.into());
         }
         if self.is_within(new.dir, inode)? {
-            return Err(Error::Invalid);
+            return Err(Error::Invalid.into());
         }
         if new.inode.is_some() {
             self.remove(&new, kind, now)?;
@@ -126,6 +192,16 @@ impl FileSystem {
         Ok(())
     }
 
+    fn set_mode(&mut self, _: Inode, _: u16) -> Result<(), Error> {
+        Err(Error::Forbidden)
+    }
+
+    fn import(&mut self, piece: &[u8], more: bool) -> Result<(), Malformed> {
+        self.import_piece(piece, more)
+    }
+}
+
+impl FileSystem {
     fn create(&mut self, place: &Place, content: Content, now: u64) -> Result<Inode, Error> {
         let node = Node::new(content, now);
         self.check_vacant(place, node.kind())?;

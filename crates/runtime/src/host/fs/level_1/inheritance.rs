@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{FileSystem, Inode, TMP_BYTES};
 use crate::format::{self, Convert, Malformed, require, stored};
+use crate::host::fs::Operations;
 
 /// Each name is charged for more than it takes to encode.
 const ENCODED_BYTES_MAX: usize = 2 * TMP_BYTES;
@@ -21,7 +22,7 @@ impl FileSystem {
     }
 
     /// Takes the next piece of an export. With the last, that becomes `/tmp`, which must be empty.
-    pub fn import(&mut self, piece: &[u8], more: bool) -> Result<(), Malformed> {
+    pub fn import_piece(&mut self, piece: &[u8], more: bool) -> Result<(), Malformed> {
         require(self.tmp.len() == 1, "/tmp is in use")?;
         require(self.arriving.len() + piece.len() <= ENCODED_BYTES_MAX, "/tmp is over its quota")?;
         self.arriving.extend_from_slice(piece);
@@ -61,8 +62,8 @@ fn renumbered(
 mod tests {
     use std::sync::Arc;
 
-    use super::super::{Bundle, Files, Open};
     use super::*;
+    use crate::host::fs::{Bundle, Files, Open};
 
     fn with_bundle(paths: &[&str]) -> FileSystem {
         let mut files = Files::default();
@@ -118,7 +119,7 @@ mod tests {
             let (mut new, mut damaged) = (with_bundle(&[]), export.clone());
             damaged[at] = byte;
             _ = new.import(&damaged, false);
-            new.list(Inode::TMP, 0).unwrap();
+            assert!(new.list(Inode::TMP, 0).is_ok());
         }
     }
 }

@@ -1,0 +1,107 @@
+//! `driftwood:host/posix`: files by their paths, with Linux's flags, modes and errors.
+//!
+//! It is what TypeScript's `node:fs` is made of, as `wasi:filesystem` has no permissions and needs
+//! handles. The interface is defined in `sdk/js/wit/world.wit`.
+
+use driftwood_component::Value;
+
+use super::streams::at_most;
+use super::{Call, Stop, functions};
+use crate::host::{AFTER_DOTS, Error, Inode, Kind, NameError, Open};
+
+pub(super) const INTERFACE: &str = "driftwood:host/posix@0.1.0";
+
+const READ_BYTES_MAX: usize = 1 << 20;
+/// The working directory.
+const HERE: Inode = Inode::OWN_ROOT;
+
+functions! { call;
+    "posix#enter-own-root"() => call.host.fs.enter_own_root();
+    "posix#status"(path, follow) => match call.host.fs.lookup(HERE, path, follow) {
+        Err(Error::NotFound) => None,
+        found => Some(found.and_then(|inode| call.status(inode)).map_err(errno)?),
+    };
+    "posix#status-of"(inode) => call.status(Inode(inode)).map_err(errno)?;
+    "posix#entries"(path) => call.entries(path).map_err(errno)?;
+    "posix#read-link"(path) => {
+        let link = call.host.fs.lookup(HERE, path, false).map_err(errno)?;
+        call.host.fs.read_link(link).map_err(errno)?.to_owned()
+    };
+    "posix#open"(path, flags) => call.host.fs.open(HERE, path, how(flags), call.now()).map_err(errno)?.0;
+    "posix#close"(inode) => call.host.fs.close(Inode(inode));
+    "posix#read-at"(inode, offset, len) => call.read_piece(Inode(inode), offset, len).map_err(errno)?;
+    "posix#write-at"(inode, offset, bytes) => call.write_whole(Inode(inode), offset, bytes).map_err(errno)?;
+    "posix#resize"(inode, len) => call.host.fs.set_len(Inode(inode), len, call.now()).map_err(errno)?;
+    "posix#set-mode"(inode, mode) => call.host.fs.set_mode(Inode(inode), mode).map_err(errno)?;
+    "posix#set-times"(inode, accessed, modified) => {
+        call.host.fs.set_times(Inode(inode), Some(accessed), Some(modified)).map_err(errno)?
+    };
+    "posix#make-directory"(path) => call.host.fs.create_directory(HERE, path, call.now()).map_err(errno)?;
+    "posix#remove-directory"(path) => call.host.fs.remove_directory(HERE, path, call.now()).map_err(errno)?;
+    "posix#unlink"(path) => call.host.fs.remove_file(HERE, path, call.now()).map_err(errno)?;
+    "posix#rename"(old, new) => call.host.fs.rename((HERE, old), (HERE, new), call.now()).map_err(errno)?;
+    "posix#symlink"(target, path) => call.host.fs.symlink(target, HERE, path, call.now()).map_err(errno)?;
+    "posix#link"(old, new) => {
+        let inode = call.host.fs.lookup(HERE, old, false).map_err(errno)?;
+        call.host.fs.link(inode, HERE, new, call.now()).map_err(errno)?
+    };
+}
+
+impl Call<'_> {
+    fn status(&self, inode: Inode) -> Result<Value<'static>, Error> {
+        let it = self.host.fs.metadata(inode)?;
+        Ok((type_bits(it.kind) | it.mode, inode.0, it.links, it.size, it.accessed, it.modified)
+            .into())
+    }
+
+    /// In the order of their names, as Node.js gives them.
+    fn entries(&self, path: &str) -> Result<Value<'static>, Error> {
+        let listing = self.host.fs.list(self.host.fs.lookup(HERE, path, true)?, AFTER_DOTS)?;
+        let mut entries =
+            Vec::from_iter(listing.map(|it| (it.name.to_owned(), type_bits(it.kind))));
+        entries.sort_unstable();
+        Ok(Value::list(entries))
+    }
+
+    fn read_piece(&self, inode: Inode, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
+        let rest = self.host.fs.metadata(inode)?.size.saturating_sub(offset);
+        let mut bytes = vec![0; at_most(len.min(rest), READ_BYTES_MAX)];
+        self.host.fs.read_at(inode, offset, &mut bytes).map(|_| bytes)
+    }
+
+    /// Returns where it ended.
+    fn write_whole(
+        &mut self,
+        inode: Inode,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> Result<u64, Error> {
+        let offset = offset.unwrap_or(self.host.fs.metadata(inode)?.size);
+        Ok(offset.saturating_add(self.host.fs.write_at(inode, offset, bytes, self.now())? as u64))
+    }
+}
+
+fn how(flags: u32) -> Open {
+    let has = |flag: u32| flags & flag != 0;
+    Open {
+        write: has(0o3),
+        create: has(0o100),
+        exclusive: has(0o200),
+        truncate: has(0o1000),
+        directory: has(0o200_000),
+        follow: !has(0o400_000),
+    }
+}
+
+fn type_bits(kind: Kind) -> u16 {
+    match kind {
+        Kind::Null => 0o020_000,
+        Kind::Directory => 0o040_000,
+        Kind::File => 0o100_000,
+        Kind::Symlink => 0o120_000,
+    }
+}
+
+fn errno(error: impl Into<NameError>) -> Stop {
+    Stop::Fail(error.into().errno().to_owned().into())
+}
