@@ -68,10 +68,11 @@ pub enum Mail {
     Stop,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Query {
     Console(Offset),
     Streams,
+    Copy(driftwood_protocol::copy::Encoded),
 }
 
 /// What the supervisor is told. Each task has at most a few items under way.

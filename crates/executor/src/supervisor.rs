@@ -166,6 +166,9 @@ impl Supervisor {
             Order::ReadConsole { request, program, from } => {
                 self.read_console(request, program, from);
             }
+            Order::Copy { request, program, work } => {
+                self.post(program, Mail::Query(request, Query::Copy(work)));
+            }
             Order::ListStreams { request, program } => {
                 self.post(program, Mail::Query(request, Query::Streams));
             }

@@ -111,6 +111,9 @@ impl Clip for Report {
             Self::NotUpgraded(_, _, why) => why.clip(),
             Self::Rescued(_, Ok((_, Rescue { effects, .. }))) => effects.clip(),
             Self::Console { excerpt, .. } => excerpt.clip(),
+            Self::Copied(_, reply) => {
+                _ = reply.take_if(|it| it.0.len() > crate::copy::ENCODED_BYTES_MAX)
+            }
             Self::Streams { streams, .. } => streams.clip(),
             Self::Inquire(_, programs) => programs.truncate(crate::control::LIST_ITEMS_MAX),
             // The rest are numbers, and lists that the executor bounds.

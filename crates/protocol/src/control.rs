@@ -240,6 +240,15 @@ pub enum Order {
         /// The first offset wanted.
         from: Offset,
     },
+    /// Pass a request of `driftwood cp` to the program's host.
+    Copy {
+        /// Echoed in the answer.
+        request: u64,
+        /// The program.
+        program: ProgramId,
+        /// The request.
+        work: crate::copy::Encoded,
+    },
     /// Answer with the program's connections and effects.
     ListStreams {
         /// Echoed in the answer.
@@ -392,6 +401,8 @@ pub enum Report {
     },
     /// What its programs take. It replaces the last such report.
     Usage(crate::usage::Usage),
+    /// The answer to `Copy`, with its number. Without a reply, it must be asked again.
+    Copied(u64, Option<crate::copy::Encoded>),
     /// The answer to `ListStreams`. None comes unless the program is live here.
     Streams {
         /// The request's number.

@@ -9,6 +9,7 @@ mod binding;
 pub mod clip;
 pub mod console;
 pub mod control;
+pub mod copy;
 pub mod disk_room;
 pub mod edition;
 pub mod egress;

@@ -45,6 +45,11 @@ pub(crate) enum Record<'a> {
     },
     /// The guest's files may grow to these sizes. A program's first incarnation makes one, too.
     FileLimits(FileLimits),
+    /// What a request of `driftwood cp` writes, encoded.
+    Copy {
+        id: u64,
+        changes: &'a [u8],
+    },
     /// The egress rules from now on, encoded. A program's first incarnation makes one, too.
     Egress(&'a [u8]),
     /// The same, as level 1 encoded them.
@@ -119,6 +124,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::FileLimits(limits) => Stored::FileLimits(limits.store()),
+            Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
             Self::OwnAnswer { socket, bytes } => {
@@ -173,6 +179,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
             Stored::FileLimits(limits) => return Convert::load(limits).map(Self::FileLimits),
+            Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),

@@ -22,6 +22,7 @@ use bytes::Bytes;
 use driftwood_image::Source;
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
@@ -95,6 +96,8 @@ pub enum Command {
     ReadConsole(Offset),
     /// Answer with the program's connections and effects.
     ListStreams,
+    /// Carry out a request of `driftwood cp`.
+    Copy(Encoded),
     /// Answer with the guest's files, and then its clock.
     ReadClock,
     /// Get the guest's state once it is between turns, if that is before this time, and freeze it.
@@ -185,6 +188,8 @@ pub enum Event {
     Console(Excerpt),
     /// The answer to `ListStreams`.
     Streams(Vec<Summary>),
+    /// The answer to `Copy`, after any chunk that it made. Without a reply, it must be asked again.
+    Copied(Option<Encoded>),
     /// The answer to `ReadClock`.
     Clock(ClockReading),
     /// The guest has files, which are in its layers. This comes just before `Clock`, and again before `HandedOver`.

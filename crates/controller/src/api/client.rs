@@ -10,6 +10,7 @@ use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
 use driftwood_protocol::naming::escape;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
+use driftwood_protocol::copy::{self, Encoded};
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
 use futures::TryStreamExt;
@@ -188,6 +189,19 @@ impl Client {
     /// A program's connections and effects. It waits while the program is between executors.
     pub async fn streams(&self, name: &str) -> Result<Vec<StreamView>, Refusal> {
         self.get(&program_path(name, "/streams")?).await
+    }
+
+    /// One step of `driftwood cp`. It waits while the program is between executors.
+    pub async fn copy(
+        &self,
+        program: &ProgramView,
+        request: &copy::Request,
+    ) -> Result<copy::Reply, Refusal> {
+        let path = self.path_to(program.into(), "/copy").await?;
+        let reply =
+            Encoded(self.call(Method::POST, &path, Encoded::new(request).0).await?.into_body());
+        let reply = reply.decode().filter(|reply: &copy::Reply| reply.id == request.id);
+        reply.ok_or_else(|| Unavailable.because("its executor answered another question"))
     }
 
     /// A program's spec, and a history whose spans are all closed.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
+use driftwood_protocol::copy::{self, Encoded};
 use http::StatusCode;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -125,6 +126,24 @@ pub async fn streams(
     Path(name): Path<String>,
 ) -> Reply<Vec<StreamView>> {
     api.streams(Which { id: None }, &name).await.map(Json)
+}
+
+pub async fn copy(
+    Extension(api): Extension<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    body: Bytes,
+) -> Result<Bytes, Refusal> {
+    let work = Encoded(body);
+    if work.decode::<copy::Request>().is_none() {
+        return Err(
+            RefusalKind::Invalid.because("this is no request of this version's `driftwood cp`")
+        );
+    }
+    match api.handle.command(which.only(Command::Copy(name, work))).await? {
+        Answer::Copied(Some(Encoded(reply))) => Ok(reply),
+        _ => Err(RefusalKind::Pending.because("the program is busy")),
+    }
 }
 
 pub async fn remove(

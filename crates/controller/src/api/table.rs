@@ -37,6 +37,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/release", post(routes::release), Start, Apps, ID),
         ("/v1/programs/{name}/rotate-url", post(routes::rotate_url), Start, Apps, ID),
         ("/v1/programs/{name}/tickets", post(routes::ticket), Start, Apps, ID),
+        ("/v1/programs/{name}/copy", post(routes::copy), Start, Conversation, ID),
         ("/v1/programs/{name}/streams", get(routes::streams), Start, Apps, ID),
         ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
         ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),

@@ -13,6 +13,7 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
+use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
 use super::fleet::Program;
@@ -87,6 +88,8 @@ pub enum Command {
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
     ListStreams(String),
+    /// Have the program's host carry out a request of `driftwood cp`.
+    Copy(String, Encoded),
     /// Carry out a command that names a program, unless that name is no longer this program's.
     On(ProgramId, Box<Command>),
     /// Make a token with this id.
@@ -117,6 +120,7 @@ impl Command {
             | Self::RotateUrl(name)
             | Self::Ticket(name, _)
             | Self::ReadConsole(name, _)
+            | Self::Copy(name, _)
             | Self::ListStreams(name) => Some(name),
             _ => None,
         }
@@ -136,6 +140,8 @@ pub enum Answer {
     Streams(Vec<StreamView>),
     /// A ticket.
     Ticket(IssuedTicket),
+    /// The reply to a request of `driftwood cp`, unless it must be sent again.
+    Copied(Option<Encoded>),
 }
 
 impl Cluster {
@@ -236,6 +242,7 @@ impl Cluster {
                 self.read_stored_console(id, request, from);
                 Ok(Goal::Console(id, from))
             }
+            Command::Copy(name, work) => self.copy(request, &name, work),
             Command::ListStreams(name) => {
                 let order = |program| Order::ListStreams { request: request.0, program };
                 self.ask_owner(&name, order).map(Goal::Streams)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::ticket::Ticket;
+use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
 use super::fleet::Program;
@@ -56,17 +57,24 @@ pub enum Goal {
     KeysCounted,
     Console(ProgramId, Offset),
     Streams(ProgramId),
+    Copied(Incarnation),
+}
+
+impl Waiter {
+    pub fn is_copying(&self) -> bool {
+        matches!(self.goal, Goal::Copied(_))
+    }
 }
 
 impl Goal {
     fn is_reading(&self) -> bool {
-        matches!(self, Self::Console(..) | Self::Streams(_))
+        matches!(self, Self::Console(..) | Self::Streams(_) | Self::Copied(_))
     }
 
     fn timeout(&self) -> Duration {
         match self {
             Self::Fork(fork) if fork.is_rescue => RESCUE_TIMEOUT,
-            _ if self.is_reading() => READ_TIMEOUT,
+            Self::Console(..) | Self::Streams(_) => READ_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
     }
@@ -147,6 +155,7 @@ impl Cluster {
             &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
+            &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),
             &Goal::Ended(id) => self.check_ended(id)?,
             Goal::Gone(id) => require(!self.fleet.contains(*id), || "it is being removed")?,
             Goal::Drained(name) => self.check_drained(name)?,

@@ -22,6 +22,7 @@ mod children;
 mod commands;
 mod controllers;
 mod door;
+mod copies;
 mod events;
 mod executors;
 mod failed_deletions;

@@ -6,6 +6,7 @@ use driftwood_continuation::{Continuation, Dormant, Frame, Value};
 use driftwood_http::websocket::Messages;
 use driftwood_http::{Body, Chunking};
 use driftwood_protocol::answer_pieces::FollowUp;
+use driftwood_protocol::copy::{Change, Piece};
 use driftwood_protocol::stream::{
     Digest, Ending, Failure, Opening, Progress, Receiver, ReceiverState, Sender, SenderState,
 };
@@ -42,6 +43,8 @@ convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
     predecessor,
 } without { resume_ms, own_env, file_limits });
+convert!(enum Change as stored::Change { Directory, Symlink(target), Piece(piece) });
+convert!(struct Piece as stored::FilePiece { version, size, mode, offset, bytes });
 convert!(struct FileLimits as stored::FileLimits { tmp_bytes, workspace_bytes });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });
 convert!(struct EgressRule as stored::EgressRule { to, retry, headers, allow, public_only, resume });

@@ -92,7 +92,7 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
 #[test]
 fn every_type_of_level_2_has_the_layout_in_its_fixture() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2/layout.txt");
-    let actual = describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage);
+    let actual = describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change);
     if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
         std::fs::write(path, &actual).unwrap();
     }

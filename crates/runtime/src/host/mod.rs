@@ -127,6 +127,7 @@ impl Host {
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
+            Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
             Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
             Record::OwnAnswer { socket, bytes } => self.net.answer_own_request(socket, bytes)?,

@@ -1,6 +1,7 @@
 //! One incarnation of a program, as a state machine that its embedder drives.
 
 mod call;
+mod copying;
 mod handover;
 mod replaying;
 mod saving;

@@ -232,7 +232,7 @@ impl Recorder {
         }
     }
 
-    pub(super) fn refresh_clock(&mut self, even_if_fresh: bool) {
+    pub fn refresh_clock(&mut self, even_if_fresh: bool) {
         let Mode::Live(live) = &mut self.mode else { return };
         live.fresh_for_call = Some(self.state.calls);
         let uptime_ns = nanos(live.world.uptime());

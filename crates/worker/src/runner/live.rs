@@ -126,6 +126,11 @@ impl Live {
         self.phase == Phase::Runnable
     }
 
+    /// Whether a record may be made now, between two slices.
+    pub fn may_record(&self) -> bool {
+        matches!(self.phase, Phase::Runnable | Phase::Resting(_)) && !self.is_withholding()
+    }
+
     pub fn handle_precopied(&mut self) {
         self.capture.iter_mut().for_each(Capture::handle_precopied);
     }

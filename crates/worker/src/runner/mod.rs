@@ -13,6 +13,7 @@ use std::time::Duration;
 use driftwood_image::{Backing, Corrupt, Image, Layer, Precopy, Prefetch, Snapshot, Source};
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
 use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Code, Fault, Program, World};
@@ -245,6 +246,14 @@ impl Runner {
                 let streams = self.program().map(Program::streams).unwrap_or_default();
                 self.outbox.events.push_back(Event::Streams(streams));
             }
+            (Command::Copy(request), Stage::Attached(program, live)) if live.may_record() => {
+                let reply = request.decode().map(|it| program.copy(it)).transpose()?;
+                outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
+                outbox.events.push_back(Event::Copied(reply.as_ref().map(Encoded::new)));
+                // Its clock has moved, and a strict guest must wait for the record.
+                live.obey(Command::Run, program, self.world.clone(), outbox)?;
+            }
+            (Command::Copy(_), _) => outbox.events.push_back(Event::Copied(None)),
             (command, Stage::Attached(program, live)) => {
                 live.obey(command, program, self.world.clone(), outbox)?;
             }

@@ -3,6 +3,7 @@
 mod apps;
 mod bulk;
 mod connect;
+mod cp;
 mod deploy;
 mod dev;
 mod events;
@@ -47,6 +48,7 @@ pub enum Command {
     Inspect(programs::Named),
     Logs(logs::Args),
     Connect(connect::Args),
+    Cp(cp::Args),
     Migrate(programs::Migrate),
     Upgrade(upgrade::Args),
     Fork(programs::Fork),
@@ -111,6 +113,7 @@ impl Command {
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
             Self::Connect(args) => args.run(client).await,
+            Self::Cp(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,
             Self::Upgrade(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,

@@ -65,6 +65,7 @@ impl Incarnation {
             Event::Console(excerpt) => {
                 self.answer(|request| Report::Console { request, excerpt });
             }
+            Event::Copied(reply) => self.answer(|request| Report::Copied(request, reply)),
             Event::Streams(streams) => self.answer(|request| Report::Streams { request, streams }),
             Event::Failed(failure) => self.handle_failure(now, failure),
             Event::Status(status) => self.handle_status(now, status),

@@ -47,6 +47,8 @@ use crate::holder::Standing;
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Query, Urgency};
 
+const QUERIES_BEFORE_COPY_MAX: usize = 16;
+
 enum State {
     /// The driver is rebuilding the program.
     Restoring(Origin),
@@ -414,19 +416,28 @@ impl Incarnation {
 
     /// Answers a question, or has the worker do so. While there is neither it nor a sleeper, it waits.
     fn ask(&mut self, request: u64, query: Query) {
+        if let Query::Copy(_) = query {
+            // Its caller sends it again if it must, so one need not wait behind many.
+            if self.queries.len() >= QUERIES_BEFORE_COPY_MAX {
+                return self.actions.push_back(Action::Answer(Report::Copied(request, None)));
+            }
+            self.wake();
+        }
         if let State::Asleep(Asleep { sleeper, .. }) = &self.state {
             return self.actions.push_back(Action::Answer(match query {
                 Query::Console(from) => Report::Console { request, excerpt: sleeper.console(from) },
+                Query::Copy(_) => unreachable!("it has been woken"),
                 Query::Streams => Report::Streams { request, streams: sleeper.streams() },
             }));
         }
         if !matches!(self.state, State::Ending(..)) {
-            self.queries.push_back((request, query));
+            self.queries.push_back((request, query.clone()));
         }
         if let State::Live(_) = self.state {
             self.command(match query {
                 Query::Console(from) => Command::ReadConsole(from),
                 Query::Streams => Command::ListStreams,
+                Query::Copy(work) => Command::Copy(work),
             });
         }
     }

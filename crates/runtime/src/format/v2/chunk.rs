@@ -124,4 +124,10 @@ pub(crate) enum Record<'a> {
     },
     AlarmCall(#[serde(with = "serde_bytes")] &'a [u8]),
     FileLimits(super::FileLimits),
+    /// `changes` holds a `Vec<(String, Change)>`.
+    Copy {
+        id: u64,
+        #[serde(with = "serde_bytes")]
+        changes: &'a [u8],
+    },
 }

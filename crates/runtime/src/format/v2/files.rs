@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::FileSystem;
@@ -31,6 +32,23 @@ pub(crate) struct Paged {
     pub root: u64,
     pub volume: VolumeHeader,
     pub opens: BTreeMap<u64, u64>,
+    pub copies: Vec<(u64, Option<String>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    Directory,
+    Symlink(String),
+    Piece(FilePiece),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FilePiece {
+    pub version: u64,
+    pub size: u64,
+    pub mode: u16,
+    pub offset: u64,
+    pub bytes: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]

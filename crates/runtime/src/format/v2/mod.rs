@@ -22,7 +22,9 @@ pub(crate) use self::effects::{
     Abandoned, CallName, EffectKeys, Fate, HttpConnection, NamedCalls, NamedTry, Remembered,
     Repeats, SdkTry,
 };
-pub(crate) use self::files::{FileLimits, Paged, Storage, VolumeHeader, WritableFiles};
+pub(crate) use self::files::{
+    Change, FileLimits, FilePiece, Paged, Storage, VolumeHeader, WritableFiles,
+};
 pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{
     Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, ParentsCalls, Pings, Place,

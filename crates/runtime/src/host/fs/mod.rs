@@ -24,7 +24,7 @@ pub(crate) use self::node::{Inode, Kind, Metadata};
 use self::paged::Paged;
 pub(crate) use self::volume::Pages;
 use super::Error;
-use crate::format::{Malformed, convert, require, stored};
+use crate::format::{self, Convert, Malformed, convert, require, stored};
 
 /// The number of the files' memory in a program's layers. The heap's is 0.
 pub const FILES_MEMORY: usize = 1;
@@ -199,15 +199,25 @@ impl FileSystem {
 
     /// Whether its memory holds any file.
     pub fn has_paged_files(&self) -> bool {
-        matches!(&self.storage, Storage::Paged(paged) if !paged.is_empty())
+        self.paged().is_some_and(|paged| !paged.is_empty())
     }
 
     /// How much of its memory is in use.
     pub fn paged_bytes(&self) -> usize {
-        match &self.storage {
-            Storage::Level1(_) => 0,
-            Storage::Paged(paged) => paged.allocated_bytes(),
-        }
+        self.paged().map_or(0, Paged::allocated_bytes)
+    }
+
+    pub fn paged(&self) -> Option<&Paged> {
+        if let Storage::Paged(paged) = &self.storage { Some(paged) } else { None }
+    }
+
+    pub(super) fn copy_in(&mut self, id: u64, changes: &[u8], now: u64) -> Result<(), Malformed> {
+        let Storage::Paged(paged) = &mut self.storage else {
+            return Err(Malformed("nothing is copied into level 1's /tmp"));
+        };
+        let changes = format::decode_whole::<Vec<(String, stored::Change)>>(changes)?;
+        paged.copy_in(id, &Vec::load(changes)?, now);
+        Ok(())
     }
 
     pub fn pages(&mut self) -> Option<&mut Pages> {

@@ -3,13 +3,14 @@
 //! A quota counts files' lengths and their names, and not the blocks beneath them. So a call knows
 //! that it will succeed before it changes anything, and writing within a file never fails.
 
+mod copy;
 mod import;
 mod names;
 mod paths;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use driftwood_image::Mode;
@@ -27,7 +28,7 @@ const MOUNTS: [(&str, Inode); 3] =
     [("tmp", Inode::TMP), ("dev", Inode::DEV), ("workspace", Inode::WORKSPACE)];
 const NAME_CHARGE: u64 = ENTRY_BYTES as u64;
 
-pub(super) struct Paged {
+pub(crate) struct Paged {
     pub limits: FileLimits,
     /// What counts against each limit.
     used: FileLimits,
@@ -37,6 +38,8 @@ pub(super) struct Paged {
     volume: Volume,
     /// Handles, which keep a node alive after its last name. Here, opening a file dirties no page.
     opens: BTreeMap<Inode, u64>,
+    /// The latest writes of `driftwood cp`, newest first: each one's id, and why it failed.
+    copies: VecDeque<(u64, Option<String>)>,
     /// The start of an [import](Operations::import). No checkpoint is taken before that is whole.
     arriving: Option<super::level_1::FileSystem>,
 }
@@ -69,6 +72,7 @@ impl Paged {
             bundle,
             volume,
             opens: BTreeMap::new(),
+            copies: VecDeque::new(),
             arriving: None,
         }
     }
@@ -303,5 +307,5 @@ impl Operations for Paged {
     }
 }
 
-convert!(struct Paged as stored::Paged { limits, used, root, volume, opens } without { bundle, arriving }
+convert!(struct Paged as stored::Paged { limits, used, root, volume, opens, copies } without { bundle, arriving }
     then |it: Self| require(it.limits.are_possible(), "its files have no possible limit").map(|()| it));

@@ -1,0 +1,51 @@
+//! Passes a request of `driftwood cp` to a program's owner. A `Pending` refusal has the caller send it again.
+
+use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::copy::Encoded;
+
+use super::goals::{Goal, require};
+use super::{Cluster, RequestId};
+use crate::view::Refusal;
+use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
+
+/// Bounds what a failover's orders may have to wait behind.
+const COPIES_MAX: usize = 8;
+
+impl Cluster {
+    pub(super) fn copy(
+        &mut self,
+        RequestId(request): RequestId,
+        name: &str,
+        work: Encoded,
+    ) -> Result<Goal, Refusal> {
+        let program = self.named_program(name)?;
+        let incarnation = program.incarnation();
+        if program.record.outcome.is_some() {
+            let help =
+                format!("if it has failed, `driftwood fork {name} --name NEW` has its files");
+            return Err(Conflict.because(format!("`{name}` has ended")).help(help));
+        }
+        if program.long_sleep().is_some() {
+            return Err(Pending.because(match self.wake(incarnation.program, None) {
+                Ok(()) => "it is being woken".to_owned(),
+                Err(why) => format!("it cannot be woken yet, since {why}"),
+            }));
+        }
+        let owner = program.record.owner().filter(|_| program.is_live());
+        let owner = owner.ok_or_else(|| Pending.because(self.describe(program)))?;
+        let copies = self.waiters.values().filter(|it| it.is_copying()).count();
+        require(copies < COPIES_MAX, || "other copies are under way")?;
+        self.order(owner, Order::Copy { request, program: incarnation.program, work });
+        Ok(Goal::Copied(incarnation))
+    }
+
+    pub(super) fn why_not_copied(&self, asked: Incarnation) -> Refusal {
+        match self.surviving(asked.program) {
+            Ok(it) if it.incarnation() == asked && !it.has_ended() => {
+                Pending.because("its executor has not answered")
+            }
+            Ok(it) => Unavailable.because(format!("`{}` has moved meanwhile", it.spec.name)),
+            Err(gone) => gone,
+        }
+    }
+}

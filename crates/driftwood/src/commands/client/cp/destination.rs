@@ -1,0 +1,111 @@
+//! The local place that files are copied to. Nothing is ever written through a link below it.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, symlinkat, unlinkat};
+use rustix::io::Errno;
+
+/// Its methods take the names that lead from the top of the copy to something in it.
+pub struct Destination {
+    dir: OwnedFd,
+    /// What the top of the copy is called in `dir`.
+    top: OsString,
+}
+
+/// A file under a hidden name, which is deleted unless it is finished.
+pub struct PartialFile {
+    file: File,
+    hidden: Hidden,
+}
+
+struct Hidden {
+    dir: OwnedFd,
+    name: String,
+    final_name: OsString,
+}
+
+impl Destination {
+    /// Inside `path` if that is a directory, under the source's own name if it has one. Otherwise `path` itself.
+    pub fn open(path: &Path, own_name: Option<&str>) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let (dir, top) = match path.parent().zip(path.file_name()) {
+            Some((parent, name)) if !path.is_dir() => (parent, name.to_owned()),
+            _ => (&*path, own_name.unwrap_or(".").into()),
+        };
+        Ok(Self {
+            dir: File::open(dir).with_context(|| format!("cannot open {dir:?}"))?.into(),
+            top,
+        })
+    }
+
+    pub fn make_directory(&self, names: &[String]) -> Result<()> {
+        let (dir, name) = self.place(names)?;
+        match mkdirat(&dir, &name, Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => enter(&dir, &name).map(drop),
+            made => Ok(made?),
+        }
+    }
+
+    pub fn make_link(&self, names: &[String], target: &str) -> Result<()> {
+        let hidden = self.hide(names)?;
+        symlinkat(target, &hidden.dir, &hidden.name)?;
+        hidden.reveal()
+    }
+
+    /// Of `mode` it keeps what the umask allows, and nothing like set-user-ID.
+    pub fn begin_file(&self, names: &[String], mode: u16) -> Result<PartialFile> {
+        let (hidden, mode) =
+            (self.hide(names)?, Mode::from_raw_mode((mode & 0o777 | 0o400).into()));
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        Ok(PartialFile { file: openat(&hidden.dir, &hidden.name, flags, mode)?.into(), hidden })
+    }
+
+    fn hide(&self, names: &[String]) -> Result<Hidden> {
+        let (dir, final_name) = self.place(names)?;
+        Ok(Hidden {
+            dir,
+            name: format!(".driftwood-cp-{:016x}", rand::random::<u64>()),
+            final_name,
+        })
+    }
+
+    /// The directory that the last name is in, and that name.
+    fn place(&self, names: &[String]) -> Result<(OwnedFd, OsString)> {
+        let top = (self.dir.try_clone()?, self.top.clone());
+        names.iter().try_fold(top, |(dir, name), next| Ok((enter(&dir, &name)?, next.into())))
+    }
+}
+
+fn enter(dir: &OwnedFd, name: &OsString) -> Result<OwnedFd> {
+    openat(dir, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+        .with_context(|| {
+            format!("cannot enter the local {name:?}, which must be a directory and no link")
+        })
+}
+
+impl PartialFile {
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        Ok(self.file.write_all(bytes)?)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.hidden.reveal()
+    }
+}
+
+impl Hidden {
+    fn reveal(self) -> Result<()> {
+        Ok(renameat(&self.dir, &self.name, &self.dir, &self.final_name)?)
+    }
+}
+
+impl Drop for Hidden {
+    fn drop(&mut self) {
+        _ = unlinkat(&self.dir, &self.name, AtFlags::empty());
+    }
+}

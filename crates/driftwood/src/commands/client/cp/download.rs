@@ -1,0 +1,233 @@
+//! Copies files out of a program. All that it says of them may be hostile.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_protocol::copy::{BATCH_BYTES, Found, ITEM_BYTES, Piece, Work};
+use indicatif::ProgressBar;
+
+use super::destination::{Destination, PartialFile};
+use super::{Host, is_plain, own_name};
+
+/// How often a file is begun again because the program has changed it.
+const RESTARTS_MAX: u32 = 3;
+
+/// Something that has yet to be read, or the rest of it.
+#[derive(Default)]
+struct Wanted {
+    /// The way to it from the source.
+    names: Vec<String>,
+    from: u64,
+    /// What there is of a file so far, and its version.
+    partial: Option<(PartialFile, u64)>,
+    restarts: u32,
+}
+
+struct Download<'a> {
+    source: &'a str,
+    destination: Destination,
+    progress: &'a ProgressBar,
+    /// The next is last.
+    wanted: Vec<Wanted>,
+}
+
+pub async fn run(
+    host: &impl Host,
+    source: &str,
+    destination: &Path,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let destination = Destination::open(destination, own_name(source))?;
+    let mut download = Download { source, destination, progress, wanted: vec![Wanted::default()] };
+    while !download.wanted.is_empty() {
+        let mut bytes = 0;
+        let paths = download.wanted.iter().rev().map(|it| (download.path_of(it), it.from));
+        let paths = Vec::from_iter(paths.take_while(|(path, _)| {
+            let has_room = bytes < BATCH_BYTES;
+            bytes += ITEM_BYTES + path.len();
+            has_room
+        }));
+        let asked = paths.len();
+        let found = host(Work::Read(paths)).await?;
+        ensure!((1..=asked).contains(&found.len()), "the program's executor has answered amiss");
+        let answered = download.wanted.split_off(download.wanted.len() - found.len());
+        for (wanted, found) in answered.into_iter().rev().zip(found) {
+            let path = download.path_of(&wanted);
+            download.take(wanted, found).with_context(|| format!("cannot copy {path:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+impl Download<'_> {
+    fn path_of(&self, wanted: &Wanted) -> String {
+        wanted.names.iter().fold(self.source.to_owned(), |path, name| path + "/" + name)
+    }
+
+    fn take(&mut self, wanted: Wanted, found: Found) -> Result<()> {
+        let names = &wanted.names;
+        match found {
+            // Any other has been deleted since its directory was listed.
+            Found::Nothing => ensure!(!names.is_empty(), "the program has no such file"),
+            Found::Symlink(target) if stays_inside(&target, names.len()) => {
+                self.destination.make_link(names, &target)?
+            }
+            Found::Symlink(target) if names.is_empty() => {
+                bail!("it is a link to {target:?}; copy that")
+            }
+            Found::Symlink(target) => self.progress.suspend(|| {
+                eprintln!(
+                    "left out {:?}, a link that may lead out of the copy: {target:?}",
+                    self.path_of(&wanted)
+                );
+            }),
+            Found::Directory(entries, rest) => {
+                self.destination.make_directory(names)?;
+                self.wanted.extend(rest.map(|from| Wanted {
+                    names: names.clone(),
+                    from,
+                    ..Wanted::default()
+                }));
+                for name in entries {
+                    ensure!(is_plain(&name), "it holds {name:?}, which is no name");
+                    self.wanted
+                        .push(Wanted { names: [names, &[name][..]].concat(), ..Wanted::default() });
+                }
+            }
+            Found::File(piece) => self.take_piece(wanted, &piece)?,
+        }
+        Ok(())
+    }
+
+    fn take_piece(
+        &mut self,
+        Wanted { names, from, partial, restarts }: Wanted,
+        piece: &Piece,
+    ) -> Result<()> {
+        ensure!(piece.offset == from && piece.next() != Some(from), "another piece was asked for");
+        let mut file = match partial {
+            None => self.destination.begin_file(&names, piece.mode)?,
+            Some((file, version)) if version == piece.version => file,
+            Some(_) => {
+                ensure!(
+                    restarts < RESTARTS_MAX,
+                    "the program keeps changing it; copy it while the program is idle, or from a fork"
+                );
+                self.wanted.push(Wanted { names, restarts: restarts + 1, ..Wanted::default() });
+                return Ok(());
+            }
+        };
+        file.append(&piece.bytes)?;
+        self.progress.inc(piece.bytes.len() as u64);
+        match piece.next() {
+            Some(from) => self.wanted.push(Wanted {
+                names,
+                from,
+                partial: Some((file, piece.version)),
+                restarts,
+            }),
+            None => file.finish()?,
+        }
+        Ok(())
+    }
+}
+
+/// Whether a link that is `depth` names below the source leads to something within that. A `..` after a name
+/// will not do, since the name may be another link.
+fn stays_inside(target: &str, depth: usize) -> bool {
+    let names = Vec::from_iter(target.split('/').filter(|name| !matches!(*name, "" | ".")));
+    let up = names.iter().take_while(|name| **name == "..").count();
+    !target.starts_with('/') && up < depth && !names[up..].contains(&"..")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::fs;
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    fn file(version: u64, offset: u64, size: u64) -> Found {
+        Found::File(Piece {
+            version,
+            size,
+            mode: 0o4700,
+            offset,
+            bytes: version.to_string().into(),
+        })
+    }
+
+    fn directory(names: &[&str]) -> Found {
+        Found::Directory(names.iter().map(ToString::to_string).collect(), None)
+    }
+
+    async fn copy(to: &Path, find: impl Fn(&str, u64) -> Found) -> Result<()> {
+        let host = async |work| match work {
+            Work::Read(wanted) => Ok(wanted.iter().map(|(path, from)| find(path, *from)).collect()),
+            Work::Write(_) => unreachable!(),
+        };
+        run(&host, "/w", to, &ProgressBar::hidden()).await
+    }
+
+    fn names_in(dir: &Path) -> Vec<String> {
+        let mut names = Vec::from_iter(
+            fs::read_dir(dir).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap()),
+        );
+        names.sort();
+        names
+    }
+
+    #[tokio::test]
+    async fn no_name_and_no_link_makes_a_copy_write_outside_its_destination() {
+        let dir = tempfile::tempdir().unwrap();
+        let (outside, top) = (dir.path().join("outside"), dir.path().join("w"));
+        fs::create_dir(&outside).and(fs::create_dir(&top)).unwrap();
+        symlink(&outside, top.join("dir"))
+            .and(symlink(outside.join("file"), top.join("file")))
+            .unwrap();
+
+        let absolute = outside.join("a").into_os_string().into_string().unwrap();
+        for name in ["..", "../outside/a", &absolute, "", "dir", "file"] {
+            let copied = copy(dir.path(), |path, _| match path {
+                "/w" => directory(&[name]),
+                "/w/dir" => directory(&["a"]),
+                "/w/.." => directory(&["beside"]),
+                _ => file(1, 0, 1),
+            });
+            assert_eq!(copied.await.is_ok(), name == "file", "{name}");
+        }
+        assert_eq!((names_in(&outside).len(), names_in(dir.path()).len()), (0, 2));
+        assert_eq!(fs::symlink_metadata(top.join("file")).unwrap().permissions().mode(), 0o100_700);
+    }
+
+    #[tokio::test]
+    async fn only_links_that_stay_inside_the_copy_are_made() {
+        let dir = tempfile::tempdir().unwrap();
+        let targets = ["a", "../d/a", "..", "../..", "/etc", "2/..", "./../../w"];
+        let copied = copy(dir.path(), |path, _| match path.strip_prefix("/w/d/") {
+            Some(index) => Found::Symlink(targets[index.parse::<usize>().unwrap()].into()),
+            None if path == "/w" => directory(&["d"]),
+            None => directory(&["0", "1", "2", "3", "4", "5", "6"]),
+        });
+        copied.await.unwrap();
+        assert_eq!(names_in(&dir.path().join("w/d")), ["0", "1", "2"]);
+    }
+
+    #[tokio::test]
+    async fn a_file_that_changes_while_it_is_read_arrives_as_one_version_or_not_at_all() {
+        let dir = tempfile::tempdir().unwrap();
+        for (last_version, is_copied) in [(2, true), (9, false)] {
+            let version = Cell::new(0);
+            let copied = copy(dir.path(), |_, offset| {
+                version.set(last_version.min(version.get() + 1));
+                file(version.get(), offset, 2)
+            });
+            assert_eq!(copied.await.is_ok(), is_copied);
+            assert_eq!(
+                (fs::read(dir.path().join("w")).unwrap(), names_in(dir.path()).len()),
+                (b"22".into(), 1)
+            );
+        }
+    }
+}

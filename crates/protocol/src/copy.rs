@@ -1,0 +1,139 @@
+//! What `driftwood cp` asks of a program's host.
+//!
+//! ```text
+//!   cp ── Request ──▶ controller ──▶ executor ──▶ worker: a write becomes a record
+//!      ◀── Reply ─────────────────── the gate ◀──┘
+//! ```
+//!
+//! Nobody on the way keeps anything, so after any failure `cp` sends the same request again. The host
+//! knows a write by its id, and makes it once. The guest takes no part.
+
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// How much of files and names one request or reply should carry.
+pub const BATCH_BYTES: usize = 512 << 10;
+/// What each item of those counts for, besides its names and contents.
+pub const ITEM_BYTES: usize = 512;
+/// The most that one may be when it is encoded.
+pub const ENCODED_BYTES_MAX: usize = BATCH_BYTES + BATCH_BYTES / 4;
+const _: () = assert!(ENCODED_BYTES_MAX / 2 * 3 < crate::control::SHORT_MESSAGE_BYTES_MAX);
+
+/// One step of a copy. Paths are the guest's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Random.
+    pub id: u64,
+    /// What to do.
+    pub work: Work,
+}
+
+/// What a [`Request`] asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    /// Paths, each with the offset in a file or the cookie in a directory to go on from.
+    Read(Vec<(String, u64)>),
+    /// Paths and what to put there, in order, as far as the first that fails.
+    Write(Vec<(String, Change)>),
+}
+
+/// What is put at a path. A file or a link replaces one that is there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Unless there is one.
+    Directory,
+    /// With its target.
+    Symlink(String),
+    /// Some of a file. Until the last, it has a hidden name beside the path.
+    Piece(Piece),
+}
+
+/// Some of a file, on its way in or out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The same for all pieces of the same contents.
+    pub version: u64,
+    /// The whole file's.
+    pub size: u64,
+    /// Its permissions.
+    pub mode: u16,
+    /// Where `bytes` are in it.
+    pub offset: u64,
+    /// The contents from there on.
+    pub bytes: Bytes,
+}
+
+impl Piece {
+    /// The offset of the next piece, unless this is the last.
+    pub fn next(&self) -> Option<u64> {
+        self.offset.checked_add(self.bytes.len() as u64).filter(|end| *end < self.size)
+    }
+}
+
+/// The answer to the [`Request`] with the same id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// The request's.
+    pub id: u64,
+    /// What is at the first few of the paths that were to be read, or why the work has failed.
+    pub outcome: Result<Vec<Found>, String>,
+}
+
+/// What is at a path. A link at its end is not followed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    /// Nothing is.
+    Nothing,
+    /// Some of its names, and the cookie for the rest.
+    Directory(Vec<String>, Option<u64>),
+    /// With its target.
+    Symlink(String),
+    /// From the offset that was asked for.
+    File(Piece),
+}
+
+/// A request or a reply, for those who only pass it on. In JSON it is Base64.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Encoded(pub Bytes);
+
+impl Encoded {
+    /// Encodes either.
+    pub fn new(message: &impl Serialize) -> Self {
+        Self(postcard::to_stdvec(message).expect("it is plain data").into())
+    }
+
+    /// `None` if it is malformed or too large.
+    pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
+        (self.0.len() <= ENCODED_BYTES_MAX).then(|| postcard::from_bytes(&self.0).ok())?
+    }
+}
+
+/// A file's contents belong in no log.
+impl fmt::Debug for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl Serialize for Encoded {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => BASE64_STANDARD.encode(&self.0).serialize(serializer),
+            false => self.0.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Encoded {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Bytes::deserialize(deserializer).map(Self);
+        }
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
+        Ok(Self(bytes.map_err(Error::custom)?.into()))
+    }
+}

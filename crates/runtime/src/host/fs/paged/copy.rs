@@ -1,0 +1,137 @@
+//! The host's end of `driftwood cp`.
+
+use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, Piece};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{AFTER_DOTS, Error, Kind, NameError, Open, Operations, Paged};
+
+/// A write is repeated within seconds, and each `cp` has one under way.
+const WRITES_REMEMBERED: usize = 256;
+
+impl Paged {
+    /// What is at the first of `wanted`, and at as many more as fit in a reply.
+    pub fn copy_out(&self, wanted: &[(String, u64)]) -> Result<Vec<Found>, String> {
+        let (mut found, mut room) = (Vec::new(), BATCH_BYTES);
+        for (path, from) in wanted {
+            let Some(rest @ 1..) = room.checked_sub(ITEM_BYTES) else { break };
+            room = rest;
+            found.push(
+                self.find(path, *from, &mut room).map_err(|why| complaint(path, why.into()))?,
+            );
+        }
+        Ok(found)
+    }
+
+    /// Makes the changes of the request `id`, and remembers how that went.
+    pub fn copy_in(&mut self, id: u64, changes: &[(String, Change)], now: u64) {
+        let failure = changes.iter().find_map(|(path, change)| {
+            self.make_change(path, change, now).err().map(|why| complaint(path, why))
+        });
+        self.copies.push_front((id, failure));
+        self.copies.truncate(WRITES_REMEMBERED);
+    }
+
+    /// How the request `id` went, if it has been carried out.
+    pub fn copied_in(&self, id: u64) -> Option<Result<(), String>> {
+        let (_, failure) = self.copies.iter().find(|(own, _)| *own == id)?;
+        Some(failure.clone().map_or(Ok(()), Err))
+    }
+
+    fn find(&self, path: &str, from: u64, room: &mut usize) -> Result<Found, Error> {
+        let found = match self.walk().resolve(self.root, path, false) {
+            Err(Error::NotFound | Error::NotDirectory) => return Ok(Found::Nothing),
+            found => found?,
+        };
+        let (inode, size, mode) = (found.inode, found.size, found.mode);
+        Ok(match found.kind {
+            Kind::Symlink => {
+                let target = self.read_link(inode)?;
+                *room = room.saturating_sub(target.len());
+                Found::Symlink(target.to_owned())
+            }
+            Kind::Directory => {
+                let mut names = Vec::new();
+                for line in self.list(inode, from.max(AFTER_DOTS))? {
+                    names.push(line.name.to_owned());
+                    *room = room.saturating_sub(line.name.len() + size_of::<u16>());
+                    if *room == 0 {
+                        return Ok(Found::Directory(names, Some(line.cookie)));
+                    }
+                }
+                Found::Directory(names, None)
+            }
+            Kind::File | Kind::Null => {
+                let rest = usize::try_from(size.saturating_sub(from)).unwrap_or(usize::MAX);
+                let mut bytes = vec![0; rest.min(*room)];
+                *room -= self.read_at(inode, from, &mut bytes)?;
+                let writes = self.node(inode).map_or(0, |node| node.version);
+                let version = xxh3_64_with_seed(&writes.to_le_bytes(), inode.0);
+                Found::File(Piece { version, size, mode, offset: from, bytes: bytes.into() })
+            }
+        })
+    }
+
+    fn make_change(&mut self, path: &str, change: &Change, now: u64) -> Result<(), NameError> {
+        let root = self.root;
+        let dir = self.walk().place(root, path)?.dir;
+        let hidden = |version: u64| format!(".driftwood-cp-{version:016x}");
+        let (name, is_whole) = match change {
+            Change::Directory => {
+                let exists = self
+                    .walk()
+                    .resolve(root, path, true)
+                    .is_ok_and(|it| it.kind == Kind::Directory);
+                return if exists { Ok(()) } else { Ok(self.create_directory(root, path, now)?) };
+            }
+            Change::Symlink(target) => {
+                (hidden(now), self.symlink(target, dir, &hidden(now), now).map(|()| true))
+            }
+            Change::Piece(piece) => {
+                (hidden(piece.version), self.add_piece(dir, &hidden(piece.version), piece, now))
+            }
+        };
+        let outcome = match is_whole {
+            Ok(false) => return Ok(()),
+            Ok(true) => self.rename((dir, &name), (root, path), now),
+            Err(error) => Err(error.into()),
+        };
+        outcome.inspect_err(|_| _ = self.remove_file(dir, &name, now))
+    }
+
+    /// Returns whether the file is now whole. Its first piece takes room for all of it.
+    fn add_piece(
+        &mut self,
+        dir: super::Inode,
+        name: &str,
+        piece: &Piece,
+        now: u64,
+    ) -> Result<bool, Error> {
+        let how = Open { create: piece.offset == 0, write: true, ..Open::default() };
+        let file = self.open(dir, name, how, now)?;
+        self.close(file);
+        self.set_len(file, piece.size, now)?;
+        self.set_mode(file, piece.mode)?;
+        self.write_at(file, piece.offset, &piece.bytes, now)?;
+        Ok(piece.next().is_none())
+    }
+}
+
+fn complaint(path: &str, error: NameError) -> String {
+    let why = match error {
+        NameError::Other(Error::NoSpace) => {
+            "there is no room for it; `[workspace]` in driftwood.toml has the limits"
+        }
+        NameError::Other(Error::ReadOnly) => {
+            "only /tmp and /workspace can be written to; a workspace needs `[workspace]` in driftwood.toml"
+        }
+        NameError::Other(Error::NotFound) => {
+            "its directory does not exist; a workspace needs `[workspace]` in driftwood.toml"
+        }
+        NameError::Other(Error::Exists | Error::NotDirectory) => {
+            "a file is where a directory should be"
+        }
+        NameError::Other(Error::IsDirectory) => "it is a directory",
+        other => other.errno(),
+    };
+    format!("{path:.300}: {why}")
+}
