@@ -139,9 +139,8 @@ impl Layer {
 ///
 /// One memory may begin again while another goes on, as when new code has a new heap and the old files.
 pub(crate) fn builds_on(above: &[Header], below: &[Header]) -> bool {
-    let goes_on = above.iter().any(|header| !header.is_base());
     let fits = |(memory, header): (usize, &Header)| {
-        header.builds_on(below.get(memory)) || goes_on && header.is_base()
+        header.builds_on(below.get(memory)) || above.len() > 1 && header.is_base()
     };
     above.len() >= below.len() && above.iter().enumerate().all(fits)
 }

@@ -154,6 +154,9 @@ impl Host {
     pub fn finish_call(&mut self) {
         self.wait.since = None;
         self.memory_limit.finish_call();
+        if self.fs.take_workspace_change() {
+            self.net.streams.outdate_answer();
+        }
         self.net.handle_call(self.clock.now());
     }
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::StreamId;
 use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_protocol::{FileLimits, Spec, StreamId};
 use driftwood_runtime::{Handover, Takeover};
 
-use crate::rig::{ANCHOR, egress};
+use crate::rig::{ANCHOR, DISRUPTIONS, egress, spec};
 use crate::scripted::*;
 use crate::sockets::accept;
 
@@ -69,6 +69,23 @@ fn begin_to_hand_over() -> (ScriptedGuest, Handover, u64) {
     let fd = accept_call(&mut guest);
     guest.write(fd, &format!("{ACCEPTED}Content-Length: {STATE_BYTES}\r\n\r\n")).unwrap();
     (guest, handover, fd)
+}
+
+#[test]
+fn a_state_does_not_count_if_the_workspace_has_changed_since_it_began_to_be_given() {
+    for (path, counts) in [("tmp/a", true), ("workspace/a", false)] {
+        let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
+        let (mut guest, mut handover) =
+            (ScriptedGuest::with(spec, DISRUPTIONS[0]), Handover::new(WAIT));
+        handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+        let fd = accept_call(&mut guest);
+        guest.write(fd, &format!("{ACCEPTED}Content-Length: 0\r\n\r\n")).unwrap();
+        guest
+            .call("path_create_directory", &[3, DATA, path.len() as u64], path.as_bytes())
+            .unwrap();
+        let legacy = handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+        assert_eq!(legacy.is_some(), counts, "{path}");
+    }
 }
 
 #[test]

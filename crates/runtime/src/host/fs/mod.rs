@@ -197,6 +197,15 @@ impl FileSystem {
         }
     }
 
+    /// Whether the guest has changed its workspace since this was last asked.
+    pub(super) fn take_workspace_change(&mut self) -> bool {
+        if let Storage::Paged(paged) = &mut self.storage {
+            paged.take_workspace_change()
+        } else {
+            false
+        }
+    }
+
     /// Whether its memory holds any file.
     pub fn has_paged_files(&self) -> bool {
         self.paged().is_some_and(|paged| !paged.is_empty())

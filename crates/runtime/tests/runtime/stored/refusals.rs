@@ -18,14 +18,21 @@ const NEWER: FormatLevel = FormatLevel(FormatLevel::NEWEST.0 + 1);
 /// What Driftwood 0.2 wrote counts as this.
 const OLDER: FormatLevel = FormatLevel(0);
 
-/// The same memory with another state, under a sound checksum.
+/// The same memories with another state, under a sound checksum.
 fn with_state(layers: &[Bytes], state: Vec<u8>) -> Image {
     let image = Image::open(layers.into()).unwrap();
     let mut memory = vec![0; image.memory_len()];
     // SAFETY: the memory outlives the tracker, and does not move.
     let mut tracker =
         unsafe { image.load(&mut memory, image.memory_len(), Mode::Portable) }.unwrap();
-    Image::open([layers, &[tracker.capture(&memory, state).encode()]].concat()).unwrap()
+    let mut snapshot = tracker.capture(&memory, state);
+    if let Some(image) = image.of_memory(1) {
+        let mut files = vec![0; image.memory_len()];
+        // SAFETY: the same.
+        let tracker = unsafe { image.load(&mut files, image.memory_len(), Mode::Portable) };
+        snapshot = snapshot.and(tracker.unwrap().capture(&files, Vec::new()));
+    }
+    Image::open([layers, &[snapshot.encode()]].concat()).unwrap()
 }
 
 #[test]

@@ -37,6 +37,30 @@ probe("files", async () => {
       const counts = ["three", "four", "c"].map((name) => (fs.rmSync(at(name), { recursive: true }), fs.fstatSync(fd).nlink));
       return [counts, fs.readFileSync(fd).equals(bytes), fs.closeSync(fd)];
     },
+    () => (fs.writeFileSync(at("run"), "", { mode: 0o700 }), fs.copyFileSync(at("run"), at("ran")), fs.statSync(at("ran")).mode),
+    () => (fs.chmodSync(at("run"), 0o640), fs.utimesSync(at("run"), 5, 7.5), [fs.statSync(at("run")).mode, fs.statSync(at("run")).mtimeMs]),
+    () => (fs.copyFileSync(at("copy"), at("copy")), fs.statSync(at("copy"), { bigint: true }).size.toString()),
+    () => fs.mkdirSync(at("p/q/r"), { recursive: true }).slice(dir.length),
+    () => fs.mkdirSync(at("run"), { recursive: true }),
+    () => fs.mkdirSync(at("run/x/y"), { recursive: true }),
+    () => (fs.symlinkSync("p/q", at("q")), fs.realpathSync(at("q/r")).slice(fs.realpathSync(dir).length)),
+    () => fs.readdirSync(at("p"), { recursive: true }).sort(),
+    () => fs.readdirSync(dir, { withFileTypes: true }).map((it) => [it.name, it.isDirectory(), it.isSymbolicLink()]).sort(),
+    async () => (await (await fs.promises.opendir(at("p"))).read()).name,
+    () => new Promise((resolve) => fs.readFile(at("none"), ({ code, errno, syscall, message }) => resolve([code, errno, syscall, message.replace(dir, "")]))),
+    () => new Promise((resolve) => fs.writeFile(at("called"), "back", () => fs.readFile(at("called"), "utf8", (_, text) => resolve(text)))),
+    () =>
+      new Promise((resolve) => {
+        const watcher = fs.watch(at("p"), (...event) => (watcher.close(), resolve(event)));
+        fs.writeFileSync(at("p/new"), "");
+      }),
+    () => fs.writeSync(fs.openSync(at("run"), "r"), "a"),
+    () => fs.writeFileSync(at("run"), "", { flag: "wx" }),
+    () => fs.promises.readFile(at("p")),
+    () => fs.promises.readdir(at("run")),
+    () => fs.promises.rmdir(at("p")),
+    () => fs.rmSync(at("p")),
+    () => (fs.symlinkSync("loop", at("loop")), fs.statSync(at("loop"))),
     () => fs.unlinkSync(dir),
     () => (fs.rmSync(dir, { recursive: true }), fs.existsSync(dir)),
   ];

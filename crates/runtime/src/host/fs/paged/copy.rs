@@ -27,6 +27,8 @@ impl Paged {
         let failure = changes.iter().find_map(|(path, change)| {
             self.make_change(path, change, now).err().map(|why| complaint(path, why))
         });
+        // It is none of the guest's doing.
+        self.take_workspace_change();
         self.copies.push_front((id, failure));
         self.copies.truncate(WRITES_REMEMBERED);
     }

@@ -85,6 +85,10 @@ impl Paged {
         self.volume.allocated_bytes()
     }
 
+    pub fn take_workspace_change(&mut self) -> bool {
+        std::mem::take(&mut self.volume.has_workspace_changed)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.used.tmp_bytes == 0 && self.used.workspace_bytes == 0
     }

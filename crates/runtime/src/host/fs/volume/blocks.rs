@@ -10,12 +10,13 @@ const _: () = assert!(GROUP_BLOCKS as usize == BLOCK_BYTES * 8);
 impl Volume {
     /// A block of zeros.
     pub(super) fn allocate(&mut self) -> u32 {
-        let words = (self.lowest_free_block / u32::BITS..BLOCKS_MAX / u32::BITS).map(|word| {
+        let lowest = self.lowest_free_block.min(self.pages.count());
+        let mut words = (lowest / u32::BITS..BLOCKS_MAX / u32::BITS).map(|word| {
             let first = word * u32::BITS;
             let (bitmap, index, _) = bit_of(first);
             (first, self.pages.word(bitmap, index) | u32::from(first == bitmap))
         });
-        let found = words.into_iter().find(|(_, taken)| *taken != u32::MAX);
+        let found = words.find(|(_, taken)| *taken != u32::MAX);
         let (first, taken) = found.expect("the quotas leave a free block");
         let block = first + taken.trailing_ones();
         self.pages.claim(block);

@@ -34,6 +34,8 @@ pub(super) const BLOCK_BYTES: usize = PAGE_BYTES;
 #[derive(Default)]
 pub(super) struct Volume {
     pub pages: Pages,
+    /// Set whenever a node of the workspace is saved.
+    pub has_workspace_changed: bool,
     allocated_blocks: u32,
     /// No block below this one is free.
     lowest_free_block: u32,
@@ -64,4 +66,4 @@ impl Volume {
 
 convert!(struct Volume as stored::VolumeHeader {
     allocated_blocks, lowest_free_block, table, issued_nodes, free_node, free_entries,
-} without { pages });
+} without { pages, has_workspace_changed });

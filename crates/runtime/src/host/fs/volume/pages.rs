@@ -56,6 +56,12 @@ impl Pages {
         Some(memory)
     }
 
+    /// How many blocks exist.
+    pub(super) fn count(&self) -> u32 {
+        let bytes = self.memory.as_ref().map_or(0, |memory| memory.bytes().len());
+        u32::try_from(bytes / BLOCK_BYTES).expect("no more are reserved")
+    }
+
     pub(super) fn block(&self, block: u32) -> &Block {
         let blocks = self.memory.as_ref().map_or(&[][..], |it| it.bytes().as_chunks().0);
         blocks.get(block as usize).unwrap_or(&[0; BLOCK_BYTES])
@@ -92,7 +98,7 @@ impl Pages {
     }
 
     pub(super) fn release(&mut self, block: u32) {
-        self.stale.insert(block);
+        self.stale.extend((block < self.count()).then_some(block));
         if self.stale.len() > STALE_BLOCKS_MAX {
             self.cleared_memory();
         }

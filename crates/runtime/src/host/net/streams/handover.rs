@@ -60,6 +60,11 @@ impl Streams {
         self.has_spoken_since_answer
     }
 
+    /// The guest has changed its workspace. Like output, that is missing from a state that it has begun to give.
+    pub fn outdate_answer(&mut self) {
+        self.has_spoken_since_answer = true;
+    }
+
     pub(super) fn admit_call(&mut self) {
         let key = self.insert(Stream::new(Place::Local, None));
         self.backlog.push_back(key);

@@ -268,6 +268,7 @@ fn name_of(errno: Errno) -> &'static str {
         Errno::NOENT => "ENOENT",
         Errno::NOTDIR => "ENOTDIR",
         Errno::NOTEMPTY => "ENOTEMPTY",
+        Errno::PERM => "EPERM",
         other => panic!("{other}"),
     }
 }
