@@ -82,6 +82,12 @@ func carryOut(verb, argument string) (answer string, err error) {
 		}
 	case "note":
 		return appendNote(argument)
+	case "write-file":
+		path, text, _ := strings.Cut(argument, " ")
+		err = os.WriteFile(path, []byte(text), 0o644)
+	case "read-file":
+		text, err := os.ReadFile(argument)
+		return string(text), err
 	case "found":
 		answer = string(foundAtStart)
 	case "save":

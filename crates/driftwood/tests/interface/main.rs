@@ -22,3 +22,4 @@ mod status;
 mod teams;
 mod upgrades;
 mod urls;
+mod workspace;
