@@ -1,5 +1,5 @@
 .PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak test test-build test-deps
+.PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak sqlite-faults test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -43,7 +43,7 @@ test:
 # What is too slow for that, or differs from run to run.
 nightly:
 	$(together) test-build test-deps
-	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds soak mutants
+	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds sqlite-faults soak mutants
 
 together = $(MAKE) --no-print-directory --jobs --output-sync=target
 nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
@@ -131,6 +131,9 @@ known-issues: deps .deps/known-issues/.complete
 # Ten thousand seeds, which begin at a number that depends on the date and time.
 fresh-seeds:
 	cargo run --locked --package driftwood-simulation -- $$(date +%s)0000 10000
+
+sqlite-faults:
+	DRIFTWOOD_SQLITE_FAULTS=100 $(MAKE) queue ONLY=sqlite::
 
 soak:
 	$(nextest) --stress-count 10 --filterset 'package(driftwood) & kind(test)'

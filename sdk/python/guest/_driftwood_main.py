@@ -27,6 +27,7 @@ import _driftwood.adapt
 import _driftwood.calls
 import _driftwood.extensions
 import _driftwood.pairs
+import _driftwood.sqlite_locks
 import _driftwood.transports
 from _driftwood import clocks, draws, entropy, finalizers, local_time, preload, scheduler, share, upgrade
 

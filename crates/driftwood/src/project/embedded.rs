@@ -81,6 +81,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/quad.py"),
     file!("python", "guest/_driftwood/scheduler.py"),
     file!("python", "guest/_driftwood/share.py"),
+    file!("python", "guest/_driftwood/sqlite_locks.py"),
     file!("python", "guest/_driftwood/strftime.py"),
     file!("python", "guest/_driftwood/threads.py"),
     file!("python", "guest/_driftwood/transports.py"),

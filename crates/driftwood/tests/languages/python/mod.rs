@@ -2,6 +2,7 @@
 
 mod differential;
 mod libraries;
+mod sqlite;
 
 use std::fs;
 use std::path::Path;
