@@ -3,6 +3,7 @@
 mod ageing;
 mod calls;
 mod chat;
+mod coding_agent;
 mod dev;
 mod endings;
 mod fetch;
