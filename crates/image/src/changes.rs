@@ -23,8 +23,9 @@ use crate::table::Table;
 use crate::userfault::Scanner;
 use crate::writer::narrow;
 
-/// Stands for the hash of a page that has not been read.
-const UNKNOWN: u64 = !hasher::ZEROS;
+/// Stands for a page that has not been read. A table of zeros costs nothing until it is written to.
+const UNKNOWN: u64 = 0;
+const _: () = assert!(UNKNOWN != !hasher::ZEROS);
 
 /// A pass over this few pages is so quick that the guest dirties few more meanwhile.
 const FEW_PAGES: usize = 1024;
@@ -40,7 +41,7 @@ pub(crate) struct Changes {
     /// Without one, every pass hashes every page.
     scanner: Option<Scanner>,
     hasher: Hasher,
-    /// The hash of each page when it was last read.
+    /// The hash of each page when it was last read, inverted.
     hashes: Table<u64>,
     /// How many captures there have been, and for each page the one that last took it, from 1.
     captures: u32,
@@ -79,7 +80,7 @@ impl Changes {
     /// Starts with no changes recorded.
     pub fn new(memory: &[u8], scanner: Option<Scanner>, hasher: Hasher, sums: PageSums) -> Self {
         let hashes = Table(match scanner {
-            None => memory.chunks(PAGE_BYTES).map(|page| hasher.hash(page)).collect(),
+            None => memory.chunks(PAGE_BYTES).map(|page| !hasher.hash(page)).collect(),
             Some(_) => vec![UNKNOWN; memory.len() / PAGE_BYTES],
         });
         let address = memory.as_ptr().expose_provenance();
@@ -102,9 +103,8 @@ impl Changes {
         self.captures
     }
 
-    /// Of the checksums of all pages.
-    pub fn sum(&self) -> u64 {
-        self.sums.total()
+    pub fn sums(&self) -> &PageSums {
+        &self.sums
     }
 
     /// Whether no pass since so many `captures` has found `page` changed.
@@ -180,13 +180,13 @@ impl Changes {
     /// Pages that the memory has grown by began as zeros.
     fn cover(&mut self, memory_bytes: usize) {
         let known = self.hashes.len().max(memory_bytes / PAGE_BYTES);
-        self.hashes.resize(known, hasher::ZEROS);
+        self.hashes.resize(known, !hasher::ZEROS);
         self.captured_in.resize(known, 0);
     }
 
     fn copy_if_changed(&mut self, page: usize, contents: &[u8], is_bulk: bool) {
         let hash = self.hasher.hash(contents);
-        if std::mem::replace(&mut self.hashes[page], hash) == hash && !self.wants_all {
+        if std::mem::replace(&mut self.hashes[page], !hash) == !hash && !self.wants_all {
             return;
         }
         let last_in = std::mem::replace(&mut self.captured_in[page], self.captures + 1);

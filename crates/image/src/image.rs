@@ -46,7 +46,11 @@ impl Image {
 
     /// Where the memory's pages can be loaded from once they have been evicted.
     pub fn backing(&self) -> Result<Backing, Corrupt> {
-        Ok(self.split()?.1)
+        let (_, grown, _) = self.split()?;
+        Ok(match self.is_by_region() {
+            true => Backing::on_demand(self.layers.clone(), self.memory, &self.tip, None),
+            false => Backing::whole(grown, &self.tip),
+        })
     }
 
     /// The state given to the last capture.
@@ -79,22 +83,67 @@ impl Image {
         let (initial, grown, sums) = self.split()?;
         eager::load(&initial, memory, baseline_bytes)?;
 
-        let grown = Arc::new(grown);
+        let is_lazy = mode == Mode::Fastest && grown.len() > 0;
+        let grown = Arc::new(Backing::whole(grown, &self.tip));
         // SAFETY: the caller's promise.
-        let paging = unsafe { page_lazily(&grown, memory, baseline_bytes, reserved_bytes, mode) };
+        let paging = is_lazy
+            .then(|| unsafe { page_lazily(&grown, memory, baseline_bytes, reserved_bytes) })
+            .flatten();
         let detector = if let Some(paging) = paging {
             Detector::Paged(paging)
         } else {
-            eager::load(&grown.plan, memory, baseline_bytes)?;
+            eager::load(&grown.region(0)?.plan, memory, baseline_bytes)?;
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
         Ok(Tracker::resume(detector, memory, reserved_bytes, baseline_bytes, id, sums, mode))
     }
 
+    /// Like [`Self::load`], in a time that does not grow with the memory. No index is read until a page of
+    /// its [region](crate::section) is touched, and that is then checked against `sums`.
+    ///
+    /// # Safety
+    ///
+    /// As for [`Self::load`].
+    pub(crate) unsafe fn load_by_region(
+        &self,
+        memory: &mut [u8],
+        reserved_bytes: usize,
+        mode: Mode,
+        sums: &[u32],
+    ) -> Result<Tracker, Corrupt> {
+        let backing =
+            Backing::on_demand(self.layers.clone(), self.memory, &self.tip, Some(sums.into()));
+        let is_lazy =
+            mode == Mode::Fastest && self.is_by_region() && memory.len() == self.memory_len();
+        // SAFETY: the caller's promise.
+        let paging =
+            is_lazy.then(|| unsafe { page_lazily(&backing.into(), memory, 0, reserved_bytes) });
+        let Some(paging) = paging.flatten() else {
+            // SAFETY: the same.
+            return unsafe { self.load(memory, reserved_bytes, mode) };
+        };
+        let pages = self.tip.pages();
+        let sums =
+            PageSums::unread(pages, self.tip.sum, sums.into(), paging.note_first_sums(pages));
+        Ok(Tracker::resume(
+            Detector::Paged(paging),
+            memory,
+            reserved_bytes,
+            0,
+            self.tip.id,
+            sums,
+            mode,
+        ))
+    }
+
+    fn is_by_region(&self) -> bool {
+        self.memory > 0 && self.tip.baseline_bytes == 0
+    }
+
     /// The pages within the baseline, those beyond it, and the checksums of all. The baseline may be a
     /// mapping of a file, in which no page can be made missing.
-    fn split(&self) -> Result<(Plan, Backing, PageSums), Corrupt> {
+    fn split(&self) -> Result<(Plan, Plan, PageSums), Corrupt> {
         let mut newer = Newer::none(self.tip.pages());
         let plan = Plan::beneath(&self.layers, self.memory, &mut newer)?;
         let sums = plan.sums(self.tip.pages());
@@ -102,7 +151,7 @@ impl Image {
             return Err(Corrupt::NotAsCaptured);
         }
         let (initial, grown) = plan.split_at(self.tip.baseline_bytes);
-        Ok((initial, Backing::new(grown, &self.tip), sums))
+        Ok((initial, grown, sums))
     }
 }
 
@@ -116,11 +165,7 @@ unsafe fn page_lazily(
     memory: &[u8],
     baseline_bytes: usize,
     reserved_bytes: usize,
-    mode: Mode,
 ) -> Option<Paging> {
-    if mode != Mode::Fastest || backing.plan.len() == 0 {
-        return None;
-    }
     // SAFETY: the caller's promise.
     let paging = unsafe { Paging::new(&memory[..baseline_bytes], reserved_bytes) }?;
     // A page that was merely read is present, and would never be asked for.

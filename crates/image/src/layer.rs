@@ -11,6 +11,7 @@ use driftwood_protocol::FormatLevel;
 
 use crate::block::Block;
 use crate::frame::Frame;
+use crate::section::Section;
 use crate::table::Table;
 use crate::{Corrupt, PAGE_BYTES, Source, format};
 
@@ -66,6 +67,8 @@ impl Header {
 pub(crate) struct Part {
     pub header: Header,
     pub blocks: Table<Block>,
+    /// Its other blocks.
+    pub sections: Vec<Section>,
     /// The pages of which it has only some [lines](crate::lines).
     pub lines: Frame,
 }
@@ -84,7 +87,12 @@ impl Layer {
     /// Verifies every byte, without decompressing any.
     pub fn open(source: impl Into<Source>) -> Result<Self, Corrupt> {
         let (layer, mut buffer) = (Self::reopen(source)?, Vec::new());
-        for part in layer.parts.iter() {
+        for (memory, part) in layer.parts.iter().enumerate() {
+            for section in &part.sections {
+                for block in format::v2::read_section(section, &layer, memory)? {
+                    block.verified(&layer.source, &mut buffer)?;
+                }
+            }
             for block in part.blocks.iter() {
                 block.verified(&layer.source, &mut buffer)?;
             }

@@ -33,6 +33,7 @@ mod owned;
 mod page_sums;
 mod pager;
 mod plan;
+mod section;
 mod shadow;
 mod snapshot;
 mod source;

@@ -25,8 +25,13 @@ impl OwnedMemory {
         Self { tracker, mapping, has_changed: true }
     }
 
-    /// One that holds `image`, and goes on with its chain.
-    pub fn load(image: &Image, reserved_bytes: usize, mode: Mode) -> Result<Self, Corrupt> {
+    /// One that holds `image`, and goes on with its chain. `sums` came with its last [capture](Self::capture).
+    pub fn load(
+        image: &Image,
+        sums: &[u32],
+        reserved_bytes: usize,
+        mode: Mode,
+    ) -> Result<Self, Corrupt> {
         let image_bytes = image.memory_len();
         if image_bytes > reserved_bytes {
             return Err(Corrupt::WrongMemory { image_bytes, bytes: reserved_bytes });
@@ -34,7 +39,8 @@ impl OwnedMemory {
         let mut mapping = Mapping::reserve(reserved_bytes);
         mapping.grow_to(image_bytes);
         // SAFETY: as in `new`. A system call that is given a missing page merely fails.
-        let tracker = unsafe { image.load(mapping.bytes_mut(), reserved_bytes, mode) }?;
+        let tracker =
+            unsafe { image.load_by_region(mapping.bytes_mut(), reserved_bytes, mode, sums) }?;
         Ok(Self { tracker, mapping, has_changed: false })
     }
 
@@ -73,11 +79,14 @@ impl OwnedMemory {
 
     /// As [`Tracker::capture`]. If nothing has been written since the last, it keeps that one's
     /// [id](crate::Layer::id_of).
-    pub fn capture(&mut self) -> Snapshot {
-        match std::mem::take(&mut self.has_changed) {
+    ///
+    /// It also gives a sum for each 8 MiB, by which a restore can check only what it touches.
+    pub fn capture(&mut self) -> (Snapshot, Vec<u32>) {
+        let snapshot = match std::mem::take(&mut self.has_changed) {
             true => self.tracker.capture(self.mapping.bytes_mut(), Vec::new()),
             false => self.tracker.unchanged(self.mapping.len),
-        }
+        };
+        (snapshot, self.tracker.region_sums(self.mapping.len))
     }
 
     /// As [`Tracker::rebase`].

@@ -4,9 +4,12 @@
 //! and wherever it was merged, still makes the memory that was captured: each page is checked when it is
 //! decompressed, and the sum of them all shows from the indexes alone that none is missing or stale.
 
+use std::sync::{Arc, OnceLock};
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::PAGE_BYTES;
+use crate::section::REGION_PAGES;
 use crate::table::Table;
 
 /// One page's checksum.
@@ -38,26 +41,77 @@ impl PageSum {
     }
 }
 
+/// The low half, which is what a [region](crate::section)'s sum keeps of each term.
+pub(crate) fn fold(term: u64) -> u32 {
+    let [a, b, c, d, ..] = term.to_le_bytes();
+    u32::from_le_bytes([a, b, c, d])
+}
+
+/// For each region of a memory that was restored unread, its pages' checksums once the pager has planned it.
+/// That is before any of them can change.
+pub(crate) type FirstSums = Arc<[OnceLock<Vec<PageSum>>]>;
+
 /// The checksum of the newest copy of each page of a memory.
 pub(crate) struct PageSums {
-    pages: Table<PageSum>,
+    /// Plain numbers, because an allocator gives their zeros without touching any memory.
+    pages: Table<u32>,
+    regions: Vec<u32>,
     total: u64,
+    /// The regions that count in those sums and are missing from `pages`, and where to find them.
+    unread: (Vec<bool>, FirstSums),
 }
 
 impl PageSums {
     pub fn with_room(pages: usize) -> Self {
-        Self { pages: Table(vec![PageSum::NONE; pages]), total: 0 }
+        Self {
+            pages: Table(vec![0; pages]),
+            regions: Vec::new(),
+            total: 0,
+            unread: Default::default(),
+        }
+    }
+
+    /// For so many `pages`, of which only the sums are known.
+    pub fn unread(pages: usize, total: u64, regions: Vec<u32>, first: FirstSums) -> Self {
+        Self { total, regions, unread: (vec![true; first.len()], first), ..Self::with_room(pages) }
     }
 
     pub fn set(&mut self, page: u32, sum: PageSum) {
-        if self.pages.len() <= page as usize {
-            self.pages.resize(page as usize + 1, PageSum::NONE);
+        let (index, region) = (page as usize, page as usize / REGION_PAGES);
+        if self.pages.len() <= index {
+            self.pages.resize(index + 1, 0);
         }
-        let old = std::mem::replace(&mut self.pages[page as usize], sum);
-        self.total = self.total.wrapping_sub(old.term(page)).wrapping_add(sum.term(page));
+        if self.regions.len() <= region {
+            self.regions.resize(region + 1, 0);
+        }
+        self.read(region);
+        let old = PageSum(std::mem::replace(&mut self.pages[index], sum.0));
+        let change = sum.term(page).wrapping_sub(old.term(page));
+        self.total = self.total.wrapping_add(change);
+        self.regions[region] = self.regions[region].wrapping_add(fold(change));
     }
 
     pub fn total(&self) -> u64 {
         self.total
+    }
+
+    /// The sum of each region of a memory that has so many `pages`.
+    pub fn regions(&self, pages: usize) -> Vec<u32> {
+        let mut regions = self.regions.clone();
+        regions.resize(pages.div_ceil(REGION_PAGES), 0);
+        regions
+    }
+
+    fn read(&mut self, region: usize) {
+        let (is_unread, first) = &mut self.unread;
+        if is_unread.get(region) == Some(&true)
+            && let Some(sums) = first[region].get()
+        {
+            is_unread[region] = false;
+            self.pages[region * REGION_PAGES..]
+                .iter_mut()
+                .zip(sums)
+                .for_each(|(own, sum)| *own = sum.0);
+        }
     }
 }

@@ -15,7 +15,10 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::RwLock;
 
+use crate::backing::Region;
 use crate::block::{BLOCK_BYTES, Inflater};
+use crate::page_sums::FirstSums;
+use crate::section::{REGION_PAGES, regions_of};
 use crate::userfault::{Scanner, Watch};
 use crate::{Backing, Corrupt, PAGE_BYTES, fault};
 
@@ -38,15 +41,15 @@ impl Prefetch {
     /// Reads them into the kernel's page cache, which takes hardly any CPU. Touching one then costs
     /// tens of microseconds, and no trip to the disk.
     pub fn cache(self) {
-        _ = self.for_each_block(|pager, _| pager.with_current(&self.1, |_| Ok(())));
+        _ = self.for_each_block(|pager, _, _| pager.with_current(&self.1, |_| Ok(())));
     }
 
     /// Loads them, and lets go of the layers.
     pub fn load(self) {
         let mut inflater = Inflater::new();
         // What cannot be installed now is still loaded when it is touched.
-        let loaded = self.for_each_block(|pager, index| {
-            pager.with_current(&self.1, |it| pager.install_block(it, &self.1, index, &mut inflater))
+        let loaded = self.for_each_block(|pager, region, index| {
+            pager.with_current(&self.1, |it| pager.install_block(it, region, index, &mut inflater))
         });
         if let (Ok(()), Some(pager)) = (loaded, self.0.upgrade()) {
             pager.state.write().backing.take_if(|current| Arc::ptr_eq(current, &self.1));
@@ -56,12 +59,23 @@ impl Prefetch {
     /// Visits each block that has not been asked for, while the disk reads ahead.
     fn for_each_block(
         &self,
-        mut visit: impl FnMut(&Pager, usize) -> io::Result<()>,
+        mut visit: impl FnMut(&Pager, &Region, usize) -> io::Result<()>,
     ) -> io::Result<()> {
         let pager = self.0.upgrade().ok_or(io::ErrorKind::NotFound)?;
+        for page in self.1.one_of_each_region(0..self.1.memory_bytes / PAGE_BYTES) {
+            let region = pager.region(&self.1, page).map_err(io::Error::other)?;
+            Self::for_each_block_in(region, |index| visit(&pager, region, index))?;
+        }
+        Ok(())
+    }
+
+    fn for_each_block_in(
+        region: &Region,
+        mut visit: impl FnMut(usize) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut read_ahead = (std::ptr::null(), 0..0);
-        for (index, (block, layer)) in self.1.plan.iter().enumerate() {
-            if block.is_zeros() || self.1.installed[index].load(Ordering::Acquire) {
+        for (index, (block, layer)) in region.plan.iter().enumerate() {
+            if block.is_zeros() || region.installed[index].load(Ordering::Acquire) {
                 continue;
             }
             // Asking again half-way through keeps the disk at work, and waiting for the first byte
@@ -75,7 +89,7 @@ impl Prefetch {
                 layer.read_ahead(read_ahead.1.clone());
                 _ = layer.read(start..start + 1);
             }
-            visit(&pager, index)?;
+            visit(index)?;
         }
         Ok(())
     }
@@ -86,6 +100,8 @@ pub(crate) struct Pager {
     address: usize,
     state: RwLock<State>,
     damage: OnceLock<Corrupt>,
+    /// For a memory that was restored unread, with how many pages it had then.
+    first_sums: OnceLock<(FirstSums, usize)>,
 }
 
 struct State {
@@ -106,7 +122,12 @@ impl Paging {
         let watch = Some(unsafe { Watch::new(present, reserved_bytes) }?);
         let state = RwLock::new(State { watch, backing: None });
         let address = present.as_ptr().addr();
-        Some(Self(Arc::new(Pager { address, state, damage: OnceLock::new() })))
+        Some(Self(Arc::new(Pager {
+            address,
+            state,
+            damage: OnceLock::new(),
+            first_sums: OnceLock::new(),
+        })))
     }
 
     /// Has pages beyond the baseline come from `backing` whenever they are missing.
@@ -127,8 +148,12 @@ impl Paging {
     pub unsafe fn evict(&self, pages: Range<usize>) -> io::Result<()> {
         let State { watch, backing } = &*self.0.state.read();
         let backing = backing.as_ref().expect("evicted pages have somewhere to come from");
-        for index in pages.clone().filter_map(|page| backing.block_of(page)) {
-            backing.installed[index].store(false, Ordering::Release);
+        for region in
+            backing.one_of_each_region(pages.clone()).filter_map(|it| backing.planned_region(it))
+        {
+            for index in region.overlap(&pages).filter_map(|page| region.block_of(page)) {
+                region.installed[index].store(false, Ordering::Release);
+            }
         }
         let bytes = pages.start * PAGE_BYTES..pages.end * PAGE_BYTES;
         // SAFETY: the caller's promise, and `set_backing` has routed their faults.
@@ -141,8 +166,20 @@ impl Paging {
     pub unsafe fn zero(&self, bytes: Range<usize>) -> io::Result<()> {
         // They are missing for a moment, in which no other thread may load their old contents.
         let state = self.0.state.write();
+        if let Some(backing) = &state.backing {
+            for page in backing.one_of_each_region(bytes.start / PAGE_BYTES..bytes.end / PAGE_BYTES)
+            {
+                self.0.region_or_damage(backing, page);
+            }
+        }
         // SAFETY: the caller's promise.
         unsafe { state.watch.as_ref().expect(WATCHED).zero(bytes) }
+    }
+
+    /// From now on it notes the checksums of the first so many `pages`, as it plans their regions.
+    pub fn note_first_sums(&self, pages: usize) -> FirstSums {
+        let none = || (regions_of(&(0..pages)).map(|_| OnceLock::new()).collect(), pages);
+        self.0.first_sums.get_or_init(none).0.clone()
     }
 
     pub fn has_backing(&self) -> bool {
@@ -176,10 +213,28 @@ impl Pager {
     pub fn handle_fault(&self, address: usize, inflater: &mut Inflater) -> io::Result<()> {
         let (page, state) = ((address - self.address) / PAGE_BYTES, self.state.read());
         let watch = state.watch.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        match state.backing.as_ref().and_then(|backing| Some((backing, backing.block_of(page)?))) {
-            Some((backing, index)) => self.install_block(watch, backing, index, inflater),
+        let region =
+            state.backing.as_ref().and_then(|backing| self.region_or_damage(backing, page));
+        match region.and_then(|region| Some((region, region.block_of(page)?))) {
+            Some((region, index)) => self.install_block(watch, region, index, inflater),
             None => watch.install(page * PAGE_BYTES, &ZEROS[..PAGE_BYTES]),
         }
+    }
+
+    fn region<'a>(&self, backing: &'a Backing, page: usize) -> Result<&'a Region, Corrupt> {
+        let (region, index) = (backing.region(page)?, page / REGION_PAGES);
+        if let Some((first, pages)) = self.first_sums.get()
+            && let Some(first) = first.get(index)
+        {
+            first.get_or_init(|| {
+                region.sums().into_iter().take(pages - index * REGION_PAGES).collect()
+            });
+        }
+        Ok(region)
+    }
+
+    fn region_or_damage<'a>(&self, backing: &'a Backing, page: usize) -> Option<&'a Region> {
+        self.region(backing, page).map_err(|damage| self.damage.get_or_init(|| damage)).ok()
     }
 
     /// Does `step` only while `backing` is the present one. An earlier one may hold an old copy of a
@@ -200,21 +255,21 @@ impl Pager {
     fn install_block(
         &self,
         watch: &Watch,
-        backing: &Backing,
+        region: &Region,
         index: usize,
         inflater: &mut Inflater,
     ) -> io::Result<()> {
-        let (block, layer) = backing.plan.get(index);
+        let (block, layer) = region.plan.get(index);
         // A load instruction cannot fail, so it reads zeros. `check` then reports the corruption,
         // and the caller discards what the guest did.
-        let contents = backing.plan.read((block, layer), inflater).unwrap_or_else(|damage| {
+        let contents = region.plan.read((block, layer), inflater).unwrap_or_else(|damage| {
             self.damage.get_or_init(|| damage);
             &ZEROS
         });
         for run in block.runs() {
             watch.install(run.in_memory.start, &contents[run.in_block])?;
         }
-        backing.installed[index].store(true, Ordering::Release);
+        region.installed[index].store(true, Ordering::Release);
         Ok(())
     }
 }

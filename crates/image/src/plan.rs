@@ -1,13 +1,15 @@
 //! Picks the newest copy of each page of one memory from a chain of layers.
 
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use crate::block::{Block, DEAD, Inflater};
 use crate::layer::Id;
 use crate::lines::{self, LinesByPage};
-use crate::page_sums::PageSums;
+use crate::page_sums::{PageSum, PageSums};
+use crate::section::SECTION_BLOCKS;
 use crate::table::Table;
-use crate::{Corrupt, Layer, PAGE_BYTES, Source};
+use crate::{Corrupt, Layer, PAGE_BYTES, Source, format};
 
 /// The blocks of a chain that still matter. No page is live in more than one slot.
 pub(crate) struct Plan {
@@ -20,7 +22,8 @@ pub(crate) struct Plan {
 
 /// What the layers that have been planned so far, from the top down, say of a memory's pages.
 pub(crate) struct Newer {
-    /// Those that they have a whole copy of.
+    /// The pages that are being planned, and those of them that the layers have a whole copy of.
+    pages: Range<usize>,
     taken: Table<bool>,
     /// Those that they have only lines of.
     pub lines: LinesByPage,
@@ -30,11 +33,28 @@ pub(crate) struct Newer {
 
 impl Newer {
     pub fn none(pages: usize) -> Self {
-        Self { taken: Table(vec![false; pages]), lines: LinesByPage::new(), parent: None }
+        Self::within(0..pages)
+    }
+
+    pub fn within(pages: Range<usize>) -> Self {
+        Self {
+            taken: Table(vec![false; pages.len()]),
+            pages,
+            lines: LinesByPage::new(),
+            parent: None,
+        }
+    }
+
+    /// The mark of `page`, if that is wanted and has no whole copy yet.
+    fn lacking(&mut self, page: u32) -> Option<&mut bool> {
+        self.taken.get_mut((page as usize).checked_sub(self.pages.start)?).filter(|taken| !**taken)
     }
 
     fn add_beneath(&mut self, earlier: LinesByPage) {
-        for (page, lines) in earlier.into_iter().filter(|(page, _)| !self.taken[*page as usize]) {
+        for (page, lines) in earlier {
+            if self.lacking(page).is_none() {
+                continue;
+            }
             match self.lines.entry(page) {
                 Entry::Occupied(mut newer) => newer.get_mut().add_beneath(&lines),
                 Entry::Vacant(place) => _ = place.insert(lines),
@@ -49,7 +69,8 @@ impl Plan {
     pub fn beneath(chain: &[Layer], memory: usize, newer: &mut Newer) -> Result<Self, Corrupt> {
         let parts =
             || chain.iter().enumerate().filter_map(|(at, it)| Some((at, it.parts.get(memory)?)));
-        let mut blocks = Table(Vec::with_capacity(parts().map(|(_, it)| it.blocks.len()).sum()));
+        let listed = parts().map(|(_, it)| it.blocks.len() + it.sections.len() * SECTION_BLOCKS);
+        let mut blocks = Table(Vec::with_capacity(newer.pages.len().min(listed.sum())));
         let mut lines = LinesByPage::new();
         for (index, part) in parts().rev() {
             if newer.parent == Some(Id::BASELINE) {
@@ -58,10 +79,14 @@ impl Plan {
             newer.parent = Some(part.header.parent);
             let stored = part.lines.inflate(&chain[index].source)?;
             newer.add_beneath(lines::decode(&stored, part.header.pages())?);
-            for mut block in part.blocks.iter().cloned() {
+            let mut in_sections = Table(Vec::new());
+            for section in part.sections.iter().filter(|it| it.may_have(&newer.pages)) {
+                in_sections.extend(format::v2::read_section(section, &chain[index], memory)?);
+            }
+            for mut block in part.blocks.iter().chain(&*in_sections).cloned() {
                 let slots = block.pages.iter_mut().zip(&mut block.sums);
                 for (page, sum) in slots.filter(|(page, _)| **page != DEAD) {
-                    if std::mem::replace(&mut newer.taken[*page as usize], true) {
+                    if newer.lacking(*page).map(|taken| *taken = true).is_none() {
                         *page = DEAD;
                     } else if let Some(changed) = newer.lines.remove(page) {
                         *sum = changed.sum;
@@ -79,10 +104,13 @@ impl Plan {
     /// The checksums of its pages, in a memory that has so many.
     pub fn sums(&self, pages: usize) -> PageSums {
         let mut sums = PageSums::with_room(pages);
-        for (block, _) in self.iter() {
-            block.live().for_each(|(slot, page)| sums.set(page, block.sums[slot]));
-        }
+        self.page_sums().for_each(|(page, sum)| sums.set(page, sum));
         sums
+    }
+
+    /// Each of its pages, with its checksum.
+    pub fn page_sums(&self) -> impl Iterator<Item = (u32, PageSum)> {
+        self.iter().flat_map(|(block, _)| block.live().map(|(slot, page)| (page, block.sums[slot])))
     }
 
     /// The plans for the memory below `offset`, and for the rest.

@@ -151,8 +151,14 @@ impl Tracker {
 
     /// A capture of a memory that is known to be as it was at the last.
     pub(crate) fn unchanged(&self, memory_bytes: usize) -> Snapshot {
-        let (id, baseline_bytes, sum) = (self.tip, self.baseline_bytes, self.changes().sum());
+        let (id, baseline_bytes, sum) =
+            (self.tip, self.baseline_bytes, self.changes().sums().total());
         Snapshot::empty(Header { id, parent: id, baseline_bytes, memory_bytes, sum })
+    }
+
+    /// The sum of each [region](crate::section), if no precopy has run since the last capture.
+    pub(crate) fn region_sums(&self, memory_bytes: usize) -> Vec<u32> {
+        self.changes().sums().regions(memory_bytes / PAGE_BYTES)
     }
 
     /// Writes zeros to `pages`, which are beyond the baseline, and frees them if the kernel allows.

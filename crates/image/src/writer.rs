@@ -133,13 +133,16 @@ impl<S: Sink> Writer<S> {
     ) -> S {
         self.flush_pages();
         let (mut headers, mut frames) = (Vec::new(), Vec::new());
-        for (memory, (header, lines)) in (0..).zip(memories) {
+        for (memory, (header, _)) in (0..).zip(memories) {
             let zeros = self.zero_pages.iter().filter(|(of, _)| *of == memory);
             let zeros = zeros.filter(|(_, page)| !header.is_zero_beneath(*page));
             let zeros = Vec::from_iter(zeros.map(|&(_, page)| (page, PageSum::NONE)));
             let blocks = zeros.chunks(BLOCK_PAGES).map(|pages| (memory, Block::new(&[], pages)));
             self.blocks.extend(blocks);
-
+        }
+        let entries = format::v2::write_entries(&self.blocks);
+        self.sink.append(&entries.sections);
+        for (header, lines) in memories {
             let lines = lines::encode(lines);
             let stored = if lines.is_empty() { Vec::new() } else { self.compress(&lines) };
             self.sink.append(&stored);
@@ -149,7 +152,7 @@ impl<S: Sink> Writer<S> {
         self.sink.append(&state.stored);
         frames.push(Frame::new(0, &state.stored, state.bytes));
 
-        let index = format::v2::write_index(&headers, &self.blocks, &frames);
+        let index = format::v2::write_index(&headers, &entries, &frames);
         self.sink.append(&index);
         self.sink.append(&format::trailer(level, &index));
         self.sink.overwrite_start(&format::preamble(level));

@@ -81,9 +81,12 @@ struct Space(Range<usize>);
 impl Space {
     /// Reads a length from the index, and gives out the next so many bytes.
     fn take(&mut self, index: &mut &[u8]) -> Result<Range<usize>, Corrupt> {
-        let start = self.0.start;
-        self.0.start += index.try_get_u32_le()? as usize;
-        Ok(start..self.0.start)
+        Ok(self.take_bytes(index.try_get_u32_le()? as usize))
+    }
+
+    fn take_bytes(&mut self, bytes: usize) -> Range<usize> {
+        self.0.start += bytes;
+        self.0.start - bytes..self.0.start
     }
 
     fn check_filled(self) -> Result<(), Corrupt> {

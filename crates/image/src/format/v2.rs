@@ -1,18 +1,21 @@
 //! A layer at format level 2.
 //!
 //! ```text
-//! ┌──────────┬─────────┬───┬─────────┬─────────────────────┬───────┬───────┬─────────┐
-//! │ preamble │ block 0 │ … │ block n │ each memory's lines │ state │ index │ trailer │
-//! └──────────┴─────────┴───┴─────────┴─────────────────────┴───────┴───────┴─────────┘
+//! ┌──────────┬─────────┬───┬─────────┬──────────┬─────────────────────┬───────┬───────┬─────────┐
+//! │ preamble │ block 0 │ … │ block n │ sections │ each memory's lines │ state │ index │ trailer │
+//! └──────────┴─────────┴───┴─────────┴──────────┴─────────────────────┴───────┴───────┴─────────┘
 //!
 //! block     one zstd frame of up to 4 pages of one memory, or nothing at all if they are zeros
+//! section   what the index would have for 512 blocks in a row, all of one memory, which is not the first
 //! lines     one zstd frame, or nothing if there are none. For each page, in order:
 //!             page u32 · page sum u32 · mask u64 · 64 bytes for each bit of the mask
 //! state     one zstd frame
-//! index     memories u8 · blocks u32
+//! index     memories u8 · entries u32
 //!           for each memory: id u128 · parent u128 · baseline bytes u64 · memory bytes u64 · sum u64
 //!           for each block:  stored bytes u32 · xxh3 u64 · slots u8 · memory u8 ·
 //!                            for each slot: page u32 · page sum u32
+//!           or for a section of them: their stored bytes u32 · its xxh3 u64 · 0 u8 · memory u8 ·
+//!                            its bytes u32 · regions u16 · each region that they have pages of u16
 //!           for each memory's lines, and then for the state: stored bytes u32 · xxh3 u64 · bytes u32
 //! ```
 //!
@@ -26,30 +29,55 @@
 use bytes::{Buf, BufMut};
 
 use super::{Space, read_header, read_page, read_slots};
-use crate::Corrupt;
 use crate::block::Block;
 use crate::frame::Frame;
 use crate::layer::{Header, MAX_MEMORIES, Part};
 use crate::lines::MAX_LINES_BYTES;
 use crate::page_sums::PageSum;
+use crate::section::{REGION_PAGES, SECTION_BLOCKS, Section};
 use crate::table::Table;
 use crate::writer::narrow;
+use crate::{Corrupt, Layer};
 
+const OF_NO_MEMORY: Corrupt = Corrupt::Malformed("a block is of no memory");
 const SMALLEST_ENTRY_BYTES: usize = 22;
+/// Where an entry has its number of slots.
+const SLOTS_AT: usize = 12;
 
-/// `blocks` are in the order in which they are stored, each with its memory's number. `frames` are each
-/// memory's lines, and then the state. Of every range, only the length is used.
-pub(crate) fn write_index(headers: &[Header], blocks: &[(u8, Block)], frames: &[Frame]) -> Vec<u8> {
-    let mut index = Vec::new();
-    index.put_u8(narrow(headers.len()));
-    index.put_u32_le(narrow(blocks.len()));
-    for header in headers {
-        index.put_u128_le(header.id.0);
-        index.put_u128_le(header.parent.0);
-        index.put_u64_le(header.baseline_bytes as u64);
-        index.put_u64_le(header.memory_bytes as u64);
-        index.put_u64_le(header.sum);
+/// What lists a layer's blocks.
+#[derive(Default)]
+pub(crate) struct Entries {
+    pub sections: Vec<u8>,
+    in_index: Vec<u8>,
+    count: usize,
+}
+
+/// `blocks` are in the order in which they are stored, each with its memory's number.
+pub(crate) fn write_entries(blocks: &[(u8, Block)]) -> Entries {
+    let mut entries = Entries::default();
+    let Entries { sections, in_index: index, count } = &mut entries;
+    for run in blocks.chunk_by(|one, next| one.0 == next.0).flat_map(|it| it.chunks(SECTION_BLOCKS))
+    {
+        let (memory, start) = (run[0].0, sections.len());
+        if memory == 0 || run.len() < SECTION_BLOCKS {
+            write_blocks(index, run);
+            *count += run.len();
+            continue;
+        }
+        write_blocks(sections, run);
+        *count += 1;
+        index.put_u32_le(narrow(run.iter().map(|(_, block)| block.stored.len()).sum()));
+        index.put_u64_le(Frame::new(0, &sections[start..], 0).checksum);
+        index.put_slice(&[0, memory]);
+        index.put_u32_le(narrow(sections.len() - start));
+        let regions = regions_in(run.iter().map(|(_, block)| block));
+        index.put_u16_le(narrow(regions.len()));
+        regions.into_iter().for_each(|region| index.put_u16_le(region));
     }
+    entries
+}
+
+fn write_blocks(index: &mut Vec<u8>, blocks: &[(u8, Block)]) {
     for (memory, block) in blocks {
         index.put_u32_le(narrow(block.stored.len()));
         index.put_u64_le(block.checksum);
@@ -60,6 +88,29 @@ pub(crate) fn write_index(headers: &[Header], blocks: &[(u8, Block)], frames: &[
             index.put_u32_le(sum.0);
         }
     }
+}
+
+fn regions_in<'a>(blocks: impl Iterator<Item = &'a Block>) -> Vec<u16> {
+    let pages = blocks.flat_map(Block::live).map(|(_, page)| page as usize);
+    let mut regions: Vec<u16> = pages.map(|page| narrow(page / REGION_PAGES)).collect();
+    regions.sort_unstable();
+    regions.dedup();
+    regions
+}
+
+/// `frames` are each memory's lines, and then the state. Of every range, only the length is used.
+pub(crate) fn write_index(headers: &[Header], entries: &Entries, frames: &[Frame]) -> Vec<u8> {
+    let mut index = Vec::new();
+    index.put_u8(narrow(headers.len()));
+    index.put_u32_le(narrow(entries.count));
+    for header in headers {
+        index.put_u128_le(header.id.0);
+        index.put_u128_le(header.parent.0);
+        index.put_u64_le(header.baseline_bytes as u64);
+        index.put_u64_le(header.memory_bytes as u64);
+        index.put_u64_le(header.sum);
+    }
+    index.put_slice(&entries.in_index);
     for frame in frames {
         index.put_u32_le(narrow(frame.stored.len()));
         index.put_u64_le(frame.checksum);
@@ -84,18 +135,20 @@ pub(super) fn read_index(
         let header = Header { sum: index.try_get_u64_le()?, ..header };
         let room = blocks.min(index.len() / SMALLEST_ENTRY_BYTES);
         let (blocks, lines) = (Table(Vec::with_capacity(room)), Frame::new(0, &[], 0));
-        parts.push(Part { header, blocks, lines });
+        parts.push(Part { header, blocks, sections: Vec::new(), lines });
     }
+    let (headers, mut sections) = (Vec::from_iter(parts.iter().map(|it| it.header)), Vec::new());
     for _ in 0..blocks {
-        let mut block =
-            Block::vacant(space.take(index)?, index.try_get_u64_le()?, read_slots(index)?);
-        let part = parts.get_mut(usize::from(index.try_get_u8()?));
-        let part = part.ok_or(Corrupt::Malformed("a block is of no memory"))?;
-        for slot in 0..block.slots {
-            block.pages[slot] = read_page(index, &part.header)?;
-            block.sums[slot] = PageSum(index.try_get_u32_le()?);
+        if index.get(SLOTS_AT) == Some(&0) {
+            sections.push(read_section_entry(index, &mut space)?);
+        } else {
+            let (memory, block) = read_block(index, &mut space, &headers)?;
+            parts[memory].blocks.push(block);
         }
-        part.blocks.push(block);
+    }
+    for (memory, mut section) in sections {
+        section.entries.stored = space.take_bytes(section.entries.bytes);
+        parts.get_mut(memory).ok_or(OF_NO_MEMORY)?.sections.push(section);
     }
     for part in &mut parts {
         part.lines = read_frame(index, &mut space)?;
@@ -109,6 +162,50 @@ pub(super) fn read_index(
     }
     space.check_filled()?;
     Ok((parts, state))
+}
+
+/// The blocks of one of the sections that `layer` has for `memory`. This may block on the disk.
+pub(crate) fn read_section(
+    section: &Section,
+    layer: &Layer,
+    memory: usize,
+) -> Result<Vec<Block>, Corrupt> {
+    let (entries, headers) = (section.entries.verified(&layer.source)?, layer.headers());
+    let (mut entries, mut space) = (&entries[..], Space(section.stored.clone()));
+    let mut blocks = Vec::with_capacity(SECTION_BLOCKS);
+    while !entries.is_empty() {
+        let (own, block) = read_block(&mut entries, &mut space, &headers)?;
+        blocks.push((own == memory).then_some(block).ok_or(OF_NO_MEMORY)?);
+    }
+    if regions_in(blocks.iter()) != section.regions {
+        return Err(Corrupt::Malformed("a section has other pages than its index says"));
+    }
+    space.check_filled().map(|()| blocks)
+}
+
+fn read_block(
+    index: &mut &[u8],
+    space: &mut Space,
+    headers: &[Header],
+) -> Result<(usize, Block), Corrupt> {
+    let mut block = Block::vacant(space.take(index)?, index.try_get_u64_le()?, read_slots(index)?);
+    let memory = usize::from(index.try_get_u8()?);
+    let header = headers.get(memory).ok_or(OF_NO_MEMORY)?;
+    for slot in 0..block.slots {
+        block.pages[slot] = read_page(index, header)?;
+        block.sums[slot] = PageSum(index.try_get_u32_le()?);
+    }
+    Ok((memory, block))
+}
+
+/// Where the section itself lies is known only once all blocks have been counted.
+fn read_section_entry(index: &mut &[u8], space: &mut Space) -> Result<(usize, Section), Corrupt> {
+    let (stored, checksum, _slots) =
+        (space.take(index)?, index.try_get_u64_le()?, index.try_get_u8()?);
+    let memory = usize::from(index.try_get_u8()?);
+    let entries = Frame { stored: 0..0, checksum, bytes: index.try_get_u32_le()? as usize };
+    let regions = (0..index.try_get_u16_le()?).map(|_| index.try_get_u16_le());
+    Ok((memory, Section { stored, entries, regions: regions.collect::<Result<_, _>>()? }))
 }
 
 fn read_frame(index: &mut &[u8], space: &mut Space) -> Result<Frame, Corrupt> {

@@ -5,6 +5,7 @@ mod level_2;
 mod loading;
 mod memory;
 mod oracle;
+mod owned;
 mod tracking;
 
 use std::fs::File;

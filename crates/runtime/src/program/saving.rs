@@ -108,14 +108,9 @@ impl Program {
                 self.guest.run()?;
             }
         }
-        let recorder = self.recorder.lock();
-        let snapshot =
-            self.guest.capture(|guest| checkpoint::encode(&self.owner, guest, &recorder))?;
-        let snapshot = snapshot.at_level(recorder.format_level());
-        drop(recorder);
-        let Some(mut files) = self.files(Pages::cleared_memory) else { return Ok(Some(snapshot)) };
-        let snapshot = snapshot.and(files.capture());
-        files.check()?;
-        Ok(Some(snapshot))
+        let mut recorder = self.recorder.lock();
+        let files = recorder.state.host.fs.pages().map_or(Ok(None), Pages::capture)?;
+        let heap = self.guest.capture(|guest| checkpoint::encode(&self.owner, guest, &recorder))?;
+        Ok(Some(files.into_iter().fold(heap, Snapshot::and).at_level(recorder.format_level())))
     }
 }

@@ -33,7 +33,7 @@ fn a_database_that_is_written_throughout_stays_sound_and_agrees_with_the_heap() 
                 cluster.deploy(&format!("{manifest}\nenv.VERSION = '{fault}'"))?;
                 cluster.cli(&["upgrade", "a"])?;
             }
-            3 => _ = cluster.migrate("a", None)?,
+            3 => cluster.migrate("a", None)?,
             _ => {
                 let owner = cluster.executor_of("a")?;
                 cluster.kill(&owner)?;

@@ -58,7 +58,13 @@ pub(crate) struct FileLimits {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct Pages {
+    pub sums: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct VolumeHeader {
+    pub pages: Pages,
     pub allocated_blocks: u32,
     pub lowest_free_block: u32,
     pub table: [u32; 18],

@@ -23,7 +23,7 @@ pub(crate) use self::effects::{
     Repeats, SdkTry,
 };
 pub(crate) use self::files::{
-    Change, FileLimits, FilePiece, Paged, Storage, VolumeHeader, WritableFiles,
+    Change, FileLimits, FilePiece, Paged, Pages, Storage, VolumeHeader, WritableFiles,
 };
 pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{

@@ -143,7 +143,7 @@ impl FileSystem {
         self.tracking = tracking;
         if let Storage::Paged(paged) = &mut self.storage {
             let image = checkpoint.and_then(|image| image.of_memory(FILES_MEMORY));
-            *paged.pages_mut() = Pages::load(image.as_ref(), tracking)?;
+            paged.pages_mut().attach(image.as_ref(), tracking)?;
         }
         Ok(())
     }

@@ -8,8 +8,8 @@
 //!   Every 32,768th block, from 0 on, is the bitmap of those that follow it.
 //! ```
 //!
-//! Nothing is derived from the memory, so a restore reads none of it. Only the header, which has a fixed
-//! size, is in the host's state. Numbers are little-endian, and zeros stand for nothing: no block, no
+//! Nothing is derived from the memory, so a restore reads none of it. Only the header, and four bytes
+//! for each 8 MiB, are in the host's state. Numbers are little-endian, and zeros stand for nothing: no block, no
 //! entry, an empty directory. So a program that writes no file has no second memory.
 //!
 //! A page that cannot be loaded reads as zeros, and the guest's slice is then thrown away. Until it is,
@@ -65,5 +65,5 @@ impl Volume {
 }
 
 convert!(struct Volume as stored::VolumeHeader {
-    allocated_blocks, lowest_free_block, table, issued_nodes, free_node, free_entries,
-} without { pages, has_workspace_changed });
+    pages, allocated_blocks, lowest_free_block, table, issued_nodes, free_node, free_entries,
+} without { has_workspace_changed });

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_image::{Corrupt, Image, Mode, OwnedMemory};
+use driftwood_image::{Corrupt, Image, Mode, OwnedMemory, Snapshot};
 
 use super::BLOCK_BYTES;
+use crate::format::{convert, stored};
 
 /// 16 GiB of addresses. The quotas let files, their maps, and nodes and entries of every size fill
 /// under two thirds of that, so there is always a free block.
@@ -22,6 +23,8 @@ pub(super) type Block = [u8; BLOCK_BYTES];
 pub(crate) struct Pages {
     /// There is none until a block is allocated.
     memory: Option<OwnedMemory>,
+    /// What its last capture gave, for a restore to check it by.
+    sums: Vec<u32>,
     tracking: Mode,
     /// The free blocks that are not zeros yet. At a capture there are none.
     stale: BTreeSet<u32>,
@@ -32,9 +35,24 @@ impl Pages {
         Self { tracking, ..Self::default() }
     }
 
-    pub fn load(image: Option<&Image>, tracking: Mode) -> Result<Self, Corrupt> {
-        let memory = image.map(|image| OwnedMemory::load(image, RESERVED_BYTES, tracking));
-        Ok(Self { memory: memory.transpose()?, ..Self::new(tracking) })
+    pub fn attach(&mut self, image: Option<&Image>, tracking: Mode) -> Result<(), Corrupt> {
+        let memory =
+            image.map(|image| OwnedMemory::load(image, &self.sums, RESERVED_BYTES, tracking));
+        (self.memory, self.tracking) = (memory.transpose()?, tracking);
+        if self.memory.is_some() || self.sums.is_empty() {
+            Ok(())
+        } else {
+            Err(Corrupt::NotAsCaptured)
+        }
+    }
+
+    /// The host's state must be stored after this.
+    pub fn capture(&mut self) -> Result<Option<Snapshot>, Corrupt> {
+        let Some(memory) = self.cleared_memory() else { return Ok(None) };
+        let (snapshot, sums) = memory.capture();
+        memory.check()?;
+        self.sums = sums;
+        Ok(Some(snapshot))
     }
 
     pub fn memory(&mut self) -> Option<&mut OwnedMemory> {
@@ -104,3 +122,5 @@ impl Pages {
         }
     }
 }
+
+convert!(struct Pages as stored::Pages { sums } without { memory, tracking, stale });

@@ -151,7 +151,7 @@ impl Ours {
                 let backings =
                     Backing::open(self.layers.iter().cloned().map(Source::from).collect());
                 let memory = fs.pages_mut().memory().unwrap();
-                memory.back_with(backings.unwrap().remove(0), true);
+                memory.back_with(backings.unwrap().remove(1), true);
                 while memory.is_evicting() {
                     memory.evict();
                 }

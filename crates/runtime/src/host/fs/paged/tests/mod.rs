@@ -2,7 +2,7 @@
 
 mod linux;
 
-use driftwood_image::{Image, Layer, merge};
+use driftwood_image::{Image, Layer, OwnedMemory, merge};
 use proptest::prelude::*;
 
 use super::*;
@@ -49,13 +49,14 @@ fn noise(bytes: usize) -> Vec<u8> {
 }
 
 fn capture(fs: &mut Paged) -> bytes::Bytes {
-    fs.pages_mut().cleared_memory().unwrap().capture().encode()
+    let (heap, _) = OwnedMemory::new(4096, Mode::Portable).capture();
+    heap.and(fs.pages_mut().capture().unwrap().unwrap()).encode()
 }
 
 fn restore(fs: &Paged, layers: &[bytes::Bytes]) -> Paged {
     let (mut restored, image) = (Paged::load(fs.store()).unwrap(), Image::open(layers.into()));
     restored.mount(bundle());
-    *restored.pages_mut() = Pages::load(Some(&image.unwrap()), Mode::Fastest).unwrap();
+    restored.pages_mut().attach(image.unwrap().of_memory(1).as_ref(), Mode::Fastest).unwrap();
     restored
 }
 
@@ -205,7 +206,23 @@ fn a_restore_loads_only_the_pages_that_are_then_touched() {
     assert!(resident_bytes(&mut fs) < 500_000);
 
     let [base, after_reading] = [base, capture(&mut fs)].map(|it| Layer::open(it).unwrap());
-    assert_eq!(after_reading.id_of(0), base.id_of(0));
+    assert_eq!(after_reading.id_of(1), base.id_of(1));
+}
+
+#[test]
+fn a_restore_reads_the_index_of_a_region_and_checks_its_sum_only_once_that_is_touched() {
+    let mut fs = with_workspace(1 << 30);
+    write(&mut fs, "/workspace/near", b"near").unwrap();
+    let far = write(&mut fs, "/workspace/far", &vec![1; 30 << 20]).unwrap();
+    let stale = capture(&mut fs);
+    fs.pages_mut().memory().unwrap().bytes_mut()[20 << 20] = 2;
+    capture(&mut fs);
+
+    let mut fs = restore(&fs, &[stale]);
+    let check = |fs: &mut Paged| fs.pages_mut().memory().unwrap().check();
+    assert_eq!((read(&fs, "/workspace/near").unwrap(), check(&mut fs)), (b"near".into(), Ok(())));
+    fs.read_at(far, 20 << 20, &mut [0]).unwrap();
+    assert_eq!(check(&mut fs), Err(driftwood_image::Corrupt::NotAsCaptured));
 }
 
 #[test]
