@@ -7,6 +7,7 @@
 ;;
 ;; In an upgrade its hash and its count of records go on in the new code. Its version is the size of its
 ;; arguments. With three arguments it traps when it is given a state, and with four it refuses.
+;; New code also keeps its hash in a file, and traps unless that is as old as its memory.
 (module
   (import "driftwood" "listen" (func $listen (param i32) (result i32)))
   (import "driftwood" "connect" (func $connect (param i32 i32 i32) (result i32)))
@@ -20,6 +21,9 @@
   (import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "clock_time_get" (func $clock (param i32 i64 i32) (result i32)))
   (import "wasi_snapshot_preview1" "random_get" (func $random (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "path_open" (func $open (param i32 i32 i32 i32 i32 i64 i64 i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "fd_pread" (func $pread (param i32 i32 i32 i64 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "fd_pwrite" (func $pwrite (param i32 i32 i32 i64 i32) (result i32)))
   (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
 
   ;;     0  an iovec          1024  16 slots: user fd, upstream fd, deadline
@@ -33,7 +37,11 @@
   (data (i32.const 256) "outside:81outside:82outside:83")
   (data (i32.const 320) "HTTP/1.1 200 OK\r\nDriftwood-State: 1\r\n\r\n")
   (data (i32.const 384) "HTTP/1.1 503 No\r\nDriftwood-State: 1\r\n\r\n")
+  ;; The file's name, room for its contents, and an iovec of those.
+  (data (i32.const 960) "tmp/hash\00\00\00\00\00\00\00\00\c8\03\00\00\08")
 
+  (global $file (mut i32) (i32.const 0))
+  (global $in_file (mut i64) (i64.const 0))
   (global $first_identity (mut i64) (i64.const 0))
   (global $version (mut i64) (i64.const 0))
   (global $identity (mut i64) (i64.const 0))
@@ -138,6 +146,24 @@
       (br_if $next (i32.lt_u (local.get $at) (local.get $count))))
     (local.get $count))
 
+  (func $read_file (result i64)
+    (if (call $pread (global.get $file) (i32.const 976) (i32.const 1) (i64.const 0) (i32.const 8))
+      (then unreachable))
+    (select (i64.load (i32.const 968)) (i64.const 0) (i32.load (i32.const 8))))
+
+  (func $open_file
+    (if (call $open (i32.const 3) (i32.const 0) (i32.const 960) (i32.const 8) (i32.const 1)
+          (i64.const 66) (i64.const 0) (i32.const 0) (i32.const 8))
+      (then unreachable))
+    (global.set $file (i32.load (i32.const 8))))
+
+  (func $update_file
+    (if (i64.ne (call $read_file) (global.get $in_file)) (then unreachable))
+    (global.set $in_file (global.get $hash))
+    (i64.store (i32.const 968) (global.get $hash))
+    (if (call $pwrite (global.get $file) (i32.const 976) (i32.const 1) (i64.const 0) (i32.const 8))
+      (then unreachable)))
+
   ;; Makes the next record.
   (func $stamp (param $kind i32) (param $detail i64)
     (drop (call $time (i32.const 0)))
@@ -152,6 +178,7 @@
     (i64.store (i32.const 8232) (global.get $hash))
     (global.set $last_stamp (global.get $hash))
     (global.set $serial (i64.add (global.get $serial) (i64.const 1)))
+    (if (global.get $file) (then (call $update_file)))
     (call $scribble))
 
   ;; Sends the slot's user a record and `length` bytes of payload, as one frame.
@@ -270,18 +297,20 @@
   (func $save (param $fd i32)
     (if (call $is_busy) (then (return (call $write_all (local.get $fd) (i32.const 384) (i32.const 39)))))
     (call $write_all (local.get $fd) (i32.const 320) (i32.const 39))
+    (i64.store (i32.const 8256) (global.get $in_file))
     (i64.store (i32.const 8264) (global.get $first_identity))
     (i64.store (i32.const 8272) (global.get $identity))
     (i64.store (i32.const 8280) (global.get $last_stamp))
     (i64.store (i32.const 8288) (global.get $serial))
     (i64.store (i32.const 8296) (global.get $clean_ends))
-    (call $write_all (local.get $fd) (i32.const 8264) (i32.const 40)))
+    (call $write_all (local.get $fd) (i32.const 8256) (i32.const 48)))
 
-  ;; The state is the last 40 bytes of the request.
+  ;; The state is the last 48 bytes of the request.
   (func $restore (param $fd i32) (param $count i32)
     (if (i32.eq (i32.load (i32.const 16)) (i32.const 3)) (then unreachable))
     (if (i32.eq (i32.load (i32.const 16)) (i32.const 4))
       (then (return (call $write_all (local.get $fd) (i32.const 384) (i32.const 39)))))
+    (global.set $in_file (i64.load offset=8216 (local.get $count)))
     (global.set $first_identity (i64.load offset=8224 (local.get $count)))
     (global.set $identity (i64.load offset=8232 (local.get $count)))
     (global.set $last_stamp (i64.load offset=8240 (local.get $count)))
@@ -360,6 +389,7 @@
     (global.set $first_identity (global.get $identity))
     (drop (call $args (i32.const 16) (i32.const 8)))
     (global.set $version (i64.load32_u (i32.const 8)))
+    (if (i32.gt_u (i32.load (i32.const 16)) (i32.const 1)) (then (call $open_file)))
     (if (call $listen (i32.const 8)) (then unreachable))
     (local.set $listener (i32.load (i32.const 8)))
     (loop $round

@@ -11,9 +11,9 @@ use std::time::Duration;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
+use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
-use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
 use super::fleet::Program;

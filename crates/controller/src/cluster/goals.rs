@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
-use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
 use super::fleet::Program;

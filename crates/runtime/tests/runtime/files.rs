@@ -1,6 +1,7 @@
 //! The bundle and `/tmp`. Go's own tests of package `os` cover the rest.
 
 use driftwood_protocol::Spec;
+use driftwood_protocol::copy::{Change, Piece, Request, Work};
 use driftwood_runtime::{Fault, Program, edits_between};
 
 use crate::rig::{DISRUPTIONS, spec};
@@ -63,6 +64,21 @@ fn a_deleted_file_lives_on_while_it_is_open() {
         guest.write(writer, "step 1").unwrap();
         guest.close(writer);
         assert_eq!(guest.read(reader), Ok("step 1".into()));
+    });
+}
+
+#[test]
+fn a_write_that_is_sent_again_is_made_once() {
+    under_every_disruption(|guest| {
+        let piece = Piece { version: 1, size: 6, mode: 0o644, offset: 0, bytes: "copied".into() };
+        let request =
+            Request { id: 7, work: Work::Write(vec![("/tmp/a".into(), Change::Piece(piece))]) };
+        for expected in ["copied", "edited"] {
+            assert_eq!(guest.program.copy(request.clone()).unwrap().outcome, Ok(Vec::new()));
+            let [reader, writer] = [READ, WRITE].map(|it| open(guest, "tmp/a", 0, it).unwrap());
+            assert_eq!(guest.read(reader), Ok(expected.into()));
+            guest.write(writer, "edited").unwrap();
+        }
     });
 }
 
