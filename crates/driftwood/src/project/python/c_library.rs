@@ -6,6 +6,9 @@
 //! **A failed write to a file** is reported as `EIO`, whatever the cause, and leaves the file's stream
 //! closed, so that every later one is `EPIPE`. It is tried again without the stream, which gives
 //! the true error, such as `ENOSPC`, and the stream is dropped.
+//!
+//! **A file that is read and written in turn** has a stream for each, and neither learns how far the
+//! other has moved it, so bytes land in the wrong place. It is made to have one stream at a time.
 
 use std::collections::HashMap;
 
@@ -23,8 +26,12 @@ const SEEK_SET: i32 = 0;
 const SEEK_CUR: i32 = 1;
 
 /// The functions that are given code of ours in front of their own.
-const PROLOGUES: [(&str, &str); 2] =
-    [("__secs_to_zone", include_str!("zones.wat")), ("isDate", include_str!("sqlite_zones.wat"))];
+const PROLOGUES: [(&str, &str); 4] = [
+    ("__secs_to_zone", include_str!("zones.wat")),
+    ("isDate", include_str!("sqlite_zones.wat")),
+    ("file_get_read_stream", include_str!("before_read.wat")),
+    ("file_get_write_stream", include_str!("before_write.wat")),
+];
 
 pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
     let mut count = 0;

@@ -12,10 +12,19 @@ import socket
 import sqlite3
 import ssl
 import sys
+import tempfile
 import threading
 import time
 
 from tools import in_thread, in_threads, outcome
+
+
+def case_reads_and_writes_of_one_file_share_its_position():
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"abcdefgh")
+        file.seek(0)
+        assert [file.write(b"1"), file.read(2), file.write(b"2"), file.read(2)] == [1, b"bc", 1, b"ef"]
+        assert os.pread(file.fileno(), 9, 0) == b"1bc2efgh"
 
 
 def case_a_pair_carries_bytes_of_any_type():
