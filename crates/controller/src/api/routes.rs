@@ -8,7 +8,7 @@ use axum::extract::{Path, Query};
 use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
-use driftwood_protocol::copy::{self, Encoded};
+use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use http::StatusCode;
 use serde::Deserialize;
@@ -134,13 +134,7 @@ pub async fn copy(
     Query(which): Query<Which>,
     body: Bytes,
 ) -> Result<Bytes, Refusal> {
-    let work = Encoded(body);
-    if work.decode::<copy::Request>().is_none() {
-        return Err(
-            RefusalKind::Invalid.because("this is no request of this version's `driftwood cp`")
-        );
-    }
-    match api.handle.command(which.only(Command::Copy(name, work))).await? {
+    match api.handle.command(which.only(Command::Copy(name, Encoded(body)))).await? {
         Answer::Copied(Some(Encoded(reply))) => Ok(reply),
         _ => Err(RefusalKind::Pending.because("the program is busy")),
     }

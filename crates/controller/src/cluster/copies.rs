@@ -1,12 +1,12 @@
 //! Passes a request of `driftwood cp` to a program's owner. A `Pending` refusal has the caller send it again.
 
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::copy::Encoded;
+use driftwood_protocol::copy::{Encoded, Request};
 
 use super::goals::{Goal, require};
 use super::{Cluster, RequestId};
 use crate::view::Refusal;
-use crate::view::RefusalKind::{Conflict, Pending, Unavailable};
+use crate::view::RefusalKind::{Conflict, Invalid, Pending, Unavailable};
 
 /// Bounds what a failover's orders may have to wait behind.
 const COPIES_MAX: usize = 8;
@@ -20,6 +20,9 @@ impl Cluster {
     ) -> Result<Goal, Refusal> {
         let program = self.named_program(name)?;
         let incarnation = program.incarnation();
+        if work.decode::<Request>().is_none() {
+            return Err(Invalid.because("this is no request of this version's `driftwood cp`"));
+        }
         if program.record.outcome.is_some() {
             let help =
                 format!("if it has failed, `driftwood fork {name} --name NEW` has its files");
