@@ -60,7 +60,7 @@ serve({
     const { readable, writable } = new TextEncoderStream();
     const user = writable.getWriter();
     // The work goes on if the user leaves.
-    const say = (text: string) => void user.write(text).catch(() => {});
+    const say = (text: string): void => void user.write(text).catch(() => {});
     work(task, say)
       .catch((error) => say(`${error}\n`))
       .finally(() => {

@@ -9,12 +9,12 @@ import { git } from "./git";
 
 const MAX_OUTPUT_CHARACTERS = 20_000;
 
-type Encoding = string | { encoding?: string | null };
+type Encoding = BufferEncoding | { encoding?: BufferEncoding | null };
 type Entry = { isFile(): boolean; isDirectory(): boolean; isSymbolicLink(): boolean };
 
-const encodingOf = (options?: Encoding) => (typeof options === "string" ? options : options?.encoding) ?? "utf8";
+const encodingOf = (options?: Encoding): BufferEncoding => (typeof options === "string" ? options : options?.encoding) ?? "utf8";
 /** The shell wants as values what Node.js has as methods. */
-const plain = (entry: Entry) => ({ ...entry, isFile: entry.isFile(), isDirectory: entry.isDirectory(), isSymbolicLink: entry.isSymbolicLink() });
+const plain = <T extends Entry>(entry: T) => ({ ...entry, isFile: entry.isFile(), isDirectory: entry.isDirectory(), isSymbolicLink: entry.isSymbolicLink() });
 
 const { chmod, cp, link, mkdir, readdir, readlink, realpath, rename, rm, symlink, utimes } = fs.promises;
 const files = {
@@ -29,7 +29,7 @@ const files = {
   readFileBuffer: async (path: string) => fs.readFileSync(path),
   writeFile: async (path: string, data: string | Uint8Array, options?: Encoding) => fs.writeFileSync(path, data, encodingOf(options)),
   appendFile: async (path: string, data: string | Uint8Array, options?: Encoding) => fs.appendFileSync(path, data, encodingOf(options)),
-  getAllPaths: () => fs.readdirSync("/workspace", { recursive: true }).map((path: string) => `/workspace/${path}`),
+  getAllPaths: () => fs.readdirSync("/workspace", { recursive: true, encoding: "utf8" }).map((path: string) => `/workspace/${path}`),
 };
 
 const bash = new Bash({ fs: files, cwd: "/workspace", customCommands: [defineCommand("git", git)] });

@@ -4,7 +4,7 @@ use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::copy::{Encoded, Request};
 
 use super::goals::{Goal, require};
-use super::{Cluster, RequestId};
+use super::{Answer, Cluster, RequestId};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, Pending, Unavailable};
 
@@ -40,6 +40,10 @@ impl Cluster {
         require(copies < COPIES_MAX, || "other copies are under way")?;
         self.order(owner, Order::Copy { request, program: incarnation.program, work });
         Ok(Goal::Copied(incarnation))
+    }
+
+    pub(super) fn handle_copied(&mut self, request: u64, reply: Option<Encoded>) {
+        self.handle_reading(RequestId(request), Answer::Copied(reply));
     }
 
     pub(super) fn why_not_copied(&self, asked: Incarnation) -> Refusal {

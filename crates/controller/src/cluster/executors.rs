@@ -161,9 +161,7 @@ impl Cluster {
                 self.handle_reading(RequestId(request), Answer::Streams(streams));
             }
             Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
-            Report::Copied(request, reply) => {
-                self.handle_reading(RequestId(request), Answer::Copied(reply))
-            }
+            Report::Copied(request, reply) => self.handle_copied(request, reply),
             Report::Leaving => self.handle_leaving(boot),
         }
     }

@@ -216,7 +216,7 @@ function removeTree(link) {
   storage.rmdir(link.path);
 }
 
-/** The package calls these without their `this`. */
+/** The package calls these without their `this`. @type {Record<string, any>} */
 export const storage = {
   inodes: {},
   changes: {
