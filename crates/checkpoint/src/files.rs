@@ -17,6 +17,8 @@ use crate::{Disk, Fill, Flow, Stamp, Trust, measure_disk};
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const UNFINISHED: &str = ".unfinished-";
+/// Smaller files cannot flood a disk, and each would cost a new thread.
+const WRITTEN_BACK_BYTES_MIN: u64 = 32 << 10;
 
 pub(crate) struct Files {
     dir: PathBuf,
@@ -72,7 +74,9 @@ impl Disk for Files {
         }
         let bytes = file.as_file().metadata()?.len();
         let stamp = stamp(&file.persist(self.path(key))?);
-        self.write_back.push(self.path(key), bytes);
+        if bytes >= WRITTEN_BACK_BYTES_MIN {
+            self.write_back.push(self.path(key), bytes);
+        }
         Ok(stamp)
     }
 

@@ -9,6 +9,8 @@ use std::path::Path;
 use driftwood_protocol::control::Memory;
 
 const MACHINE: &str = "/proc/meminfo";
+/// Zygotes, and their workers, which cannot fork. To list children holds up every fork on the machine.
+const GENERATIONS: u32 = 2;
 
 /// The smaller of the machine's memory and the limits of this process's cgroups.
 pub fn capacity_bytes() -> u64 {
@@ -24,23 +26,29 @@ pub fn is_machine_full() -> bool {
     both.is_some_and(|(free, all)| free < all / 20)
 }
 
-/// Reads a few files for each worker.
+/// Reads a file for each worker.
 pub fn measure(capacity_bytes: u64) -> Memory {
     // The drafts that are in files are mapped here, and nowhere else.
     let drafts_bytes = kib_field("/proc/self/status", "RssShmem:").unwrap_or(0);
-    let used_bytes = private_pages("self") * rustix::param::page_size() as u64 + drafts_bytes;
+    let used_bytes =
+        private_pages("self", GENERATIONS) * rustix::param::page_size() as u64 + drafts_bytes;
     Memory { capacity_bytes, used_bytes }
 }
 
-/// Of a process and its descendants. Pages of files are left out, as the kernel can drop those.
-fn private_pages(process: &str) -> u64 {
+/// Of a process and so many generations of its descendants. Pages of files are left out, as the kernel
+/// can drop those.
+fn private_pages(process: &str, generations: u32) -> u64 {
     let sizes = read_to_string(format!("/proc/{process}/statm")).unwrap_or_default();
     let size = |index| sizes.split(' ').nth(index).and_then(|it| it.parse().ok()).unwrap_or(0u64);
     let (resident, of_files) = (size(1), size(2));
+    let Some(younger) = generations.checked_sub(1) else {
+        return resident.saturating_sub(of_files);
+    };
     let threads = std::fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten();
     let children =
         threads.filter_map(|thread| read_to_string(thread.ok()?.path().join("children")).ok());
-    let of_children = children.map(|ids| ids.split_whitespace().map(private_pages).sum::<u64>());
+    let of_children = children
+        .map(|ids| ids.split_whitespace().map(|it| private_pages(it, younger)).sum::<u64>());
     resident.saturating_sub(of_files) + of_children.sum::<u64>()
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 /// A process, which is killed when this is dropped. It is held by a pidfd, so no signal can go to
@@ -37,6 +38,12 @@ impl Process {
     /// Its process id.
     pub fn id(&self) -> i32 {
         self.id.as_raw_pid()
+    }
+
+    /// Whether it has exited. Unlike `wait`, this takes no lock that every fork on the machine needs.
+    pub(crate) fn has_exited(&self) -> bool {
+        let mut handle = [PollFd::new(&self.handle, PollFlags::IN)];
+        poll(&mut handle, Some(&Timespec::default())) == Ok(1)
     }
 
     /// Kills it now, if it is still there.

@@ -37,7 +37,8 @@ struct Started(i32, #[serde(with = "descriptor")] Arc<File>);
 pub struct Zygote {
     requests: Mutex<Channel>,
     process: Process,
-    child: Mutex<tokio::process::Child>,
+    /// Tokio reaps it once this is dropped.
+    _child: tokio::process::Child,
 }
 
 /// The parent's handle on one of a zygote's children. Dropping it kills the child.
@@ -76,12 +77,12 @@ impl Zygote {
                 return Err(io::Error::other(format!("its zygote was killed, because {why}")));
             }
         };
-        Ok((Arc::new(Self { requests: requests.into(), process, child: child.into() }), answer))
+        Ok((Arc::new(Self { requests: requests.into(), process, _child: child }), answer))
     }
 
     /// Whether it has not exited.
     pub fn is_alive(&self) -> bool {
-        matches!(self.child.lock().expect("no holder panics").try_wait(), Ok(None))
+        !self.process.has_exited()
     }
 
     /// Asks for a child, whose messages may be up to `message_bytes` long. It does not wait: what

@@ -2,9 +2,12 @@
 
 use std::any::Any;
 use std::io;
+use std::iter::{from_fn, once};
 use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, TrySendError};
+use std::time::Duration;
 
 use driftwood_protocol::text::excerpt;
 use driftwood_runtime::{Code, Engine, World};
@@ -32,6 +35,8 @@ const OTHER_MEMORY_BYTES: u64 = 2 << 30;
 /// A worker needs a few hundred, but keeps its executor's limit. Linux refuses to send a descriptor while
 /// more than the sender's limit are on their way between any of one user's processes, unless that is root.
 const FILES_MAX: u64 = u64::MAX;
+/// A capture is several jobs in a row. For a small program, a new thread costs more than any of them.
+const THREAD_LINGERS: Duration = Duration::from_millis(100);
 
 /// Serves as a zygote, and in each fork as a worker, until the executor has gone.
 ///
@@ -84,7 +89,7 @@ fn work(
         cpu: None,
     })?;
 
-    let (mut runner, jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
+    let (mut runner, mut jobs) = (Runner::new(code, Arc::new(SystemWorld)), Jobs::new()?);
     let (mut priority, mut wait) = (Priority::new(SystemWorld.uptime()), Wait::No);
     loop {
         read_commands(channel, &mut runner, wait)?;
@@ -152,26 +157,43 @@ fn read_commands(channel: &mut Channel, runner: &mut Runner, mut wait: Wait) -> 
 /// A job that panics ends the worker, whose guest would wait for it for ever.
 type Outcome = std::thread::Result<Done>;
 
-/// Runs each job on a thread of its own, so an idle worker has none.
+/// Runs each job on a thread of its own, which waits a moment for another. An idle worker has none.
 struct Jobs {
     finish: mpsc::Sender<Outcome>,
     finished: mpsc::Receiver<Outcome>,
     /// Readable once something has been added to `finished`.
     signal: Arc<OwnedFd>,
+    /// The newest thread's niceness, and the way to it. That takes a job only while the thread waits for one.
+    newest: Option<(i32, mpsc::SyncSender<Job>)>,
 }
 
 impl Jobs {
     fn new() -> io::Result<Self> {
         let (finish, finished) = mpsc::channel();
-        Ok(Self { finish, finished, signal: Arc::new(eventfd(0, EventfdFlags::NONBLOCK)?) })
+        Ok(Self {
+            finish,
+            finished,
+            newest: None,
+            signal: Arc::new(eventfd(0, EventfdFlags::NONBLOCK)?),
+        })
     }
 
-    fn start(&self, job: Job, niceness: i32) -> io::Result<()> {
+    fn start(&mut self, mut job: Job, niceness: i32) -> io::Result<()> {
+        if let Some((_, thread)) = self.newest.as_ref().filter(|(its, _)| *its == niceness) {
+            match thread.try_send(job) {
+                Ok(()) => return Ok(()),
+                Err(TrySendError::Full(back) | TrySendError::Disconnected(back)) => job = back,
+            }
+        }
         let (finish, signal) = (self.finish.clone(), self.signal.clone());
+        let (thread, more) = mpsc::sync_channel(0);
+        self.newest = Some((niceness, thread));
         let thread = std::thread::Builder::new().name("job".into()).spawn(move || {
             be_nice(niceness);
-            _ = finish.send(catch_unwind(AssertUnwindSafe(|| job.run())));
-            _ = rustix::io::write(signal, &1u64.to_ne_bytes());
+            for job in once(job).chain(from_fn(|| more.recv_timeout(THREAD_LINGERS).ok())) {
+                _ = finish.send(catch_unwind(AssertUnwindSafe(|| job.run())));
+                _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
+            }
         });
         thread.map(drop)
     }
