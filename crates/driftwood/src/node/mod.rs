@@ -128,10 +128,15 @@ fn child_command(role: &str) -> Command {
     command
 }
 
-/// Runs a node's tasks on all cores. Nodes have no clean shutdown: being killed is the one way to
+/// Guests, events and heavy work have threads of their own. More of these would only take turns at waking up.
+const RUNTIME_THREADS_MAX: usize = 8;
+
+/// Runs a node's tasks. Nodes have no clean shutdown: being killed is the one way to
 /// stop, so it is the way that gets tested.
 pub fn serve(node: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let threads = std::thread::available_parallelism()?.get().min(RUNTIME_THREADS_MAX);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(node);
     // A task stuck on a dead disk must not keep a failed node from exiting.
     runtime.shutdown_background();
