@@ -173,6 +173,7 @@ impl Cluster {
             let was_asked_for = self.policies.wakes.was_asked_for(program.id());
             self.policies.victims.handle_eviction(program, was_asked_for);
         }
+        self.policies.victims.handle_seal_ordered(executor.owned(), self.now);
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);
         self.fleet.handle_eviction(boot, ending, event);

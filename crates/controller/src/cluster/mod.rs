@@ -389,7 +389,9 @@ impl Cluster {
     fn tick(&mut self) {
         self.detect_failures();
         self.review_executors();
-        self.restate_some();
+        if !self.policies.victims.is_in_head_start(self.now) {
+            self.restate_some();
+        }
         self.askers.handle_tick(self.now);
         self.remove_dismissed();
         self.tick_door();

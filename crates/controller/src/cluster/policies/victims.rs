@@ -15,7 +15,7 @@ const TURN: Duration = Duration::from_micros(200);
 /// So many go at once, since they delay nobody by much.
 const BURST: u32 = 256;
 /// The rest begin after this, by when the programs that users wait for are live.
-const HEAD_START: Duration = Duration::from_millis(400);
+const HEAD_START: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 pub struct Victims {
@@ -25,6 +25,8 @@ pub struct Victims {
     turns_end_at: Duration,
     /// When the first of those began.
     turns_began_at: Duration,
+    /// Until then, the seal of an executor that had many sleepers comes before all bulk work.
+    seal_goes_first_until: Duration,
 }
 
 impl Victims {
@@ -33,6 +35,13 @@ impl Victims {
     pub fn handle_eviction(&mut self, program: &Program, was_just_asked_for: bool) {
         if was_just_asked_for || matches!(program.activity, Activity::Running | Activity::NotLive) {
             self.awaited.insert(program.id());
+        }
+    }
+
+    /// Call it after [`Self::handle_eviction`], with all of that executor's programs.
+    pub fn handle_seal_ordered(&mut self, owned: &BTreeSet<ProgramId>, now: Duration) {
+        if owned.difference(&self.awaited).count() > BURST as usize {
+            self.seal_goes_first_until = now + HEAD_START;
         }
     }
 
@@ -59,6 +68,23 @@ impl Victims {
 
     /// Whether other bulk work should wait too.
     pub fn is_in_head_start(&self, now: Duration) -> bool {
-        self.are_many() && now < self.turns_began_at + HEAD_START
+        now < self.seal_goes_first_until
+            || self.are_many() && now < self.turns_began_at + HEAD_START
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_work_waits_for_a_seal_only_if_there_are_many_sleepers_and_not_for_ever() {
+        let (mut victims, owned) = (Victims::default(), (0..1_000).map(ProgramId).collect());
+        victims.handle_seal_ordered(&owned, TURN);
+        assert!(victims.is_in_head_start(TURN) && !victims.is_in_head_start(TURN + HEAD_START));
+
+        owned.iter().for_each(|id| victims.handle_demand(*id));
+        victims.handle_seal_ordered(&owned, 2 * HEAD_START);
+        assert!(!victims.is_in_head_start(2 * HEAD_START));
     }
 }
