@@ -8,7 +8,7 @@ use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
 use super::fleet::Program;
-use super::forks::PendingFork;
+use super::pending_fork::PendingFork;
 use super::policies::{evacuation, requests};
 use super::{Answer, Cluster, Output, RequestId};
 use crate::records::{Key, NameDigest};
@@ -73,8 +73,8 @@ impl Goal {
 
     fn timeout(&self) -> Duration {
         match self {
-            Self::Fork(fork) if fork.is_rescue => RESCUE_TIMEOUT,
             Self::Console(..) | Self::Streams(_) => READ_TIMEOUT,
+            Self::Fork(fork) if fork.is_rescue() => RESCUE_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
     }
