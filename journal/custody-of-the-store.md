@@ -67,6 +67,21 @@ A node that starts while the store's disk is not mounted used to accept any dire
 For the whole cluster, every 3 s: two commits, three listings of a few keys, a put, a get and a delete, and one question to each metadata node. At S3's list prices that is about $18 a month.
 The same round trip is the test of the leader's permissions.
 
+### On S3 that was too much
+
+With the leader's sampling, each controller's check of the claim and the scrub, an idle cluster made more requests than a hundred busy programs are allowed. By their periods, for three controllers:
+
+| Requests a minute | Files and store nodes, and S3 before | S3 now |
+|---|---|---|
+| Generations | 120 | 12, with one every 30 s |
+| Listing one program | 60 | 2 |
+| Claims, which store nodes lack | 90 | 3 |
+| The scrub, for each object | 1 | 0.1 |
+
+Fewer requests for each generation would have saved half at most. The longer period has two prices. A controller that starts in doubt watches for 37 s, and not 10.
+And a snapshot of whole disks is level with the store for 30 s, in which it could have taken custody from a living original. So a controller raises no generation until it has run for 27 s,
+and the original gets there first whenever it did before. Such a snapshot does run programs meanwhile. It still wins if the original's controllers all restart in that half minute.
+
 ## How it is tested
 
 Real processes play the drill beside a living original, a paused one and a dead one, and with copies of ZooKeeper's disks. That last test found that the check did nothing: the id was

@@ -73,11 +73,39 @@ allocator's and not per program. A leak has not been ruled out. The aims are for
 - **A test that holders drop their files could not fail.** It looked in a folder, and the cache has flat names. It now sees the files first.
 - The simulation also damaged an object while the order to drop the last file was on its way (1 of 1,000). No design survives that, so it now spares such an object, as it does for executors without a cache.
 
+## What executors still kept
+
+### Modules
+
+An independent review found that every executor loaded each module that only long sleepers use: a zygote and 127 MB of disk for each old deployment of a Python app.
+
+| Option | |
+|---|---|
+| Leave such modules out of the leader's list | Executors would drop what may be the last good copy, on trust. |
+| The leader has the store's copy read, and then leaves the module out | It would have to save that. Otherwise each new leader either loads them all again or drops them unread. |
+| **The list marks them, and each executor reads the store's copy before it drops its own** | Chosen. It costs each executor one download, as a deploy does, and the leader saves nothing. |
+
+A wake has every executor load the module again, since the program may fail over. So a module is marked only after ten minutes without one.
+
+Changing the key had relied on executors' copies. A module was written again only by an executor that had it, and its machine code only from a disk. An executor that checks such a module now makes a copy first,
+and writes the store's own machine code back.
+
+### Memory
+
+Executors' resident memory grew by 288 to 3,509 bytes for each long sleeper, depending on the run. To tell a leak from slack, a preloaded library kept the stacks of one in 16 live allocations on one executor.
+From 2,000 programs that had come and gone to 4,000, with at most 500 awake in the cluster, its live heap grew from 953 to 991 KiB. One stack grew with the programs: the table of last epochs, by 35 bytes for each.
+Resident memory grew by 49 bytes for each in that run. With three times as many awake, and a backlog of 120 MB on each executor, it grew by 2,146 and the live heap by 470. No stacks were kept in that one.
+So the figure mostly follows the peak of load, and not the number of long sleepers.
+
+That table keeps an executor from starting an incarnation twice. It held a million programs, and overlooked the rest. It now holds the last minute's, or 4,096.
+A position in the log stands for all older ones, since their spans begin before it and a new incarnation's after it. A mistake can only be a refusal, which costs a failover.
+
+### Consoles
+
+The same review got no answer from `logs` for a heap of 1.2 GB, since the whole top layer was fetched. [Paging](paging-in.md) has cured that without being meant to: only the layer's end is fetched now.
+With 1.2 GB in a store of files, `logs` took 0.25, 0.19 and 0.14 s, and `stop` kept the output. A layer that 0.3.0 wrote is still read whole.
+
 ## What is left
 
-An independent review found the first two.
-
-- Every executor still loads each module that only long sleepers use: 127 MB of disk for each old deployment of a Python app. `upgrade --app` frees them.
-- The console is read by fetching the whole top layer. That took 1.3 s at 420 MB. At 1.2 GB `logs` got no answer, and a `stop` lost the output.
-- Each executor remembers the last epoch of up to a million programs that it has run, so as never to start one twice.
 - A wake reserves no memory, since its size is unknown until it has run.
+- Machine code that goes bad while no executor has it is compiled again at the next wake, while its user waits.

@@ -56,7 +56,7 @@ The runs below had no change of leader that the rig did not cause.
 ## Who goes first
 
 With the above, the verdict came 0.55 s after the loss, and the rest was the heirs' work. A lost executor had 33 programs with users and 630 sleepers, all taken over at once.
-Now sleepers beyond the first 256 wait 400 ms, and then go at 5,000 a second, unless somebody asks for one. That can delay a sleeper's timer by as long.
+Now sleepers beyond the first 256 wait 400 ms ([later 800](control-plane-at-full-size.md)), and then go at 5,000 a second, unless somebody asks for one. That can delay a sleeper's timer by as long.
 
 A new leader does not know which programs are awake. Saving that would cost a write for each turn. But anchors ask at once for every program that has a connection, so it goes by that.
 The first version missed users who had asked *before* the verdict, and they waited for their turns: 2.3 s at worst.
