@@ -102,6 +102,10 @@ impl User {
                     history.handle_refusal(anchor, refusal.status().as_u16(), &text, Instant::now())
                 });
             }
+            // Tests rely on where a user starts, and a harness may take long to build its heap.
+            if connected.is_err() && !self.observed().history().has_greeted() {
+                continue;
+            }
             if let Ok(Ok(socket)) = connected {
                 self.observed().history().handle_connect(anchor, Instant::now());
                 self.record(Entry::Connected { anchor });
