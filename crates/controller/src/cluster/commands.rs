@@ -276,7 +276,7 @@ impl Cluster {
         Goal::Saved(key)
     }
 
-    fn save_secrets(&mut self, has_changed: bool) -> Goal {
+    pub(super) fn save_secrets(&mut self, has_changed: bool) -> Goal {
         if has_changed {
             self.unsaved.urgently(Key::Secrets);
             self.send_anchor_settings();

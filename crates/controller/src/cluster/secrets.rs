@@ -60,6 +60,29 @@ impl ClusterSecrets {
         self.replace(secrets)
     }
 
+    /// Whether a token for these apps, or for all if there are none, may set a secret without saying whose
+    /// it is. A team could otherwise take a name, and wait for somebody else's value.
+    pub fn check_keeps_binding(&self, name: &str, team: &BTreeSet<String>) -> Result<(), Refusal> {
+        let Some(other) = self.0.changed_by.get(name).filter(|it| *it != team) else {
+            return Ok(());
+        };
+        let apps = Vec::from_iter(other.iter().map(|app| format!("`{app}`"))).join(", ");
+        Err(Conflict
+            .because(format!("the secret {name} was last changed with a token for {apps}"))
+            .help(format!("say whose it is, with `driftwood secret set {name} --app APP`")))
+    }
+
+    /// Such a token has set or removed it.
+    pub fn note_changer(&mut self, name: String, team: &BTreeSet<String>) -> bool {
+        let Secrets { values, named_by, changed_by, .. } = &mut self.0;
+        let before = changed_by.clone();
+        changed_by.insert(name, team.clone());
+        changed_by.retain(|name, team| {
+            !team.is_empty() && (values.contains_key(name) || named_by.contains_key(name))
+        });
+        *changed_by != before
+    }
+
     /// Binds the secrets that a deploy is the first to name, or refuses it and changes nothing.
     pub fn bind(&mut self, manifest: &Manifest) -> Result<bool, Refusal> {
         let (app, named) = (&manifest.name, manifest.secrets());
@@ -82,7 +105,8 @@ impl ClusterSecrets {
     }
 
     fn replace(&mut self, secrets: Secrets) -> Result<bool, Refusal> {
-        if to_json(&secrets).len() > SECRETS_BYTES_MAX {
+        // A note may have taken the record over the limit, and it must still be able to shrink.
+        if to_json(&secrets).len() > SECRETS_BYTES_MAX.max(to_json(&self.0).len()) {
             return Err(Invalid.because(format!(
                 "secrets and the names of their apps may take {SECRETS_BYTES_MAX} bytes in all"
             )));

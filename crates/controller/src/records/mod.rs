@@ -181,6 +181,9 @@ pub struct Secrets {
     pub values: BTreeMap<String, BoundSecret>,
     /// For each secret that manifests name, set or not: their apps, the earliest to name it first.
     pub named_by: BTreeMap<String, Vec<String>>,
+    /// The secrets that a token for only some apps was the last to set or remove, with those apps.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub changed_by: BTreeMap<String, BTreeSet<String>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

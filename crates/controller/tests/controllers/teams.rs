@@ -160,6 +160,30 @@ async fn a_token_sees_and_takes_nothing_that_is_not_its_own() {
 }
 
 #[tokio::test]
+async fn a_team_that_takes_a_secrets_name_does_not_get_the_value_that_another_sets_later() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    let team = Client::new(vec![url], Some(token(&root, Deploy, &["mine"]).await.token));
+    let rule = "[[egress]]\nto = 'https://a.example'\nheaders.K = '${secret.KEY}'";
+    let (plain, given) =
+        (Binding::default(), Binding { apps: ["mine".into()].into(), ..Binding::default() });
+    for is_removed in [false, true] {
+        team.set_secret("KEY", "bait".into(), &plain).await.unwrap();
+        team.deploy(&manifest("mine", rule)).await.unwrap();
+        team.set_secret("KEY", "rotated".into(), &plain).await.unwrap();
+        if is_removed {
+            team.remove_secret("KEY").await.unwrap();
+        }
+        let refusal = root.set_secret("KEY", "real".into(), &plain).await.unwrap_err();
+        assert!(refusal.error.contains("a token for `mine`"), "{refusal}");
+        for binding in [&given, &plain] {
+            root.set_secret("KEY", "a gift".into(), binding).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
 async fn revocations_and_the_audit_log_outlast_their_leader() {
     let rig = Rig::new();
     let (leader, _) = serve(&rig, "c0", Arc::default()).await;

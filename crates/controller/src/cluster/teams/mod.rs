@@ -47,7 +47,7 @@ impl Cluster {
         let token_name = caller.token.as_ref().and_then(|id| self.teams.tokens.name_of(id));
         let goal = self
             .check_scope(&caller.grant, &mut command)
-            .and_then(|()| self.begin(request, command));
+            .and_then(|()| self.begin_as(&caller.grant, request, command));
         let refusal = goal.as_ref().err();
         let is_denial =
             |it: &&Refusal| matches!(it.kind, RefusalKind::Forbidden | RefusalKind::Unauthorized);

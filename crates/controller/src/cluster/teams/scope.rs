@@ -1,7 +1,8 @@
 //! Keeps a token that is limited to some apps away from the others, and from their secrets.
 
 use crate::Manifest;
-use crate::cluster::{Cluster, Command};
+use crate::cluster::goals::Goal;
+use crate::cluster::{Cluster, Command, RequestId};
 use crate::view::{Grant, Refusal};
 
 impl Cluster {
@@ -32,6 +33,25 @@ impl Cluster {
                 None => Err(grant.refuse("act on the whole cluster")),
             },
         }
+    }
+
+    /// Begins a command that is within the token's scope.
+    pub(super) fn begin_as(
+        &mut self,
+        grant: &Grant,
+        request: RequestId,
+        command: Command,
+    ) -> Result<Goal, Refusal> {
+        let secret = match if let Command::On(_, inner) = &command { inner } else { &command } {
+            Command::SetSecret(name, _, binding) if binding.apps.is_empty() => {
+                self.secrets.check_keeps_binding(name, &grant.apps).map(|()| name.clone())?
+            }
+            Command::SetSecret(name, ..) | Command::RemoveSecret(name) => name.clone(),
+            _ => return self.begin(request, command),
+        };
+        let goal = self.begin(request, command)?;
+        let has_changed = self.secrets.note_changer(secret, &grant.apps);
+        Ok(if has_changed { self.save_secrets(true) } else { goal })
     }
 
     pub fn check_program(&self, grant: &Grant, name: &str) -> Result<(), Refusal> {
