@@ -32,6 +32,10 @@ A forwarded run says where it begins for each incarnation, and a route that is m
 **Alarms.** 30,000 random cron patterns caused no panic and no time in the past, and the slowest took 16 ms. One bug is fixed. An alarm's request never ended, so a server that shuts its side and waits for
 the client's close kept one of the 64 places for ever.
 
+**Teams' tokens.** A token for one app could get the operator's secret. It set a secret with a likely name, deployed a rule that sent it to its own host, and then removed it or left it. The operator's later
+`secret set` kept that binding without a word. The cluster now remembers which team last changed a name, and anybody else must give `--app`. Refusing only the removal would have left the second way open,
+and asking for `--app` always would have broken every script that rotates a key.
+
 ## The starved core in a store outage
 
 CPU time was sampled for each thread, every 250 ms, through one run of [the script](../known-issues/drafts_fall_behind_on_a_starved_core_in_a_store_outage.py).
@@ -40,6 +44,7 @@ CPU time was sampled for each thread, every 250 ms, through one run of [the scri
   Its first capture got 14 ticks of CPU for the guest's 52, and the failover replayed for 33 s. A slow restore now counts as a slow capture.
 - While a draft is sent, the executor's own threads have nine times the guest's weight. The guest got 0.05 s of CPU in 4.3 s. That may be the request that once got no answer in 10 s, but here none took over 0.3 s.
 
+That did not cure it. In two more runs the failovers took 10 s and 36 s. The second was traced: the new worker's capture got as much as its guest, but the move had taken about 55 s and had only just ended.
 The issue stays open. An heir that is as starved as the owner replays for as long as the guest ran since its last draft.
 
 ## Not fixed
