@@ -63,6 +63,7 @@ mod tests;
 mod unsaved;
 mod unused_modules;
 mod upgrades;
+mod upgrading;
 mod usage;
 mod views;
 mod witnesses;

@@ -1,4 +1,4 @@
-//! Brings a program up to its app's latest deployment.
+//! Decides how to bring a program up to its app's latest deployment.
 //!
 //! ```text
 //!   new limits or rules:  Release ─▶ Released ─┐
@@ -12,194 +12,142 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::control::Order;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, Checkpoint, History, Layer, Position, ProgramId, Span, Spec};
+use driftwood_protocol::{Boot, Checkpoint, History, Position, Span, Spec};
 
-use super::Cluster;
+use super::apps::Apps;
+use super::audit::Audit;
 use super::fleet::Program;
-use super::goals::require;
-use crate::records::Key;
+use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NoHandler, Pending};
-use crate::view::{Ending, Refusal};
 
-pub enum Upgrade {
+/// How far one program's upgrade has got. Only this module can tell or change that.
+pub struct Upgrade(State);
+
+enum State {
     /// The present incarnation has been told to make way for this spec.
     Ordered { spec: Arc<Spec>, wait_ms: u64 },
     /// The last one was called off at this time.
     Refused(Duration, Refusal),
 }
 
+/// What an upgrade needs next.
+pub enum Step {
+    /// The program is not free for it, or has yet to run its new spec.
+    Wait,
+    /// It runs with that spec.
+    Done,
+    /// It has that spec and no executor, so only its record has to be saved.
+    AwaitCommit,
+    Change(Box<Spec>, Way),
+}
+
+/// How a program comes by a new spec.
+pub enum Way {
+    /// It has no incarnation, and the next will journal its limits and rules.
+    Adopt,
+    /// It is a long sleeper, and only its old code can give its state.
+    Wake,
+    /// Its incarnation ends, so that the next journals its limits and rules.
+    Release,
+    /// This owner hands its state to the new code.
+    HandOver(Boot),
+}
+
 impl Program {
+    /// For a command that was given at `since`. Asking again each time lets it outlast failovers and moves.
+    pub fn next_upgrade_step(&self, apps: &Apps, since: Duration) -> Result<Step, Refusal> {
+        let Spec { name, module, edits, args, env, .. } = &*self.spec;
+        let cannot = |why: &str| Conflict.because(format!("cannot upgrade `{name}`: {why}"));
+        if !self.needs_module() || self.record.stopping || self.removed {
+            return Err(cannot("it has ended"));
+        }
+        match self.upgrade.as_deref().map(|it| &it.0) {
+            Some(State::Ordered { .. }) => {
+                return Err(Pending.because(format!("`{name}` is being upgraded")));
+            }
+            Some(State::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
+            _ => {}
+        }
+        let (spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
+        let is_at_rest = has_failed || self.long_sleep().is_some();
+        if spec == *self.spec {
+            return Ok(match is_at_rest {
+                true => Step::AwaitCommit,
+                false if self.is_live() => Step::Done,
+                false => Step::Wait,
+            });
+        }
+        // A running program has read its arguments and its environment, so those count as code.
+        let is_in_place =
+            (&spec.module, &spec.edits, &spec.args, &spec.env) == (module, edits, args, env);
+        let way = match self.record.owner() {
+            Some(_) if !self.is_movable() => return Ok(Step::Wait),
+            Some(_) if is_in_place => Way::Release,
+            Some(owner) => Way::HandOver(owner),
+            None if !is_at_rest => return Ok(Step::Wait),
+            None if is_in_place => Way::Adopt,
+            None if has_failed => {
+                return Err(cannot("it has failed, so it cannot give its state")
+                    .help(format!("upgrade a fork of it: `driftwood fork {name} --name NEW`")));
+            }
+            None => Way::Wake,
+        };
+        Ok(Step::Change(Box::new(spec), way))
+    }
+
+    pub fn begin_upgrade(&mut self, spec: Spec, wait_ms: u64) {
+        self.upgrade = Some(Box::new(Upgrade(State::Ordered { spec: Arc::new(spec), wait_ms })));
+    }
+
     /// The order that its owner is carrying out, if it is to get new code.
     pub fn upgrade_order(&self) -> Option<Order> {
-        let Upgrade::Ordered { spec, wait_ms } = self.upgrade.as_deref()? else { return None };
+        let State::Ordered { spec, wait_ms } = &self.upgrade.as_deref()?.0 else { return None };
         let (incarnation, spec, wait_ms) = (self.incarnation(), spec.clone(), *wait_ms);
         (spec.uid != self.spec.uid).then_some(Order::Upgrade { incarnation, spec, wait_ms })
     }
 
-    fn take_ordered_spec(&mut self) -> Option<Arc<Spec>> {
-        match *self.upgrade.take_if(|it| matches!(**it, Upgrade::Ordered { .. }))? {
-            Upgrade::Ordered { spec, .. } => Some(spec),
-            Upgrade::Refused(..) => None,
-        }
-    }
-}
-
-impl Cluster {
-    /// Orders the upgrade whenever the program is free for it, so that it outlasts failovers and moves.
-    pub(super) fn advance_upgrade(
-        &mut self,
-        id: ProgramId,
-        wait_ms: u64,
-        since: Duration,
-    ) -> Result<(), Refusal> {
-        let program = self.surviving(id)?;
-        let name = &program.spec.name;
-        let cannot = |why: &str| Conflict.because(format!("cannot upgrade `{name}`: {why}"));
-        if !program.needs_module() || program.record.stopping || program.removed {
-            return Err(cannot("it has ended"));
-        }
-        match program.upgrade.as_deref() {
-            Some(Upgrade::Ordered { .. }) => {
-                return Err(Pending.because(format!("`{name}` is being upgraded")));
-            }
-            Some(Upgrade::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
-            _ => {}
-        }
-        let mut spec = self.apps.respecify(&program.spec)?;
-        if spec == *program.spec {
-            return match program.record.outcome {
-                None if program.long_sleep().is_none() => {
-                    require(program.is_live(), || self.describe(program))
-                }
-                _ => self.check_saved(&Key::Program(id)),
-            };
-        }
-        self.check_quota(
-            &spec.app,
-            0,
-            spec.memory_bytes.saturating_sub(program.spec.memory_bytes),
-        )?;
-        let Spec { module, edits, args, env, .. } = &*program.spec;
-        // A running program has read its arguments and its environment, so those count as code.
-        let is_in_place =
-            (&spec.module, &spec.edits, &spec.args, &spec.env) == (module, edits, args, env);
-        let Some(owner) = program.record.owner() else {
-            return match program.record.outcome {
-                Some(_) if !is_in_place => {
-                    Err(cannot("it has failed, so it cannot give its state")
-                        .help(format!("upgrade a fork of it: `driftwood fork {name} --name NEW`")))
-                }
-                None if program.long_sleep().is_none() => {
-                    Err(Pending.because(self.describe(program)))
-                }
-                // Only the old code can give its state.
-                None if !is_in_place => Err(Pending.because(match self.wake(id, None) {
-                    Ok(()) => "it is being woken".to_owned(),
-                    Err(why) => format!("it cannot be woken yet, since {why}"),
-                })),
-                _ => {
-                    self.adopt_spec(id, Arc::new(spec));
-                    Err(Pending.because("the metadata store has not confirmed it"))
-                }
-            };
-        };
-        require(program.is_movable(), || self.describe(program))?;
-
-        if !is_in_place {
-            // Effect keys are made from it, and the new code counts its own from one.
-            spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
-        }
-        let order = self.fleet.change(id, |program| {
-            program.upgrade = Some(Box::new(Upgrade::Ordered { spec: Arc::new(spec), wait_ms }));
-            program.upgrade_order()
-        });
-        match order.flatten() {
-            Some(order) => self.order(owner, order),
-            None => self.order_release(id, Ending::Upgraded),
-        }
-        Err(Pending.because("the upgrade has begun"))
-    }
-
-    /// Called as an incarnation ends, however it does. New limits and rules need only a new incarnation,
-    /// which journals them.
-    pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
-        match self.fleet.change(id, Program::take_ordered_spec).flatten() {
-            Some(spec) if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) => {
-                self.adopt_spec(id, spec)
-            }
-            Some(_) => self.order(owner, Order::Abandon(id)),
-            None => {}
+    pub fn take_ordered_spec(&mut self) -> Option<Arc<Spec>> {
+        match self.upgrade.take_if(|it| matches!(it.0, State::Ordered { .. }))?.0 {
+            State::Ordered { spec, .. } => Some(spec),
+            State::Refused(..) => None,
         }
     }
 
-    pub(super) fn handle_upgraded(
-        &mut self,
+    /// The history of new code that `owner` has journaled up to `at`, if that is the code which was ordered.
+    /// There is none if some of its files' layers may be damaged, or have been deleted for newer ones.
+    pub fn history_of_successor(
+        &self,
         owner: Boot,
-        id: ProgramId,
         at: Position,
         successor: Successor,
-    ) {
-        let checkpoint = self.first_checkpoint(id, successor.files);
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let is_ordered = checkpoint.is_some()
-            && matches!(
-                program.upgrade.as_deref(),
-                Some(Upgrade::Ordered { spec, .. }) if spec.uid == successor.uid
-            );
-        let spec = if is_ordered { program.take_ordered_spec() } else { None };
-        drop(program);
-        // Its module may have been replaced and collected while the program was busy.
-        let spec = spec.filter(|it| self.may_use_module(&it.module));
-        self.close_released(
-            owner,
-            id,
-            at,
-            if spec.is_some() { Ending::Upgraded } else { Ending::GivenUp },
-        );
-        self.abandon_replica(id);
-        // The log has records of that epoch, which no other incarnation must take for its own.
-        self.fleet.change(id, |it| it.record.epoch = it.record.epoch.next());
-        let Some(spec) = spec else {
-            self.order(owner, Order::Abandon(id));
-            return self.reassign(id, None);
-        };
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let record = &mut program.record;
-        record.history = History::default();
-        record.history.latest.checkpoint = checkpoint.unwrap_or_default();
-        let trial = Span { epoch: record.epoch, log: owner, from: successor.from, to: Some(at) };
-        record.history.latest.spans.push(trial);
-        let is_stopping = record.stopping;
-        drop(program);
-        let may_stay =
-            !is_stopping && self.fleet.executor(owner).is_some_and(|it| it.is_eligible());
-        self.adopt_spec(id, spec);
-        if may_stay {
-            self.begin_incarnation(id, owner);
-        } else {
-            self.order(owner, Order::Abandon(id));
-            self.reassign(id, Some(owner));
+        audit: &Audit,
+    ) -> Option<History> {
+        let State::Ordered { spec, .. } = &self.upgrade.as_deref()?.0 else { return None };
+        let (old, mut new) = (&self.record.history, History::default());
+        if !successor.files.is_empty() {
+            let files = old.admit(Checkpoint { layers: successor.files, chunks: 0 }).ok()?;
+            if files.layers.last() < old.latest.checkpoint.layers.last()
+                || audit.is_damaged(self.id(), &files)
+            {
+                return None;
+            }
+            new.latest.checkpoint = Checkpoint { chunks: 0, ..files };
         }
+        let epoch = self.record.epoch.next();
+        new.latest.spans.push(Span { epoch, log: owner, from: successor.from, to: Some(at) });
+        (spec.uid == successor.uid).then_some(new)
     }
 
-    pub(super) fn handle_not_upgraded(
-        &mut self,
-        owner: Boot,
-        incarnation: Incarnation,
-        uid: &str,
-        why: &NotUpgraded,
-    ) {
-        let (id, now) = (incarnation.program, self.now);
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        if program.upgrade_order().is_none() {
-            return;
+    /// Its owner has called off the upgrade to `uid`. Returns whether any was under way.
+    pub fn handle_not_upgraded(&mut self, uid: &str, why: &NotUpgraded, now: Duration) -> bool {
+        if self.upgrade_order().is_none() {
+            return false;
         }
         // Our order was ignored if an earlier leader's was under way, and is then given again.
-        let is_ours = program.take_ordered_spec().is_some_and(|spec| spec.uid == uid);
-        let name = program.spec.name.clone();
-        let error = format!("`{name}` was not upgraded: {why}");
+        let is_ours = self.take_ordered_spec().is_some_and(|spec| spec.uid == uid);
+        let error = format!("`{}` was not upgraded: {why}", self.spec.name);
         let refusal = match why {
             _ if !is_ours => None,
             NotUpgraded::Interrupted(_) => None,
@@ -211,42 +159,7 @@ impl Cluster {
             }
             NotUpgraded::Refused(_) => Some(Conflict.because(error)),
         };
-        program.upgrade = refusal.map(|refusal| Box::new(Upgrade::Refused(now, refusal)));
-        drop(program);
-        self.order(owner, Order::Abandon(id));
-        let why = why.to_string();
-        self.record_event(
-            name,
-            format!("was not upgraded: {}", why.lines().next().unwrap_or_default()),
-        );
-        self.progressed = true;
-    }
-
-    /// What the lineage of new code that has its files from `layers` begins with. There is none if some
-    /// of them may be damaged, or have been deleted for newer ones.
-    fn first_checkpoint(&self, id: ProgramId, layers: Vec<Layer>) -> Option<Checkpoint> {
-        if layers.is_empty() {
-            return Some(Checkpoint::default());
-        }
-        let history = &self.fleet.program(id)?.record.history;
-        let checkpoint = history.admit(Checkpoint { layers, chunks: 0 }).ok()?;
-        let is_newest = checkpoint.layers.last() >= history.latest.checkpoint.layers.last();
-        (is_newest && !self.audit.is_damaged(id, &checkpoint))
-            .then_some(Checkpoint { chunks: 0, ..checkpoint })
-    }
-
-    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
-        self.use_module(&spec.module);
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let old = std::mem::replace(&mut program.spec, spec.clone());
-        program.is_spec_dirty = true;
-        drop(program);
-        self.release_module(&old.module, Key::Program(id));
-        self.unsaved.urgently(Key::Program(id));
-        let text = match spec.uid == old.uid {
-            true => "has its app's latest limits and egress rules".to_owned(),
-            false => format!("was upgraded to module {:.12}", spec.module.0),
-        };
-        self.record_event(spec.name.clone(), text);
+        self.upgrade = refusal.map(|refusal| Box::new(Upgrade(State::Refused(now, refusal))));
+        true
     }
 }

@@ -1,0 +1,137 @@
+//! Carries out the steps of [upgrades](super::upgrades).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::upgrade::{NotUpgraded, Successor};
+use driftwood_protocol::{Boot, Position, ProgramId, Spec};
+
+use super::Cluster;
+use super::fleet::Program;
+use super::upgrades::{Step, Way};
+use crate::records::Key;
+use crate::view::RefusalKind::Pending;
+use crate::view::{Ending, Refusal};
+
+impl Cluster {
+    pub(super) fn advance_upgrade(
+        &mut self,
+        id: ProgramId,
+        wait_ms: u64,
+        since: Duration,
+    ) -> Result<(), Refusal> {
+        let program = self.surviving(id)?;
+        let (mut spec, way) = match program.next_upgrade_step(&self.apps, since)? {
+            Step::Wait => return Err(Pending.because(self.describe(program))),
+            Step::Done => return Ok(()),
+            Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
+            Step::Change(spec, way) => (*spec, way),
+        };
+        let more_bytes = spec.memory_bytes.saturating_sub(program.spec.memory_bytes);
+        self.check_quota(&spec.app, 0, more_bytes)?;
+        match way {
+            Way::Adopt => {
+                self.adopt_spec(id, Arc::new(spec));
+                return self.check_saved(&Key::Program(id));
+            }
+            Way::Wake => {
+                return Err(Pending.because(match self.wake(id, None) {
+                    Ok(()) => "it is being woken".to_owned(),
+                    Err(why) => format!("it cannot be woken yet, since {why}"),
+                }));
+            }
+            Way::Release => {
+                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms));
+                self.order_release(id, Ending::Upgraded);
+            }
+            Way::HandOver(owner) => {
+                // Effect keys are made from it, and the new code counts its own from one.
+                spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
+                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms));
+                let order = self.fleet.program(id).and_then(Program::upgrade_order);
+                order.into_iter().for_each(|order| self.order(owner, order));
+            }
+        }
+        Err(Pending.because("the upgrade has begun"))
+    }
+
+    /// Called as an incarnation ends, however it does. New limits and rules need only a new incarnation,
+    /// which journals them.
+    pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
+        match self.fleet.change(id, Program::take_ordered_spec).flatten() {
+            Some(spec) if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) => {
+                self.adopt_spec(id, spec)
+            }
+            Some(_) => self.order(owner, Order::Abandon(id)),
+            None => {}
+        }
+    }
+
+    pub(super) fn handle_upgraded(
+        &mut self,
+        owner: Boot,
+        id: ProgramId,
+        at: Position,
+        successor: Successor,
+    ) {
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
+        let history = program.history_of_successor(owner, at, successor, &self.audit);
+        let upgraded = history.and_then(|history| Some((program.take_ordered_spec()?, history)));
+        let is_stopping = program.record.stopping;
+        drop(program);
+        // Its module may have been replaced and collected while the program was busy.
+        let upgraded = upgraded.filter(|(spec, _)| self.may_use_module(&spec.module));
+        let ending = if upgraded.is_some() { Ending::Upgraded } else { Ending::GivenUp };
+        self.close_released(owner, id, at, ending);
+        self.abandon_replica(id);
+        // The log has records of that epoch, which no other incarnation must take for its own.
+        self.fleet.change(id, |it| it.record.epoch = it.record.epoch.next());
+        let Some((spec, history)) = upgraded else {
+            self.order(owner, Order::Abandon(id));
+            return self.reassign(id, None);
+        };
+        self.fleet.change(id, |it| it.record.history = history);
+        let may_stay =
+            !is_stopping && self.fleet.executor(owner).is_some_and(|it| it.is_eligible());
+        self.adopt_spec(id, spec);
+        if may_stay {
+            self.begin_incarnation(id, owner);
+        } else {
+            self.order(owner, Order::Abandon(id));
+            self.reassign(id, Some(owner));
+        }
+    }
+
+    pub(super) fn handle_not_upgraded(
+        &mut self,
+        owner: Boot,
+        incarnation: Incarnation,
+        uid: &str,
+        why: &NotUpgraded,
+    ) {
+        let id = incarnation.program;
+        if self.fleet.change(id, |it| it.handle_not_upgraded(uid, why, self.now)) == Some(true) {
+            self.order(owner, Order::Abandon(id));
+            let why = why.to_string();
+            let text = format!("was not upgraded: {}", why.lines().next().unwrap_or_default());
+            self.record_event_of(id, text);
+            self.progressed = true;
+        }
+    }
+
+    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
+        self.use_module(&spec.module);
+        let Some(mut program) = self.fleet.program_mut(id) else { return };
+        let old = std::mem::replace(&mut program.spec, spec.clone());
+        program.is_spec_dirty = true;
+        drop(program);
+        self.release_module(&old.module, Key::Program(id));
+        self.unsaved.urgently(Key::Program(id));
+        let text = match spec.uid == old.uid {
+            true => "has its app's latest limits and egress rules".to_owned(),
+            false => format!("was upgraded to module {:.12}", spec.module.0),
+        };
+        self.record_event(spec.name.clone(), text);
+    }
+}
