@@ -161,12 +161,13 @@ impl Cluster {
     }
 
     fn cold_standbys(&self) -> Option<String> {
+        let count = Some(self.fleet.count_with_unready_standby()).filter(|it| *it > 0)?;
         let behind = self.fleet.executors().values().filter(|it| !it.unready().is_empty());
         let names: BTreeSet<_> = behind.clone().map(|it| &it.name).collect();
         Some(format!(
             "{} for a standby to get a copy: if that lasts, check the network, the disk and \
              `--cache-gib` of {}",
-            programs_wait(self.fleet.count_with_unready_standby()),
+            programs_wait(count),
             Names::from_iter(names).list()?
         ))
     }

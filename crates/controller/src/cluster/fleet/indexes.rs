@@ -129,7 +129,9 @@ pub struct Indexes {
     pub with_standbys: BTreeSet<ProgramId>,
     /// By how many holders each has.
     pub short_of_standbys: [BTreeSet<ProgramId>; 3],
+    /// A third standby does not count, while the two that it is to relieve are ready.
     pub with_unready_standby: usize,
+    pub unready_standbys: usize,
     /// All programs' holders, added up.
     pub holdings: usize,
     pub timers: BTreeSet<(Duration, ProgramId)>,
@@ -193,9 +195,11 @@ impl Indexes {
         edit.mark(&mut self.preparing, links.is_preparing);
         let standbys = links.standbys.into_iter().flatten();
         let holders = standbys.clone().count() + usize::from(links.owner.is_some());
-        let is_unready = standbys.clone().any(|(_, is_ready)| !is_ready);
+        let [ready, unready] =
+            [true, false].map(|is_ready| standbys.clone().filter(|it| it.1 == is_ready).count());
         edit.add(&mut self.holdings, holders);
-        edit.add(&mut self.with_unready_standby, is_unready.into());
+        edit.add(&mut self.with_unready_standby, (unready > 0 && ready < 2).into());
+        edit.add(&mut self.unready_standbys, unready);
         edit.mark(&mut self.with_standbys, links.standbys[0].is_some());
         if let Some(short) = self.short_of_standbys.get_mut(holders) {
             edit.mark(short, links.lacks_standby);

@@ -64,6 +64,11 @@ impl Exposure {
         Self::new(holders, racks, zones)
     }
 
+    /// Whether three holders all stand in one zone, and in one rack.
+    pub fn confinement(self) -> (bool, bool) {
+        (self.is_in_one_zone, self.shared_racks > 1)
+    }
+
     pub fn of_racks_alone(self) -> Self {
         Self { shared_racks: self.shared_racks, ..Self::default() }
     }

@@ -171,4 +171,9 @@ impl Fleet {
     pub fn holdings_max(&self) -> usize {
         2 * self.indexes.holdings.div_ceil(self.executors.len().max(1))
     }
+
+    /// An executor that waits for so many copies would get its last one well after the others do.
+    pub fn unready_max(&self) -> usize {
+        self.indexes.unready_standbys / self.executors.len().max(1) * 9 / 8 + 4
+    }
 }

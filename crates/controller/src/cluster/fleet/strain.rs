@@ -35,6 +35,8 @@ const ARRIVAL_TAKES: Duration = Duration::from_secs(10);
 pub struct Strain {
     lag: Evidence,
     pauses: Evidence,
+    /// The same, even while it keeps up.
+    all_pauses: Evidence,
     /// For how many ticks it has had CPU to spare.
     calm_ticks: u32,
     /// An earlier boot was evicted for being slow, not long ago.
@@ -65,6 +67,7 @@ impl Strain {
         // An executor that keeps up has no need of the time that it loses.
         let keeps_up = lag < OVERLOADED_LAG / 4;
         self.pauses.handle_tick(paused_percent >= PAUSED_HIGH_PERCENT && !keeps_up);
+        self.all_pauses.handle_tick(paused_percent >= PAUSED_HIGH_PERCENT);
         let is_calm = keeps_up && paused_percent < PAUSED_LOW_PERCENT;
         self.calm_ticks = consecutive_ticks(self.calm_ticks, is_calm);
         self.arriving.retain(|(measured_at, _)| *measured_at > now);
@@ -77,6 +80,11 @@ impl Strain {
     /// Whether it has been short of CPU lately, if only for a moment.
     pub fn is_lagging(&self) -> bool {
         self.was_slow || !(self.lag.0.is_zero() && self.pauses.0.is_zero())
+    }
+
+    /// One that keeps losing time may get by, and still has nothing left for the rush of a failover.
+    pub fn is_poor_heir(&self) -> bool {
+        self.is_lagging() || self.all_pauses.0 >= EVIDENCE / 2
     }
 
     pub fn has_cpu_to_spare(&self) -> bool {

@@ -16,7 +16,11 @@ impl<'a> Case<'a> {
         let standbys = self.source.into_iter().flat_map(|it| self.fleet.standbys_of(it));
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
         standbys.sort_by_key(|(host, standby)| {
-            (Reverse(standby.readiness_as_heir(self.now)), host.fitness(), host.strain.is_lagging())
+            (
+                Reverse(standby.readiness_as_heir(self.now)),
+                host.fitness(),
+                host.strain.is_poor_heir(),
+            )
         });
         // A replica that was begun on suspicion, with no chain, may wait for the store for long.
         let is_guess = self

@@ -21,6 +21,10 @@ struct Drawbacks {
     has_failed: bool,
     is_short_of_disk: bool,
     has_twice_its_share: bool,
+    /// Whether one zone would have every holder, and whether one rack would.
+    confinement: (bool, bool),
+    /// A third rack is not worth a long wait for the copy. The standby can move there afterwards.
+    is_swamped: bool,
     exposure: Exposure,
     was_slow: bool,
 }
@@ -39,23 +43,28 @@ impl<'a> Case<'a> {
         let is_first_of_two = is_first && program.standbys_needed() == 2;
         let counted = |it: Exposure| if is_first_of_two { it.of_racks_alone() } else { it };
         let least = counted(self.fleet.extent().least_exposure(sites.len() + 1));
-        let (none, holdings_max) =
-            (Drawbacks { exposure: least, ..Drawbacks::default() }, self.fleet.holdings_max());
+        let none =
+            Drawbacks { confinement: least.confinement(), exposure: least, ..Drawbacks::default() };
+        let (holdings_max, unready_max) = (self.fleet.holdings_max(), self.fleet.unready_max());
+        let minds_queues = !is_first && replaced.is_none();
 
         // The executor that it has just left has all of it already.
         let former = program.saved.as_ref().and_then(|it| self.fleet.executor(it.owner()?));
         let able = former.into_iter().chain(self.ring()).filter(|it| self.obstacle(it).is_none());
         let scored = able.scan(0, |flawless, it| {
+            let lacks_copy = former.is_none_or(|former| former.boot != it.boot);
+            let exposure = counted(Exposure::of(sites.iter().copied().chain([&it.site])));
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
                 was_slow: it.strain.was_slow,
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,
                 has_twice_its_share: it.holdings() >= holdings_max,
-                exposure: counted(Exposure::of(sites.iter().copied().chain([&it.site]))),
+                confinement: exposure.confinement(),
+                is_swamped: minds_queues && lacks_copy && it.unready().len() >= unready_max,
+                exposure,
             })?;
             *flawless += usize::from(drawbacks <= none);
-            let lacks_copy = former.is_none_or(|former| former.boot != it.boot);
             let share = self.owner.filter(|_| is_first).map(|owner| owner.share_of(it.boot));
             Some(((drawbacks, lacks_copy, share, it.standing_by().len()), it))
         });

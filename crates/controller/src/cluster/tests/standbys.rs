@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use driftwood_protocol::control::{Order, Outcome, Recovery, Report, Status};
 use driftwood_protocol::holding::{Standbys, Supply};
 
@@ -84,6 +86,12 @@ fn the_readier_standby_inherits_and_of_two_that_are_ready_the_healthier() {
     assert_eq!(heir_after(|world| world.node("e1").vitals.overloaded = true), "e2");
     assert_eq!(heir_after(|world| world.node("e1").vitals.lag_us = 10_000_000), "e2");
     assert_eq!(heir_after(|world| world.kill(&["e1"])), "e2");
+    let robbed_by_its_host = |world: &mut World| {
+        world.node("e1").paused_percent = 20;
+        world.pass(secs(5));
+    };
+    assert_eq!(heir_after(robbed_by_its_host), "e2");
+    assert_eq!(heir_after(|world| world.node("e1").paused_percent = 20), "e1");
     let busy_but_ready = |world: &mut World| {
         world.fall_behind("e1", "p0");
         world.node("e2").vitals.overloaded = true;
@@ -317,4 +325,39 @@ fn a_ready_standby_inherits_though_another_executor_was_asked_while_it_was_unfit
     world.is_journal_down = false;
     world.pass(TICK);
     assert_eq!(world.owner("p0"), standbys[0]);
+}
+
+#[test]
+fn copies_do_not_queue_for_the_last_executor_of_a_rack_but_move_there_later() {
+    let mut world = World::with_programs(8, 4, 128);
+    world.pass(secs(5));
+    world.nodes.values_mut().for_each(|node| node.is_seeded_slowly = true);
+    world.kill(&["e0", "e4"]);
+    world.pass(secs(2));
+    world.kill(&["e5"]);
+    world.pass(secs(2));
+    let executors = world.cluster.fleet.executors().values();
+    let queues = Vec::from_iter(executors.map(|it| it.unready().len()));
+    let mean = queues.iter().sum::<usize>() / 5;
+    assert!(mean > 20 && queues.iter().all(|it| *it < mean * 4 / 3), "{queues:?}");
+    let in_racks = |world: &World, count| {
+        let racks = |name: &str| {
+            let holders = world.inspect(name).standbys.into_iter().chain([world.owner(name)]);
+            BTreeSet::from_iter(holders.map(|it| world.nodes[&it].hello.rack.clone())).len()
+        };
+        (0..128).filter(|index| racks(&format!("p{index}")) == count).count()
+    };
+    assert_eq!(in_racks(&world, 1), 0);
+
+    for _ in 0..60 {
+        for name in ["e1", "e2", "e3", "e6", "e7"] {
+            for id in std::mem::take(&mut world.node(name).supplies).into_keys() {
+                let report = world.nodes[name].holding(id);
+                world.report(name, report);
+            }
+        }
+        world.pass(secs(1));
+        assert!(!world.has_problem(WAITS));
+    }
+    assert_eq!(in_racks(&world, 3), 128);
 }
