@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error};
-use driftwood_image::Corrupt;
+use driftwood_image::{Corrupt, Joints};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::{KeyId, Layer, ProgramId};
@@ -33,11 +33,13 @@ impl Auditor {
         stored.map(drop).inspect_err(|error| self.report_if_damaged(object, error))
     }
 
-    /// The same, but nobody is told. Returns the key that it is encrypted with.
-    pub async fn read_stored(&self, object: &Object) -> Result<KeyId, Error> {
+    /// The same, but nobody is told. Returns the key that it is encrypted with, and a layer's joints.
+    pub async fn read_stored(&self, object: &Object) -> Result<(KeyId, Option<Joints>), Error> {
         let bytes = if let Object::Layer(_, layer) = object { layer.bytes } else { 0 };
         let _turn = self.scheduler.turn_for(bytes).await;
-        Ok(self.download(object).await?.1)
+        let (contents, key) = self.download(object).await?;
+        let joints = || driftwood_image::Layer::reopen(contents).ok().map(|it| Joints::of(&it));
+        Ok((key, self.scheduler.run(Work::Bulk, joints).await))
     }
 
     /// Whether this disk or the store has one. Nobody is told if not.

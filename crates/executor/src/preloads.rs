@@ -75,7 +75,7 @@ async fn leave_to_store(restorer: Arc<Restorer>, modules: Vec<ModuleHash>) {
             let object = Object::Module(hash.clone());
             match auditor.read_stored(&object).await {
                 // It is about to be overwritten, which needs another copy.
-                Ok(key) if cache.store().keys().is_old(key) => {}
+                Ok((key, _)) if cache.store().keys().is_old(key) => {}
                 Ok(_) => cache.retain(&hash.key(), |_| false),
                 Err(error) => auditor.report_if_damaged(&object, &error),
             }

@@ -3,11 +3,12 @@
 //! A checkpoint is replaced by one base under a new name, and a module in place, since its name is its
 //! hash. Nothing is decided or remembered here: a new layer counts only once the controller has adopted it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_checkpoint::{Error, Trust};
-use driftwood_image::Corrupt;
+use driftwood_image::{Corrupt, Joints};
 use driftwood_protocol::audit::{Check, Condition, Findings, Object, OwnCopy, Subject};
 use driftwood_protocol::{Layer, ModuleHash, ProgramId};
 use tokio::sync::Semaphore;
@@ -21,6 +22,8 @@ use crate::scheduler::LARGE_BYTES;
 const WRITES_MAX: usize = 3;
 /// After so many reads have failed, it is the store or the way to it, and another executor may do better.
 const FAILED_READS_MAX: usize = 2;
+/// A base that would fill memory so far is left to another executor, or for later.
+const FULL_PERCENT: u64 = 95;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -70,7 +73,7 @@ impl Repairer {
                 return findings;
             }
         };
-        let mut readings = self.read_all(objects).await;
+        let mut readings = self.read_all(objects, &checkpoints).await;
         let mut may_have_copy = false;
         for layers in &checkpoints {
             let is_its =
@@ -105,31 +108,45 @@ impl Repairer {
     }
 
     /// One at a time, which bounds the memory that it takes.
-    async fn read_all(&self, objects: Vec<Object>) -> Vec<(Object, Reading)> {
-        let (mut readings, mut failures) = (Vec::new(), 0);
+    async fn read_all(
+        &self,
+        objects: Vec<Object>,
+        checkpoints: &[Vec<Layer>],
+    ) -> Vec<(Object, Reading)> {
+        let (mut readings, mut joints, mut failures) = (Vec::new(), BTreeMap::new(), 0);
         for object in objects {
-            let reading = if failures < FAILED_READS_MAX {
-                self.read(&object).await
-            } else {
-                Reading::Failed
+            let (reading, its_joints) = match failures < FAILED_READS_MAX {
+                true => self.read(&object).await,
+                false => (Reading::Failed, None),
             };
+            if let (Object::Layer(_, layer), Some(its_joints)) = (&object, its_joints) {
+                joints.insert(*layer, its_joints);
+            }
             failures += usize::from(reading == Reading::Failed);
             readings.push((object, reading));
+        }
+        let misfits = Vec::from_iter(checkpoints.iter().filter_map(|it| misfit(it, &joints)));
+        for (object, reading) in &mut readings {
+            if matches!(object, Object::Layer(_, layer) if misfits.contains(layer)) {
+                *reading = Reading::Damaged;
+            }
         }
         readings
     }
 
-    async fn read(&self, object: &Object) -> Reading {
+    async fn read(&self, object: &Object) -> (Reading, Option<Joints>) {
         let store = self.auditor().cache.store();
-        match self.auditor().read_stored(object).await {
-            Ok(key) if store.keys().is_old(key) => Reading::UnderOldKey,
+        let read = self.auditor().read_stored(object).await;
+        let reading = match &read {
+            Ok((key, _)) if store.keys().is_old(*key) => Reading::UnderOldKey,
             Ok(_) => Reading::Sound,
             Err(Error::Unavailable(_)) if store.is_given_up(&object.key()).await => {
                 Reading::GivenUp
             }
             Err(Error::Unavailable(_) | Error::Unsupported(..)) => Reading::Failed,
             Err(_) => Reading::Damaged,
-        }
+        };
+        (reading, read.ok().and_then(|(_, joints)| joints))
     }
 
     /// Stores a checkpoint as one base, if `readings` call for that. It is made of this executor's parts and
@@ -150,10 +167,12 @@ impl Repairer {
         if !is_needed || would_wait {
             return Ok(None);
         }
-        let _turn = match layers.iter().map(|it| it.bytes).sum::<u64>() > LARGE_BYTES {
-            true => Some(self.large_rewrites.acquire().await),
-            false => None,
-        };
+        let bytes = layers.iter().map(|it| it.bytes).sum();
+        let turn =
+            if bytes > LARGE_BYTES { Some(self.large_rewrites.acquire().await) } else { None };
+        if turn.is_some() && self.restorer.scheduler.memory().percent_with(bytes) >= FULL_PERCENT {
+            return Err(Error::Unavailable("this executor lacks the memory".into()).into());
+        }
         let base = holders.span(program, None, top.moment(), layers).await?;
         let layer = Layer { tag: top.tag.rewritten(random), bytes: base.size() as u64, ..top };
         self.restorer.layers.put(program, layer, &base.read_all().map_err(Corrupt::from)?).await;
@@ -173,7 +192,7 @@ impl Repairer {
             Some(bytes) => self.auditor().sound(&object, bytes).await.ok(),
             None => None,
         };
-        let reading = self.read(&object).await;
+        let (reading, _) = self.read(&object).await;
         // Only the module is listed. So its code is read after it, in case both have just been lost, and is
         // written before it, so that the module stays damaged until both are back.
         self.restorer.modules.audit_code(hash).await?;
@@ -209,7 +228,7 @@ impl Repairer {
     ) -> Result<Condition, Error> {
         for _ in 0..WRITES_MAX {
             self.auditor().cache.store().put(&module.key(), good.clone()).await?;
-            match self.read(module).await {
+            match self.read(module).await.0 {
                 Reading::Damaged => {}
                 Reading::Sound | Reading::UnderOldKey => return Ok(success),
                 Reading::GivenUp | Reading::Failed => return Ok(Condition::Unknown),
@@ -217,4 +236,12 @@ impl Repairer {
         }
         Ok(Condition::Damaged)
     }
+}
+
+/// The first of a checkpoint's layers that does not build on the one before, as far as both have been read.
+fn misfit(layers: &[Layer], joints: &BTreeMap<Layer, Joints>) -> Option<Layer> {
+    let nothing = Joints::default();
+    let below = std::iter::once(Some(&nothing)).chain(layers.iter().map(|it| joints.get(it)));
+    let mut pairs = layers.iter().zip(below);
+    pairs.find_map(|(layer, below)| (!joints.get(layer)?.follow(below?)).then_some(*layer))
 }

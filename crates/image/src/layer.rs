@@ -143,6 +143,22 @@ impl Layer {
     }
 }
 
+/// What decides where a layer fits in a chain, without its bytes.
+#[derive(Default)]
+pub struct Joints(Vec<Header>);
+
+impl Joints {
+    /// Those of `layer`. The default is what a base builds on.
+    pub fn of(layer: &Layer) -> Self {
+        Self(layer.headers())
+    }
+
+    /// See [`Layer::follows`].
+    pub fn follow(&self, below: &Self) -> bool {
+        builds_on(&self.0, &below.0)
+    }
+}
+
 /// Whether a layer with the memories `above` can come straight after one with those `below`.
 ///
 /// One memory may begin again while another goes on, as when new code has a new heap and the old files.

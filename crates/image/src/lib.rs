@@ -50,7 +50,7 @@ pub use compaction::compaction;
 pub use corrupt::Corrupt;
 pub use encrypted::{Encrypted, Fetch, Rest};
 pub use image::Image;
-pub use layer::Layer;
+pub use layer::{Joints, Layer};
 pub use lines::MAX_LINED_PAGES;
 pub use merge::{Merger, merge};
 pub use owned::OwnedMemory;
