@@ -29,7 +29,7 @@ pub enum Call {
     /// To send [`ToStandby`], and receive [`ToOwner`].
     Feed,
     /// To restore a program. The caller sends its id and lineage, and gets the [`Label`] of each part of a
-    /// chain. It then sends a part's number and a range, and gets those back with that much ciphertext.
+    /// chain. It then sends parts' numbers with ranges, and gets their ciphertext in the same order.
     Pages,
     /// To send [`Run`](crate::forwarding::Run)s.
     Forward,

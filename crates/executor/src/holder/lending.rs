@@ -3,6 +3,7 @@
 //! What is newer than the stored checkpoint comes whole, since only holders have it. The rest is
 //! [paged in](crate::paging). The lender keeps its parts open for as long as the connection lasts.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +17,10 @@ use driftwood_protocol::feed::{Call, Label};
 use driftwood_protocol::{ClusterId, Layer, Lineage, ProgramId};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::Mutex;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::part::{self, Part, Place, Point, total_bytes};
 use super::peer::{SILENCE_MAX, dial};
@@ -33,13 +35,16 @@ const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A user may be waiting, and there are other sources.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const ANSWER_BYTES_MAX: usize = Stride::NEAR.unit_bytes;
+/// A page that a user waits for queues behind so many answers.
+const QUESTIONS_AT_ONCE: usize = 4;
 
 /// A holder that has answered with its chain.
 pub struct Lender {
     source: String,
     labels: Vec<Label>,
-    /// Nothing once it has failed.
-    line: Mutex<Option<(Inbound, Outbound)>>,
+    /// It closes when the lender fails. The store's lanes bound how many are asked at once.
+    questions: mpsc::UnboundedSender<(Question, oneshot::Sender<Bytes>)>,
+    _task: AbortOnDropHandle<Option<Infallible>>,
 }
 
 /// One of its parts.
@@ -83,19 +88,22 @@ impl Holders {
         while !(lacks_most || self.layers.meters.is_store_down()) {
             sleep(PAUSE_MIN).await;
         }
-        let ask = async |address: &String| {
+        let ask = async |address: &String, is_last_resort: bool| {
             let source = format!("{} at {address}", program.prefix());
-            (!self.layers.downloads.shuns(&source)).then_some(())?;
+            (is_last_resort || !self.layers.downloads.shuns(&source)).then_some(())?;
             let (mut inbound, mut outbound) =
                 dial(&**network, *cluster, address, Call::Pages).await.ok()?;
             outbound.send(&(program, &lineage.checkpoint, &lineage.spans)).await.ok()?;
             let labels: Vec<Label> = inbound.recv().await.ok()?;
-            Some(Lender { source, labels, line: Mutex::new(Some((inbound, outbound))) })
+            let (questions, asked) = mpsc::unbounded_channel();
+            let _task = AbortOnDropHandle::new(tokio::spawn(converse(inbound, outbound, asked)));
+            Some(Lender { source, labels, questions, _task })
         };
+        let mut is_last_resort = false;
         loop {
             let mut answers = FuturesUnordered::new();
             for address in &addresses {
-                answers.push(timeout(SILENCE_MAX, ask(address)));
+                answers.push(timeout(SILENCE_MAX, ask(address, is_last_resort)));
             }
             while let Some(answer) = answers.next().await {
                 if let Ok(Some(lender)) = answer {
@@ -104,6 +112,8 @@ impl Holders {
             }
             asking.take();
             sleep(PAUSE_MAX).await;
+            // One that is shunned may only have paused.
+            is_last_resort = self.layers.meters.is_store_down();
         }
     }
 
@@ -204,23 +214,22 @@ impl Holders {
         loop {
             let (index, range): Question = timeout(IDLE_MAX, inbound.recv()).await??;
             let part = parts.get(index).filter(|_| range.len() <= ANSWER_BYTES_MAX);
-            let (part, asked) = (part.cloned().ok_or(io::ErrorKind::InvalidInput)?, range.clone());
-            let bytes = self.layers.scheduler.run(Work::Restore, move || part.read(asked)).await;
+            let part = part.cloned().ok_or(io::ErrorKind::InvalidInput)?;
+            let bytes = self.layers.scheduler.run(Work::Restore, move || part.read(range)).await;
             if bytes.is_err() {
                 drop((inbound, outbound));
                 self.verify(program).await;
                 return bytes.map(drop);
             }
-            timeout(IDLE_MAX, outbound.send(&((index, range), bytes?))).await??;
+            timeout(IDLE_MAX, outbound.send(&bytes?)).await??;
         }
     }
 }
 
-/// Units are no larger than the store's. A lender is asked one question in a round trip, so each takes as
-/// many of the wanted units as fit in an answer.
+/// Units are no larger than the store's, and each question takes as many of them as fit in an answer.
 fn lent_stride(store: Stride) -> Stride {
     let unit_bytes = store.unit_bytes.min(ANSWER_BYTES_MAX);
-    Stride { unit_bytes, units: ANSWER_BYTES_MAX / unit_bytes, at_once: 1 }
+    Stride { unit_bytes, units: ANSWER_BYTES_MAX / unit_bytes, at_once: QUESTIONS_AT_ONCE }
 }
 
 /// The number of a part, and a range of its ciphertext.
@@ -234,24 +243,39 @@ impl Origin for Lent {
         buffer: &mut [u8],
         _: &Turn,
     ) -> Result<io::Result<()>, Error> {
-        let mut line = self.0.line.lock().await;
-        let exchange = async {
-            let (inbound, outbound) = line.as_mut()?;
-            let question: Question = (self.1, offset..offset + buffer.len());
+        let (answer, answered) = oneshot::channel();
+        _ = self.0.questions.send(((self.1, offset..offset + buffer.len()), answer));
+        let bytes = answered.await.ok().filter(|bytes| bytes.len() == buffer.len());
+        Ok(bytes
+            .map(|it| buffer.copy_from_slice(&it))
+            .ok_or(io::ErrorKind::ConnectionAborted.into()))
+    }
+}
+
+/// Asks without waiting for earlier answers, which come in order.
+async fn converse(
+    mut inbound: Inbound,
+    mut outbound: Outbound,
+    mut questions: mpsc::UnboundedReceiver<(Question, oneshot::Sender<Bytes>)>,
+) -> Option<Infallible> {
+    let (sent, mut awaited) = mpsc::unbounded_channel();
+    let ask = async {
+        loop {
+            let (question, answer) = questions.recv().await?;
+            sent.send(answer).ok()?;
             outbound.send(&question).await.ok()?;
-            loop {
-                // Whoever asked before may not have waited for the answer.
-                let (answered, bytes): (Question, Bytes) = inbound.recv().await.ok()?;
-                if answered == question {
-                    return (bytes.len() == buffer.len()).then(|| buffer.copy_from_slice(&bytes));
-                }
-            }
-        };
-        if let Ok(Some(())) = within(&mut ANSWER_WITHIN.clone(), exchange).await {
-            return Ok(Ok(()));
         }
-        *line = None;
-        Ok(Err(io::ErrorKind::ConnectionAborted.into()))
+    };
+    let listen = async {
+        loop {
+            let answer: oneshot::Sender<Bytes> = awaited.recv().await?;
+            _ = answer.send(within(&mut ANSWER_WITHIN.clone(), inbound.recv()).await.ok()?.ok()?);
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = ask => ended,
+        ended = listen => ended,
     }
 }
 

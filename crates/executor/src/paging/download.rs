@@ -5,15 +5,18 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_checkpoint::{Error, Stride, Urgency};
 use driftwood_encryption::{Place, TRAILER_BYTES, ciphertext_bytes};
 use driftwood_image::{Buffer, Corrupt, Encrypted, Fetch, Layer, Rest, Source, memory_file};
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Origin;
@@ -24,6 +27,8 @@ use crate::scheduler::Work;
 
 /// A layer's index and state seldom take more than one part in so many of it, at its end.
 const BYTES_PER_END_BYTE: usize = 64;
+/// A layer that the store may never be able to read must not keep the others waiting.
+const TURN_LAPSES_AFTER: Duration = Duration::from_secs(1);
 
 /// A layer that is elsewhere.
 pub struct Remote {
@@ -115,8 +120,8 @@ impl Download {
 
     /// The same for a user who waits.
     pub async fn hurry(&self) -> Result<Layer, LayerError> {
-        for run in self.file.runs(0..self.file.bytes) {
-            waiting_for(Wait::Store, self.file.fill(run, Urgency::User)).await?;
+        for range in self.file.rounds() {
+            waiting_for(Wait::Store, self.file.fetch(range, Urgency::User)).await?;
         }
         let source = Source::Encrypted(self.layer.clone());
         Ok(self.file.layers.scheduler.run(Work::Restore, || Layer::open(source)).await?)
@@ -153,15 +158,31 @@ impl Filling {
 
     async fn complete(self: Arc<Self>, layer: Arc<Encrypted>) -> Result<(), LayerError> {
         let complete = async {
-            let runs = stream::iter(self.runs(0..self.bytes));
-            let mut runs =
-                runs.map(|run| self.fill(run, Urgency::Bulk)).buffer_unordered(self.stride.at_once);
-            while runs.next().await.transpose()?.is_some() {}
+            let mut turn = None;
+            for range in self.rounds() {
+                if turn.is_none() {
+                    turn = self.layers.downloads.turns.0.acquire().await.ok();
+                }
+                let mut fetch = pin!(self.fetch(range, Urgency::Bulk));
+                if let Ok(fetched) = timeout(TURN_LAPSES_AFTER, &mut fetch).await {
+                    fetched?;
+                } else {
+                    turn = None;
+                    fetch.await?;
+                }
+            }
             self.origin.lock().take();
             let verify = || Layer::open(Source::Encrypted(layer)).map(drop);
             Ok(self.layers.scheduler.run(Work::Bulk, verify).await?)
         };
         complete.await.inspect_err(|error| self.shun(error))
+    }
+
+    /// All of it, as much at a time as fills a link.
+    fn rounds(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let (Stride { unit_bytes, units, at_once }, end) = (self.stride, self.bytes);
+        let bytes = unit_bytes * units * at_once;
+        (0..end).step_by(bytes).map(move |start| start..end.min(start + bytes))
     }
 
     /// The units that `range` lies in, as many at a time as one request takes.

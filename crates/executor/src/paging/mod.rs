@@ -20,6 +20,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use driftwood_checkpoint::{Error, Ranges, Turn};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use self::download::{Download, Remote};
@@ -56,6 +57,17 @@ impl Origin for Ranges {
 pub struct Downloads {
     in_use: Mutex<BTreeMap<String, Weak<Download>>>,
     shunned_since: Mutex<BTreeMap<String, Instant>>,
+    turns: Turns,
+}
+
+/// A layer is in memory until all of it has come. So only a few are fetched in the background at once, and
+/// those can go to disk while the others have only what their workers have asked for.
+struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self(Semaphore::new(4))
+    }
 }
 
 impl Downloads {

@@ -9,7 +9,7 @@ use driftwood_image::{Corrupt, Image, Mode, Source, Tracker};
 use driftwood_net::Network;
 use driftwood_protocol::feed::{Label, Resume};
 use driftwood_protocol::holding::Moment;
-use driftwood_protocol::{Epoch, Position};
+use driftwood_protocol::{Epoch, Position, ProgramId};
 use object_store::ObjectStoreExt;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -201,4 +201,40 @@ async fn a_draft_is_borrowed_in_few_round_trips_however_small_the_stores_units_a
     let lent = heir.holders.borrow(PROGRAM, lender, &lineage.checkpoint.layers, |_| true).await;
     assert_eq!(lent.unwrap().1.layers.last().unwrap().state().unwrap().len(), MIB);
     assert!(began.elapsed() < Duration::from_millis(100), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_broke_off_is_asked_again_if_the_store_is_down() {
+    let (cluster, owner, _, [first, heir]) = stored_heap().await;
+    heir.holders.own(owner.id, &owner.history);
+    heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
+    let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
+    cluster.wires.cut();
+    assert!(touch(&layer).await.is_err());
+
+    cluster.stop_store();
+    let borrow = async {
+        until(|| heir.holders.layers.meters.is_store_down()).await;
+        from_holder(&cluster, &heir, &owner).await
+    };
+    tokio::select! {
+        biased;
+        _ = from_store(&heir, &owner) => panic!("the store has answered"),
+        layer = borrow => assert!(touch(&layer.unwrap()).await.is_ok()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_heaps_come_whole_at_once_and_the_pages_of_the_others_do_not_wait_for_them() {
+    let (cluster, owner, object, [_first, heir]) = stored_heap().await;
+    let (stored, mut layers) = (&owner.history.latest.checkpoint.layers, Vec::new());
+    for program in (10..20).map(ProgramId) {
+        cluster.store.put(&stored[0].key(program), object.clone()).await.unwrap();
+        layers.push(base(heir.holders.open(program, owner.tip.unwrap(), stored).await.unwrap()));
+    }
+    timeout(2 * ROUND_TRIP, touch(&layers[9])).await.unwrap().unwrap();
+    let having = |at: usize| layers.iter().filter(|it| it.read(at..at + 1).is_ok()).count();
+    until(|| having(6 * MIB) > 0).await;
+    assert_eq!(having(MIB), 4);
+    until(|| having(6 * MIB) == 10).await;
 }
