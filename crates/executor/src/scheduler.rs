@@ -91,8 +91,7 @@ impl Work {
             Self::Download => (Resource::Store, 6),
             Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
             Self::Upload => (Resource::Store, 2),
-            Self::Seed => (Resource::Peers, SEEDS_MAX),
-            Self::SpareSeed => (Resource::Peers, SEEDS_MAX / 2),
+            Self::Seed | Self::SpareSeed => (Resource::Peers, SEEDS_MAX),
         }
     }
 }
@@ -152,7 +151,7 @@ impl RunQueue {
             Resource::Cpu => self.cores,
             Resource::Memory => HEAPS_MAX,
             Resource::Store => STORE_CALLS_MAX,
-            Resource::Peers => SEEDS_MAX,
+            Resource::Peers => 2 * SEEDS_MAX,
         };
         let running = self.running[work as usize];
         work == Work::Restore || running == 0 || running < limit && in_use < capacity

@@ -14,13 +14,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::chain::SETTLE_BYTES;
 use super::part::{Part, merged_label, total_bytes};
 use super::peer::{Answer, Peer};
-use super::{Backlog, HUSH, Holders, watch};
+use super::{Backlog, HUSH, Holders, watch, window};
 use crate::layers::LayerError;
 use crate::scheduler::{Ticket, Work};
 
-/// All of an executor's seeding has this much on its way. More would overflow the queue of a slow link,
-/// and users' packets would be lost with it.
-const IN_FLIGHT_BYTES: usize = 256 << 10;
 /// While a program waits for its only standby, the others' pieces are this small, and so is their share.
 const SPARE_PIECE_BYTES: usize = 16 << 10;
 /// The pieces from this far into a part give way to failovers, at both ends.
@@ -80,7 +77,9 @@ impl Feed {
     /// Returns once anything goes wrong.
     async fn keep_fed(&mut self) -> Option<()> {
         let mut told = self.lack(&[]).outline;
+        let sent_at = Instant::now();
         let mut answer = self.offer(&told, None).await?;
+        self.gauge.peer.window.lock().handle_answer(sent_at.elapsed(), false);
         let mut gather_until = None;
         loop {
             self.changes.mark_unchanged();
@@ -177,13 +176,15 @@ impl Feed {
         if is_spare { Work::SpareSeed } else { Work::Seed }
     }
 
-    fn piece_bytes(&self, seat: Option<&Ticket>) -> usize {
+    /// A seed's share of the window, unless it is to give way. It may have become urgent since it sat down.
+    fn share_bytes(&self, seat: &Ticket) -> Option<usize> {
         let running = |work| self.holders.layers.scheduler.running(work);
-        match seat.map(Ticket::work) {
-            Some(Work::SpareSeed) if running(Work::Seed) > 0 => SPARE_PIECE_BYTES,
-            Some(work) => IN_FLIGHT_BYTES / running(work),
-            None => IN_FLIGHT_BYTES,
-        }
+        let sharing = match (seat.work(), running(Work::Seed)) {
+            (Work::SpareSeed, 0) => running(Work::SpareSeed),
+            (Work::SpareSeed, urgent) => (self.urgency() == Work::Seed).then_some(urgent + 1)?,
+            (_, urgent) => urgent,
+        };
+        Some(self.gauge.peer.window.lock().bytes() / sharing)
     }
 
     /// Sends `run` as one part, from where the standby has got to.
@@ -196,8 +197,11 @@ impl Feed {
     ) -> Option<Answer> {
         answer.has.as_ref().filter(|has| has.has_memory || has.partial.is_some())?;
         let (program, holders) = (self.sender.program, &self.holders);
+        let began = Instant::now();
         let object = match run {
             [_] => holders.sources(program, run).await.map(|mut all| all.remove(0)),
+            // Its seat stands for part of the link, which would be idle while it queued with routine merges.
+            _ if seat.is_some() => holders.merge_as(Work::Draft, program, run).await,
             _ => holders.merge(program, run).await,
         };
         let object = match object {
@@ -206,7 +210,7 @@ impl Feed {
                 object.inspect_err(|error| tracing::warn!(%error, "cannot feed a standby")).ok()?
             }
         };
-        let label = merged_label(run, &object);
+        let (label, merged) = (merged_label(run, &object), began.elapsed());
         let offset_in =
             |has: &Has| has.partial.filter(|(it, _)| *it == label).map(|(_, offset)| offset);
         let mut offset = offset_in(answer.has.as_ref()?).or(Some(0));
@@ -214,12 +218,20 @@ impl Feed {
             if from >= BULK_FROM_BYTES {
                 holders.until_unhushed().await;
             }
-            let Ok(bytes) = self.read(&object, from, self.piece_bytes(seat)).await else { break };
+            let share = seat.map(|seat| self.share_bytes(seat));
+            let wanted = share.map_or(window::BYTES_MIN, |it| it.unwrap_or(SPARE_PIECE_BYTES));
+            let Ok(bytes) = self.read(&object, from, wanted).await else { break };
             holders.layers.meters.fed_bytes.add(bytes.len());
+            let (is_full, sent_at) = (share.flatten() == Some(bytes.len()), Instant::now());
             answer = self.offer(outline, Some((label, from, bytes))).await?;
+            self.gauge.peer.window.lock().handle_answer(sent_at.elapsed(), is_full);
             offset = offset_in(answer.has.as_ref()?).filter(|offset| *offset > from);
         }
         let has = answer.has.as_ref()?;
+        if seat.is_some() {
+            let (took, window) = (began.elapsed(), self.gauge.peer.window.lock().bytes());
+            tracing::debug!(parts = run.len(), label.bytes, ?merged, ?took, window, "sent a part");
+        }
         if has.moments.contains(&label.top) {
             return Some(answer);
         }

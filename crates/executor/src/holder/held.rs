@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Backlog;
 use super::chain::{Chain, Job, Paths};
-use super::part::total_bytes;
+use super::part::{Part, total_bytes};
 
 /// A standby reads the store once no owner has been in touch for this long.
 const STORE_AFTER: Duration = Duration::from_secs(3);
@@ -52,6 +52,8 @@ pub struct Owner {
     pub forked: Vec<Moment>,
     /// The top of the last upload to begin.
     pub uploading: Option<Moment>,
+    /// The files that each of the last two scrubs could not read.
+    pub unreadable: [Vec<Label>; 2],
 }
 
 pub struct Standby {
@@ -142,6 +144,7 @@ impl Held {
         let (job, dropped) =
             (chain.next_job(&paths, room_bytes, may_download), chain.prune(&paths, is_final));
         let path = tip.and_then(|tip| paths.to(tip)).unwrap_or_default();
+        let has_bad_sector = matches!(&self.duty, Duty::Owner(it) if it.cannot_read(&path));
         let backlog = Backlog {
             bytes: total_bytes(chain.parts().iter().filter(|part| part.is_in_memory())),
             is_out_of_room,
@@ -151,7 +154,7 @@ impl Held {
                 .take_while(|part| part.is_on_disk())
                 .last()
                 .map(|part| part.label.top),
-            is_broken: may_download && tip.is_some() && path.is_empty(),
+            is_broken: may_download && tip.is_some() && (path.is_empty() || has_bad_sector),
         };
         Some(Review {
             job,
@@ -192,6 +195,11 @@ impl Held {
 }
 
 impl Owner {
+    fn cannot_read(&self, path: &[Part]) -> bool {
+        let has_failed = |part: &Part| self.unreadable.iter().all(|it| it.contains(&part.label));
+        path.iter().any(|part| part.is_on_disk() && has_failed(part))
+    }
+
     /// Brings the outline up to date, and returns whether missing parts are to be downloaded.
     fn outline(&self, chain: &mut Chain) -> bool {
         let named = self.saved.iter().chain(&self.forked).copied();

@@ -23,9 +23,11 @@ mod peer;
 mod reading;
 mod scrub;
 mod upkeep;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +58,8 @@ const REPORT_GAP: Duration = Duration::from_millis(20);
 const DRAFTS_LINGER: Duration = Duration::from_secs(5);
 /// Bases wait this long for a failover, and then go on for at least as long.
 const HUSH: Duration = Duration::from_millis(500);
+/// A restore from the store and the journal can make them wait this long.
+const HUSH_MAX: Duration = Duration::from_secs(4);
 const WRITES_MAX: usize = 4;
 
 /// One boot's. Clones share everything.
@@ -84,7 +88,7 @@ struct Book {
     jobs: Vec<(ProgramId, Job)>,
     /// What standbys have in memory, or are being sent.
     standby_bytes: u64,
-    hushed_until: Option<Instant>,
+    hush: Option<Range<Instant>>,
 }
 
 #[derive(Default)]
@@ -184,6 +188,7 @@ impl Holders {
                     saved,
                     forked,
                     uploading: None,
+                    unreadable: Default::default(),
                 });
             }
         });
@@ -210,15 +215,25 @@ impl Holders {
     /// A program is being taken over here, and needs the link and the cores more than seeding does.
     pub fn hush(&self) {
         let (book, now) = (&mut *self.shared.book.lock(), Instant::now());
-        if book.hushed_until.is_none_or(|until| now >= until + HUSH) {
-            book.hushed_until = Some(now + HUSH);
+        if book.hush.as_ref().is_none_or(|hush| now >= hush.end + HUSH) {
+            book.hush = Some(now..now + HUSH);
+        }
+    }
+
+    /// A restore that no holder can help needs the link for a heap and minutes of a log.
+    pub async fn prolong_hush(&self) -> Infallible {
+        loop {
+            sleep(HUSH / 4).await;
+            if let Some(hush) = &mut self.shared.book.lock().hush {
+                hush.end = (Instant::now() + HUSH / 2).clamp(hush.end, hush.start + HUSH_MAX);
+            }
         }
     }
 
     async fn until_unhushed(&self) {
-        let until = self.shared.book.lock().hushed_until;
-        if let Some(until) = until.filter(|until| *until > Instant::now()) {
-            sleep_until(until).await;
+        let end = || self.shared.book.lock().hush.as_ref().map(|hush| hush.end);
+        while let Some(end) = end().filter(|end| *end > Instant::now()) {
+            sleep_until(end).await;
         }
     }
 

@@ -37,7 +37,7 @@ pub struct Backlog {
     pub is_disk_behind: bool,
     /// Up to here all of it is on disk.
     pub on_disk: Option<Moment>,
-    /// Whether a part that the store does not have has been lost, so that only a new base can help.
+    /// Whether a part that the store does not have has been lost, or a file stays unreadable, so that only a new base can help.
     pub is_broken: bool,
 }
 
@@ -289,10 +289,10 @@ impl Holders {
             |it: &Backlog| it.is_out_of_room || it.bytes == 0 || it.on_disk >= Some(tip);
         _ = backlog.wait_for(is_written).await;
         let ticket = self.layers.scheduler.admit(Work::Maintenance).await;
-        if !self.verify(id.program).await {
+        let (_, path) = self.path(id.program, tip)?;
+        if !self.verify_parts(id.program, &path).await {
             return Err(LayerError::Unreadable);
         }
-        let (_, path) = self.path(id.program, tip)?;
         if path.iter().any(Part::is_in_memory) {
             return Err(Error::Unavailable("its chain has yet to leave memory".into()).into());
         }

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::watch;
+use super::window::Window;
 
 /// Either end hangs up when it has heard nothing for this long.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -35,6 +36,7 @@ pub struct Peer {
     pub(super) address: String,
     /// Of each urgency, one program at a time is seeded, so that a slow standby takes few of the seats.
     pub(super) seeding: [tokio::sync::Mutex<()>; 2],
+    pub(super) window: Mutex<Window>,
     connection: watch::Receiver<Option<Arc<Connection>>>,
     _task: AbortOnDropHandle<()>,
 }
@@ -75,6 +77,7 @@ impl Peers {
         let peer = Arc::new(Peer {
             address: address.into(),
             seeding: Default::default(),
+            window: Mutex::default(),
             connection,
             _task: AbortOnDropHandle::new(tokio::spawn(task)),
         });

@@ -144,7 +144,11 @@ impl Holders {
         let files = self.look(program, |it| {
             Vec::from_iter(it.chain.parts().iter().filter(|part| part.is_on_disk()).cloned())
         });
-        self.open_files(program, &files, |source, _| image::Layer::open(source)).await.is_ok()
+        self.verify_parts(program, &files).await
+    }
+
+    pub(super) async fn verify_parts(&self, program: ProgramId, parts: &[Part]) -> bool {
+        self.open_files(program, parts, |source, _| image::Layer::open(source)).await.is_ok()
     }
 
     /// One layer that holds all from `after` up to `top`. It is in memory, and has been verified.
@@ -169,9 +173,18 @@ impl Holders {
     pub(super) async fn merge(
         &self,
         program: ProgramId,
-        mut run: &[Part],
+        run: &[Part],
     ) -> Result<Source, LayerError> {
         let work = if total_bytes(run) > LARGE_BYTES { Work::Bulk } else { Work::Draft };
+        self.merge_as(work, program, run).await
+    }
+
+    pub(super) async fn merge_as(
+        &self,
+        work: Work,
+        program: ProgramId,
+        mut run: &[Part],
+    ) -> Result<Source, LayerError> {
         if let [Part { place: Place::Memory(object), .. }] = run {
             let object = object.clone();
             let verify = move || image::Layer::open(object.clone()).map(|_| object);

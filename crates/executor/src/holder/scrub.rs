@@ -6,12 +6,13 @@ use std::time::Duration;
 use driftwood_image::Layer;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::audit::OwnCopy;
-use driftwood_protocol::feed::ToOwner;
+use driftwood_protocol::feed::{Label, ToOwner};
 use driftwood_protocol::holding::Moment;
 use tokio::time::sleep;
 
-use super::Holders;
+use super::held::Duty;
 use super::part::{self, total_bytes};
+use super::{Entry, Holders};
 
 const BETWEEN_PASSES: Duration = Duration::from_secs(60);
 const BYTES_PER_MS: u64 = 4 << 10;
@@ -25,28 +26,43 @@ impl Holders {
             sleep(BETWEEN_PASSES).await;
             let programs = Vec::from_iter(self.shared.book.lock().entries.keys().copied());
             for program in programs {
-                if !self.verify(program).await {
-                    self.replace_unreadable(program).await;
-                }
+                let is_sound = self.verify(program).await;
+                let unreadable = if is_sound { Vec::new() } else { self.unreadable(program).await };
+                self.replace(program, unreadable);
                 let bytes = self.look(program, |held| total_bytes(held.chain.parts()));
                 sleep(Duration::from_millis(bytes.max(PROGRAM_BYTES_MIN) / BYTES_PER_MS)).await;
             }
         }
     }
 
-    async fn replace_unreadable(&self, program: ProgramId) {
+    async fn unreadable(&self, program: ProgramId) -> Vec<Label> {
         let labels = self.look(program, |held| {
             let files = held.chain.parts().iter().filter(|part| part.is_on_disk());
             Vec::from_iter(files.map(|part| part.label))
         });
+        let mut unreadable = Vec::new();
         for label in labels {
             let key = [part::key(program, &label)];
-            if self.layers.cache.open_copies(&key, |it, _| Layer::open(it)).await[0].is_none()
-                && let Some(line) = self.change(program, |it| it.held.handle_unreadable(label))
-            {
-                _ = line.send(ToOwner::Changed(program));
+            if self.layers.cache.open_copies(&key, |it, _| Layer::open(it)).await[0].is_none() {
+                unreadable.push(label);
             }
         }
+        unreadable
+    }
+
+    /// A standby has them sent again. An owner begins a new chain, unless the whole disk hangs.
+    fn replace(&self, program: ProgramId, unreadable: Vec<Label>) {
+        let hangs = self.layers.cache.hangs();
+        self.change(program, |Entry { held, .. }| match &mut held.duty {
+            Duty::Owner(owner) => {
+                let earlier = std::mem::take(&mut owner.unreadable[1]);
+                owner.unreadable = [earlier, if hangs { Vec::new() } else { unreadable }];
+            }
+            _ => {
+                let lines = unreadable.into_iter().filter_map(|it| held.handle_unreadable(it));
+                lines.for_each(|line| _ = line.send(ToOwner::Changed(program)));
+            }
+        });
     }
 
     /// Reads every byte of the program's files, and says whether they reach `latest`.

@@ -44,8 +44,8 @@ const SPAN_COST: Duration = Duration::from_millis(40);
 /// A replica with this much to replay before the newest draft starts again from there. That loses the
 /// memory that it has loaded, which costs less.
 const FAR_BEHIND: Duration = Duration::from_secs(1);
-/// How long holders have to answer before the store is asked as well.
-const HOLDERS_HEAD_START: Duration = Duration::from_millis(100);
+/// How long holders have to answer before the store is asked as well. That opens as quickly, but leaves minutes to replay.
+const HOLDERS_HEAD_START: Duration = Duration::from_millis(300);
 /// Two standbys, and then the store by ranges.
 const PAGED_SOURCES_MAX: usize = 3;
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
@@ -165,7 +165,15 @@ impl Restorer {
         use_drafts: bool,
         earlier: Option<Replica>,
     ) -> Result<Replica, RestoreError> {
-        let build = |earlier| self.try_build(spec, lineage, use_drafts, earlier);
+        let top = lineage.checkpoint.layers.last().map(Layer::moment);
+        let is_far = top.is_some_and(|top| !self.holders.has(spec.id, top));
+        let build = |earlier| async move {
+            tokio::select! {
+                biased;
+                built = self.try_build(spec, lineage, use_drafts, earlier) => built,
+                never = self.holders.prolong_hush(), if is_far => match never {},
+            }
+        };
         let earlier =
             earlier.filter(|it| it.spec == *spec && it.restored.checkpoint == lineage.checkpoint);
         let had_worker = earlier.as_ref().is_some_and(|earlier| earlier.worker.is_some());

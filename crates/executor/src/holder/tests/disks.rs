@@ -161,3 +161,25 @@ async fn files_outlast_a_duty_until_they_are_discarded_and_a_late_order_spares_a
             .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_whose_file_stays_unreadable_begins_a_new_chain_and_can_seed_and_sleep_again() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(KIB);
+    owner.store().await;
+    sleep(MINUTE / 2).await;
+    let file = a.disk.files.lock().keys().next().cloned().unwrap();
+    a.disk.unreadable.lock().insert(file.clone());
+    owner.feed(&a, &[&b]);
+    sleep(MINUTE).await;
+    assert!(!owner.ownership.backlog().is_broken, "one failed read is not worth a base");
+    until(|| owner.ownership.backlog().is_broken).await;
+
+    owner.capture_base(KIB);
+    assert!(!owner.ownership.backlog().is_broken);
+    until(|| b.has(&owner)).await;
+    a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.unwrap();
+    assert!(a.disk.files.lock().contains_key(&file), "it may be a checkpoint's last copy");
+}

@@ -272,3 +272,18 @@ async fn a_large_draft_is_verified_where_it_holds_up_no_task_and_only_then_kept(
     sleep(SECOND / 100).await;
     assert!(b.has(&large));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_base_waits_for_a_long_restore_on_the_standby_but_not_for_one_that_never_ends() {
+    let [a, b] = Cluster::new().nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(2 * MIB);
+    owner.feed(&a, &[&b]);
+    b.holders.hush();
+    let restoring = b.holders.clone();
+    tokio::spawn(async move { restoring.prolong_hush().await });
+    sleep(3 * SECOND).await;
+    assert!(!b.has(&owner));
+    sleep(3 * SECOND).await;
+    assert!(b.has(&owner));
+}
