@@ -51,6 +51,8 @@ class Topology:
     # More flags, by role or by a node's name.
     flags: dict[str, str] = field(default_factory=dict)
     env: dict[str, str] = field(default_factory=dict)
+    # The roles that keep their files in the folder `disk`, and not in memory.
+    on_disk: str = ""
 
     def names(self, roles: str = "mjscae") -> list[str]:
         return [f"{role}{n}" for role in roles for n in range(self.counts[role])]
@@ -121,8 +123,9 @@ class Cluster:
             "a": f"{at}:8000 --link-listen {at}:8001",
             "e": f"{at}:7400",
         }[role]
+        folder = self.work / "disk" if role in topology.on_disk else self.data
         line = f"""{self._inside(name)} {self.binary} node {ROLES[role]} --name {name}
-                   --rack {topology.rack(name)} --dir {self.data}/{name} --listen {listen}
+                   --rack {topology.rack(name)} --dir {folder}/{name} --listen {listen}
                    {topology.flags.get(role, "")} {topology.flags.get(name, "")}"""
         with open(self.work / f"{name}.log", "a") as log:
             self.nodes[name] = subprocess.Popen(
@@ -134,10 +137,11 @@ class Cluster:
         name = next(it for it in self.topology.names("c") if it not in self.lost)
         return f"http://{self.topology.address(name)}:7000"
 
-    def ask(self, path: str) -> Any:
+    def ask(self, path: str, body: Any = None) -> Any:
         """The API's answer, or None if it gives none."""
-        headers = {"Authorization": f"Bearer {self.token}"}
-        request = urllib.request.Request(f"{self.api()}/v1/{path}", headers=headers)
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
+        data = json.dumps(body).encode() if body else None
+        request = urllib.request.Request(f"{self.api()}/v1/{path}", data, headers)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             return json.load(opener.open(request, timeout=10))

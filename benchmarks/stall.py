@@ -20,6 +20,7 @@ import collections
 import json
 import os
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -31,7 +32,8 @@ from typing import Any
 
 import counted_s3
 from namespaces import ISOLATE, OUTSIDE, ROLES, Cluster, Topology, say, until
-from stall_faults import FAULTS, ZONES, Programs, Throttle, first_victims, most_common
+from sleepers.counter import deploy
+from stall_faults import FAULTS, ZONES, Programs, Throttle, chill, first_victims, most_common
 
 LOSSES = ["one", "rack", "anchor", "second:2", "second:5", "pair"]
 ALL = [*LOSSES, *(f"{it}+store" for it in LOSSES), "holders", "slow", "slow:12", "zone", "requests"]
@@ -67,6 +69,7 @@ def topology_for(case: Case, binary: Path, args: argparse.Namespace) -> Topology
         racks=4,
         mbit={"e": args.mbit, "s": args.store_mbit},
         flags={"e": f"--memory-mib {max(4096, 8 * args.heap_mb[-1])}"},
+        on_disk="e" if args.cold_disks else "",
     )
     if args.journal_copies != 3:
         peers = topology.listed("m", "%s:2181")
@@ -97,6 +100,22 @@ def start_lab(cluster: Cluster, checkout: Path, args: argparse.Namespace) -> sub
     if not until(lambda: "the clock is running" in (work / "lab.log").read_text(), 300):
         sys.exit("error: the lab did not start")
     return lab
+
+
+def start_sleepers(cluster: Cluster, count: int) -> None:
+    """Each is a process until it sleeps, so they start a thousand at a time."""
+
+    def are_asleep() -> bool:
+        states = (cluster.ask("status") or {}).get("programs", {})
+        return states.get("sleeping") == sum(states.values())
+
+    deploy(cluster)
+    for first in range(0, count, 1000):
+        for name in (f"sleeper-{n}" for n in range(first, min(count, first + 1000))):
+            if not cluster.ask("programs", {"app": "counter", "name": name, "request": name}):
+                sys.exit(f"error: {name} did not start")
+        if not until(are_asleep, 120):
+            sys.exit("error: the sleepers did not fall asleep")
 
 
 def stay_calm(cluster: Cluster, minutes: float, programs: int) -> None:
@@ -163,6 +182,8 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
         s3 = counted_s3.CountedS3(checkout / ".deps/driftwood-s3", cluster.data / "s3")
     if not until(cluster.is_up, 120):
         sys.exit("error: the cluster did not come up")
+    if args.sleepers:
+        start_sleepers(cluster, args.sleepers)
     lab, programs = start_lab(cluster, checkout, args), Programs(cluster, args.programs)
     for _ in range(10):
         if until(programs.are_settled, 90):
@@ -175,6 +196,8 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     figures: Figures = {}
     if args.calm:
         stay_calm(cluster, args.calm, args.programs)
+    if args.cold_disks:
+        chill(work / "disk")
     doomed = first_victims(case.fault, programs)
     if case.stops_store:
         cluster.freeze(*cluster.topology.names("s"))
@@ -223,6 +246,7 @@ def run_isolated(checkout: Path, case: Case) -> Figures | None:
         return None
     finally:
         Throttle(work.name).remove()
+        shutil.rmtree(work / "disk", ignore_errors=True)
 
 
 def summarize(results: dict[tuple[str, Path], list[Figures | None]]) -> None:
@@ -253,6 +277,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--follow", type=float, metavar="SECONDS", help="after it, at least: 10, or 30 for `slow`")
     add("--count-for", type=float, default=10, metavar="MINUTES", help="of `requests`")
     add("--programs", type=int, default=128)
+    add("--sleepers", type=int, default=0, help="beside those; needs `make test-deps`")
+    add("--cold-disks", action="store_true", help="executors' files are on disk, and not cached")
     add("--heap-mb", type=int, nargs="+", default=[12, 38], help="one size, or the least and most")
     add("--mbit", type=int, default=300, help="each executor's link; 0 for no limit")
     add("--store-mbit", type=int, default=300, help="each store node's link; 0 for no limit")

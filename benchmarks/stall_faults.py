@@ -1,6 +1,8 @@
 """The faults of stall.py, and what they need to know of the cluster."""
 
 import collections
+import contextlib
+import os
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -97,6 +99,14 @@ def first_victims(fault: str, programs: Programs) -> tuple[str, ...]:
             others = [it for it in topology.names("mjsae") if int(it[1:]) % ZONES == 1]
             return (*others, programs.cluster.ask("status")["leader"])
     return ()
+
+
+def chill(folder: Path) -> None:
+    """Takes its files out of the page cache, as if they had been written long ago."""
+    for path in folder.glob("*/cache/*"):
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 class Throttle:

@@ -44,7 +44,7 @@ def parse():
     command("ready", "wait until every executor and anchor is up, and `status` shows no problem")
     command("cli", "run `driftwood` against the cluster").add_argument("arguments", nargs=argparse.REMAINDER)
     it = command("load", "start this machine's lab, and wait until its harnesses are ready", "host", "logs")
-    it.add_argument("extra", nargs="*", help="more arguments for the lab, after --")
+    it.add_argument("extra", nargs="*", help="more arguments for the lab, after `HOST --`")
     command("finish", "end this machine's lab, and wait for its report", "logs")
     command("drop-cache", "take this executor's copies of checkpoints out of the page cache", "bulk")
     command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")

@@ -16,7 +16,6 @@ import gc
 import os
 import resource
 import signal
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -24,10 +23,10 @@ from pathlib import Path
 from namespaces import ISOLATE, say, until
 
 from .causes import complaints
+from .counter import deploy
 from .loopback import Loopback, LoopbackCluster
 from .measurements import Run
 
-REPOSITORY = Path(__file__).resolve().parents[2]
 RACKS = 15
 COUNTS = {
     "programs": (100_000, "how many there are in all"),
@@ -70,16 +69,6 @@ def lay_out(args: argparse.Namespace, work: Path) -> Loopback:
     if args.store == "files":
         topology.env["DRIFTWOOD_STORE"] = f"file://{work}/data/store"
     return topology
-
-
-def deploy(cluster: LoopbackCluster) -> None:
-    source, work = Path(__file__).with_name("counter.c"), cluster.work
-    zig = [f"{REPOSITORY}/.deps/known-issues/bin/python", "-m", "ziglang", "cc", "-O2", "-s"]
-    caches = {f"ZIG_{it}_CACHE_DIR": f"{REPOSITORY}/target/zig" for it in ("GLOBAL", "LOCAL")}
-    files = ["--target=wasm32-wasi", str(source), "-o", f"{work}/counter.wasm"]
-    subprocess.run(zig + files, env=os.environ | caches, check=True)
-    (work / "app.toml").write_text('name = "counter"\nmodule = "counter.wasm"\n')
-    subprocess.run([cluster.binary, "deploy", work / "app.toml"], env=cluster.env, check=True)
 
 
 async def measure(run: Run) -> None:

@@ -1,0 +1,19 @@
+"""The app that sleepers are made of."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from namespaces import Cluster
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+def deploy(cluster: Cluster) -> None:
+    source, work = Path(__file__).with_name("counter.c"), cluster.work
+    zig = [f"{REPOSITORY}/.deps/known-issues/bin/python", "-m", "ziglang", "cc", "-O2", "-s"]
+    caches = {f"ZIG_{it}_CACHE_DIR": f"{REPOSITORY}/target/zig" for it in ("GLOBAL", "LOCAL")}
+    files = ["--target=wasm32-wasi", str(source), "-o", f"{work}/counter.wasm"]
+    subprocess.run(zig + files, env=os.environ | caches, check=True)
+    (work / "app.toml").write_text('name = "counter"\nmodule = "counter.wasm"\n')
+    subprocess.run([cluster.binary, "deploy", work / "app.toml"], env=cluster.env, check=True)
