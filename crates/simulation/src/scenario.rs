@@ -504,10 +504,18 @@ async fn await_whole_store(operator: &Operator) {
     }
 }
 
+/// An old key is needed until the scrub has come round, and the logs have been trimmed.
 async fn retire_keys(operator: &Operator) {
-    operator.retire_keys().await;
-    let ring = operator.retry("list the keys", async |leader| leader.keys().await).await;
-    (1..ring.keys.first().map_or(0, |key| key.id.0)).for_each(|_| tally("keys retired"));
+    let began = now();
+    loop {
+        operator.retire_keys().await;
+        let ring = operator.retry("list the keys", async |leader| leader.keys().await).await;
+        let retired = 1..ring.keys.first().map_or(0, |key| key.id.0);
+        if ring.keys.len() <= 1 || !retired.is_empty() || now() > began + 2 * SCRUBBED_WITHIN {
+            return retired.for_each(|_| tally("keys retired"));
+        }
+        sleep(Duration::from_secs(10)).await;
+    }
 }
 
 async fn open(operator: Operator) {
