@@ -12,8 +12,8 @@ use std::time::Duration;
 use driftwood_checkpoint::{Error, Stride, Urgency};
 use driftwood_encryption::{Place, TRAILER_BYTES, ciphertext_bytes};
 use driftwood_image::{Buffer, Corrupt, Encrypted, Fetch, Layer, Rest, Source, memory_file};
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -23,12 +23,13 @@ use super::Origin;
 use crate::layers::{LayerError, Layers};
 use crate::progress::{Progress, Wait, waiting_for};
 use crate::retry::retry;
-use crate::scheduler::Work;
+use crate::scheduler::{LARGE_BYTES, Work};
 
 /// A layer's index and state seldom take more than one part in so many of it, at its end.
 const BYTES_PER_END_BYTE: usize = 64;
-/// A layer that the store may never be able to read must not keep the others waiting.
-const TURN_LAPSES_AFTER: Duration = Duration::from_secs(1);
+/// A download that takes this long over so much gives up its turn. The store may never be able to read it.
+const TURN_LAPSES_AFTER: Duration = Duration::from_secs(5);
+const TURN_BYTES: usize = 32 << 20;
 
 /// A layer that is elsewhere.
 pub struct Remote {
@@ -120,9 +121,7 @@ impl Download {
 
     /// The same for a user who waits.
     pub async fn hurry(&self) -> Result<Layer, LayerError> {
-        for range in self.file.rounds() {
-            waiting_for(Wait::Store, self.file.fetch(range, Urgency::User)).await?;
-        }
+        waiting_for(Wait::Store, self.file.stream(0..self.file.bytes, Urgency::User)).await?;
         let source = Source::Encrypted(self.layer.clone());
         Ok(self.file.layers.scheduler.run(Work::Restore, || Layer::open(source)).await?)
     }
@@ -159,11 +158,12 @@ impl Filling {
     async fn complete(self: Arc<Self>, layer: Arc<Encrypted>) -> Result<(), LayerError> {
         let complete = async {
             let mut turn = None;
-            for range in self.rounds() {
-                if turn.is_none() {
+            for start in (0..self.bytes).step_by(TURN_BYTES) {
+                let range = start..self.bytes.min(start + TURN_BYTES);
+                if turn.is_none() && self.bytes as u64 > LARGE_BYTES {
                     turn = self.layers.downloads.turns.0.acquire().await.ok();
                 }
-                let mut fetch = pin!(self.fetch(range, Urgency::Bulk));
+                let mut fetch = pin!(self.stream(range, Urgency::Bulk));
                 if let Ok(fetched) = timeout(TURN_LAPSES_AFTER, &mut fetch).await {
                     fetched?;
                 } else {
@@ -178,11 +178,10 @@ impl Filling {
         complete.await.inspect_err(|error| self.shun(error))
     }
 
-    /// All of it, as much at a time as fills a link.
-    fn rounds(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let (Stride { unit_bytes, units, at_once }, end) = (self.stride, self.bytes);
-        let bytes = unit_bytes * units * at_once;
-        (0..end).step_by(bytes).map(move |start| start..end.min(start + bytes))
+    /// Fetches a long range, as much at a time as fills a link.
+    async fn stream(&self, range: Range<usize>, urgency: Urgency) -> Result<(), LayerError> {
+        let runs = stream::iter(self.runs(range)).map(|run| self.fill(run, urgency));
+        runs.buffer_unordered(self.stride.at_once).try_collect().await
     }
 
     /// The units that `range` lies in, as many at a time as one request takes.
