@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::Backlog;
-use super::chain::{Chain, Job, Paths};
+use super::chain::{Chain, Job, Paths, RUN_BYTES_MAX};
 use super::part::{Part, total_bytes};
 
 /// A standby reads the store once no owner has been in touch for this long.
@@ -127,9 +127,12 @@ impl Held {
             _ if is_out_of_room && room != Room::NoCache => Supply::NoRoom,
             Duty::Owner(it) if it.is_restored && has_tip => Supply::Current(it.epoch),
             Duty::Owner(it) => Supply::Seeding(it.epoch),
-            Duty::Standby(Standby { epoch, source: Supplier::Owner(_, pace), .. }) => {
-                let lacks_base = !has_tip && chain.parts().is_empty();
-                *pace = if lacks_base { Pace::Seeding } else { pace.next(now, has_tip, has_all) };
+            Duty::Standby(Standby { epoch, source: Supplier::Owner(_, pace), partial }) => {
+                // Doing without a new heap would mean building it again.
+                let much_bytes = RUN_BYTES_MAX.max(total_bytes(chain.parts()) / 2);
+                let awaits_heap = partial.as_ref().is_some_and(|it| it.0.bytes > much_bytes);
+                let lacks_much = !has_tip && (chain.parts().is_empty() || awaits_heap);
+                *pace = if lacks_much { Pace::Seeding } else { pace.next(now, has_tip, has_all) };
                 if *pace == Pace::Seeding {
                     Supply::Seeding(*epoch)
                 } else {

@@ -236,6 +236,18 @@ async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_stops_being_current_as_soon_as_a_new_heap_begins_to_arrive() {
+    let [a, b] = Cluster::new().nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b]);
+    owner.capture(KIB);
+    sleep(MINUTE).await;
+    owner.capture(65 * MIB);
+    sleep(SECOND).await;
+    assert_eq!(b.supply(), Some(Supply::Seeding(Epoch(1))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_does_not_call_itself_current_while_a_heap_waits_for_its_turn() {
     for has_small_base in [false, true] {
         let [a, b] = Cluster::new().nodes().await;
