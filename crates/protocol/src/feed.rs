@@ -94,6 +94,8 @@ pub struct Offer {
     pub outline: Outline,
     /// Some of what the standby lacks: the part, an offset in it, and the bytes from there.
     pub piece: Option<(Label, u64, Bytes)>,
+    /// Whether that is bulk, for a program that has no other standby.
+    pub is_urgent: bool,
 }
 
 /// From a standby to an owner.
@@ -116,4 +118,6 @@ pub struct Has {
     pub partial: Option<(Label, u64)>,
     /// Whether it has the memory to begin another.
     pub has_memory: bool,
+    /// Whether any owner is making it urgent offers, to which the others are to leave its link.
+    pub is_pressed: bool,
 }

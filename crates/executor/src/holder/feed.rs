@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_image::{Corrupt, Source};
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::feed::{Has, Label, Offer, Outline};
+use driftwood_protocol::feed::{Has, Offer, Outline};
 use driftwood_protocol::holding::Moment;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -19,7 +19,7 @@ use crate::layers::LayerError;
 use crate::scheduler::{Ticket, Work};
 
 /// While a program waits for its only standby, the others' pieces are this small, and so is their share.
-const SPARE_PIECE_BYTES: usize = 16 << 10;
+const SPARE_PIECE_BYTES: usize = 8 << 10;
 /// The pieces from this far into a part give way to failovers, at both ends.
 pub const BULK_FROM_BYTES: u64 = 1 << 20;
 /// A second standby is sent drafts once so many have gathered, or once the first has waited this long.
@@ -78,7 +78,7 @@ impl Feed {
     async fn keep_fed(&mut self) -> Option<()> {
         let mut told = self.lack(&[]).outline;
         let sent_at = Instant::now();
-        let mut answer = self.offer(&told, None).await?;
+        let mut answer = self.offer(&told).await?;
         self.gauge.peer.window.lock().handle_answer(sent_at.elapsed(), false);
         let mut gather_until = None;
         loop {
@@ -99,9 +99,7 @@ impl Feed {
                     // Most feeds are idle most of the time, and should not carry this one's size.
                     (answer, told) = Box::pin(self.catch_up(answer, outline, run)).await?;
                 }
-                None if outline != told => {
-                    (answer, told) = (self.offer(&outline, None).await?, outline)
-                }
+                None if outline != told => (answer, told) = (self.offer(&outline).await?, outline),
                 _ => tokio::select! {
                     biased;
                     _ = &mut answer.outdated => return None,
@@ -125,7 +123,7 @@ impl Feed {
         }
         drop(run);
         // Otherwise the standby would take itself for current for as long as we wait.
-        answer = self.offer(&outline, None).await?;
+        answer = self.offer(&outline).await?;
         let asked_at = Instant::now();
         self.holders.until_unhushed().await;
         let (_turn, seat) = self.take_seat().await;
@@ -177,11 +175,12 @@ impl Feed {
     }
 
     /// A seed's share of the window, unless it is to give way. It may have become urgent since it sat down.
-    fn share_bytes(&self, seat: &Ticket) -> Option<usize> {
+    fn share_bytes(&self, seat: &Ticket, is_urgent: bool, has: &Has) -> Option<usize> {
         let running = |work| self.holders.layers.scheduler.running(work);
         let sharing = match (seat.work(), running(Work::Seed)) {
+            (Work::SpareSeed, _) if has.is_pressed && !is_urgent => return None,
             (Work::SpareSeed, 0) => running(Work::SpareSeed),
-            (Work::SpareSeed, urgent) => (self.urgency() == Work::Seed).then_some(urgent + 1)?,
+            (Work::SpareSeed, urgent) => is_urgent.then_some(urgent + 1)?,
             (_, urgent) => urgent,
         };
         Some(self.gauge.peer.window.lock().bytes() / sharing)
@@ -218,12 +217,16 @@ impl Feed {
             if from >= BULK_FROM_BYTES {
                 holders.until_unhushed().await;
             }
-            let share = seat.map(|seat| self.share_bytes(seat));
+            let (has, is_urgent) =
+                (answer.has.as_ref()?, seat.is_some() && self.urgency() == Work::Seed);
+            let share = seat.map(|seat| self.share_bytes(seat, is_urgent, has));
             let wanted = share.map_or(window::BYTES_MIN, |it| it.unwrap_or(SPARE_PIECE_BYTES));
             let Ok(bytes) = self.read(&object, from, wanted).await else { break };
             holders.layers.meters.fed_bytes.add(bytes.len());
             let (is_full, sent_at) = (share.flatten() == Some(bytes.len()), Instant::now());
-            answer = self.offer(outline, Some((label, from, bytes))).await?;
+            let offer =
+                Offer { piece: Some((label, from, bytes)), is_urgent, ..self.bare_offer(outline) };
+            answer = self.gauge.peer.offer(offer).await?;
             self.gauge.peer.window.lock().handle_answer(sent_at.elapsed(), is_full);
             offset = offset_in(answer.has.as_ref()?).filter(|offset| *offset > from);
         }
@@ -257,12 +260,12 @@ impl Feed {
         })
     }
 
-    async fn offer(
-        &self,
-        outline: &Outline,
-        piece: Option<(Label, u64, bytes::Bytes)>,
-    ) -> Option<Answer> {
-        self.gauge.peer.offer(Offer { sender: self.sender, outline: outline.clone(), piece }).await
+    async fn offer(&self, outline: &Outline) -> Option<Answer> {
+        self.gauge.peer.offer(self.bare_offer(outline)).await
+    }
+
+    fn bare_offer(&self, outline: &Outline) -> Offer {
+        Offer { sender: self.sender, outline: outline.clone(), piece: None, is_urgent: false }
     }
 
     fn lack(&self, moments: &[Moment]) -> Lack {

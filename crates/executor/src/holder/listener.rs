@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_image::{self as image, Corrupt};
 use driftwood_net::pre_auth::PreAuthQueue;
@@ -30,6 +31,8 @@ const IN_MEMORY_BYTES_MAX: u64 = 4 << 30;
 const PART_BYTES_MAX: u64 = 16 << 30;
 /// A larger part is verified on another thread, so that other tasks get their turns.
 const VERIFIED_IN_PLACE_BYTES_MAX: usize = 1 << 20;
+/// Longer than from one piece to the next.
+const PRESSED_FOR: Duration = Duration::from_millis(300);
 
 /// The connections that other executors make. It outlasts a boot.
 pub struct Calls(Mutex<BoxStream<'static, (Call, Inbound, Outbound)>>);
@@ -99,12 +102,15 @@ impl Holders {
     async fn handle_offer(
         &self,
         number: u64,
-        Offer { sender, outline, piece }: Offer,
+        Offer { sender, outline, piece, is_urgent }: Offer,
         line: &Line,
     ) {
         let Incarnation { program, epoch } = sender;
         if piece.as_ref().is_some_and(|(_, offset, _)| *offset >= BULK_FROM_BYTES) {
             self.until_unhushed().await;
+        }
+        if is_urgent {
+            self.shared.book.lock().last_urgent_offer_at = Some(Instant::now());
         }
         // What it has of a part that the owner has given up must not count against the next.
         if piece.as_ref().is_some_and(|(it, offset, _)| *offset == 0 && !self.has_memory(it.bytes))
@@ -154,6 +160,7 @@ impl Holders {
             moments: held.chain.paths(stored).moments().collect(),
             partial: standby.partial.as_ref().map(|it| (it.0, it.1.size() as u64)),
             has_memory,
+            is_pressed: book.last_urgent_offer_at.is_some_and(|at| at.elapsed() < PRESSED_FOR),
         })
     }
 

@@ -89,6 +89,7 @@ struct Book {
     /// What standbys have in memory, or are being sent.
     standby_bytes: u64,
     hush: Option<Range<Instant>>,
+    last_urgent_offer_at: Option<Instant>,
 }
 
 #[derive(Default)]

@@ -103,6 +103,23 @@ async fn drafts_pass_bases_and_so_does_the_base_of_a_program_that_has_no_other_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_standbys_base_leaves_the_link_to_another_owners_only_one() {
+    let [a, b, c] = Cluster::new().nodes().await;
+    let (mut covered, mut exposed) = (Owner::new(&a, ProgramId(1)), Owner::new(&b, ProgramId(2)));
+    covered.capture(2 * MIB);
+    covered.feed(&a, &[&b]);
+    sleep(MINUTE).await;
+    exposed.capture(2 * MIB);
+    exposed.feed(&b, &[&c]);
+    until(|| b.fed_bytes() > 256 * KIB).await;
+    let before = a.fed_bytes();
+    covered.feed(&a, &[&b, &c]);
+    until(|| a.fed_bytes() > before).await;
+    assert!(a.fed_bytes() - before <= 16 * KIB);
+    until(|| c.has(&covered) && c.has(&exposed)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_standby_gets_merged_drafts_until_the_first_has_gone() {
     let cluster = Cluster::new();
     let [a, b, c] = cluster.nodes().await;
@@ -228,8 +245,12 @@ async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() 
         (Label { after: Some(top), ..label }, sound.clone(), false),
         (label, sound, true),
     ] {
-        let offer =
-            Offer { sender: owner.id, outline: Default::default(), piece: Some((label, 0, bytes)) };
+        let offer = Offer {
+            sender: owner.id,
+            outline: Default::default(),
+            piece: Some((label, 0, bytes)),
+            is_urgent: false,
+        };
         let has = peer.offer(offer).await.unwrap().has.unwrap();
         assert_eq!(has.moments.contains(&top), is_taken, "{label:?}");
     }
