@@ -199,6 +199,10 @@ impl Feed {
         let began = Instant::now();
         let object = match run {
             [_] => holders.sources(program, run).await.map(|mut all| all.remove(0)),
+            // In the background of a busy executor, each merge would take seconds.
+            _ if seat.is_some_and(|it| it.work() == Work::Seed) => {
+                holders.merge_as(Work::Restore, program, run).await
+            }
             // Its seat stands for part of the link, which would be idle while it queued with routine merges.
             _ if seat.is_some() => holders.merge_as(Work::Draft, program, run).await,
             _ => holders.merge(program, run).await,
