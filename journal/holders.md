@@ -35,7 +35,7 @@ memory long before three minutes are up, so every change would have been written
 | Seeding merges across the fallback; uploads wait for it | `pair+store`; `second:5` | 0.76; 0.63 | 9; 17 | 23; 59 |
 
 These runs are too few and too noisy to say what each step gains. I guessed that 1 MB in flight overflowed the rig's queues and slowed seeding, but a quarter of it took as long.
-After three of eight executors are lost, one heir had 48 chains to send, and was the last to finish. Its link should carry those in about 23 s, and it took 53. **That gap is not explained.**
+After three of eight executors are lost, one heir had 48 chains to send, and was the last to finish. Its link should carry those in about 23 s, and it took 53. [The cause was the receiver](reseeding.md).
 Only the owner seeds, though a ready standby could share the work.
 
 **A bug that the rig showed.** Two other runs stalled for 3.9 and 4.2 s, with an heir that had little or nothing. An owner that queued for its turn to send a heap said nothing meanwhile, so its standby

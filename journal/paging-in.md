@@ -22,7 +22,8 @@ These were reasoned, and only one was built.
 
 | Source | A miss fetches | The background asks for |
 |---|---|---|
-| A holder, or files | 256 KB | the same, one at a time |
+| A holder | 256 KB | the same, four at a time |
+| Files | 256 KB | the same, one at a time |
 | Store nodes | 2 MB, since a bookie reads only whole entries | the same, one at a time |
 | S3 | 2 MB | 8 MB, four at a time |
 

@@ -35,10 +35,12 @@ A file under a retired key counts as bad, and is sent again.
 - `chaos_can_empty_the_store_…` now writes the old object back over the repaired one, to compare them.
 - The others in the controller's audit tests, `faults` and `security` are as strict or stricter. Rewritten unit tests were matched with their successors mostly by name.
 
-## Not fixed, and not reproduced
+## Suspects that were taken up later
 
-- An owner with a file that stays unreadable cannot sleep or seed a standby, until an upload needs that file.
-- A repair builds a whole base in memory without asking whether there is room, on any executor.
-- While a base that is larger than its share arrives, a standby that is over half full takes no other program's drafts.
-- A running program whose lender is silent for a second loses its worker at the next missing page, and is restored again.
-- The scrub checks each layer by itself, and not that the layers make a chain.
+| Suspect | Outcome |
+|---|---|
+| An owner with a file that stays unreadable could not sleep or seed a standby | After two scrubs it captures a new base, and sleep now needs only the newest chain. Setting the file aside, as a standby does, would have hidden what may be a checkpoint's last copy from repairs. |
+| The scrub checked each layer by itself | It checks that each builds on the one before, and calls the first that does not damaged. |
+| A repair builds a whole base in memory | It still does, one at a time. But it now declines if that would fill 95% of memory, and the leader asks again. That check has no test. |
+| A lender that is silent for a second costs the worker | Kept, since restoring from the next source is quicker than waiting to see. The harm was that it was then shunned for a minute even if it was the only source. It is now asked again while the store is down. |
+| Parts pass whole through memory. While a base that is larger than its share arrives, a standby that is over half full takes no other program's drafts | **Not fixed.** Pieces would have to go straight to an encrypted file, and be verified from there. |

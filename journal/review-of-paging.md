@@ -30,3 +30,10 @@ With the cluster's TLS and `?endpoint=`, those options are ignored, as they were
 - A holder that dies under a real, live worker. Unit tests show that the fetch fails, and from there the path is that of the bad bit.
 - Memory under many downloads. By reading, a paged download takes neither one of the six tickets for downloads nor the turn for huge layers. Its buffers are bounded, by 38 reads of at most 8 MB.
   Its file is in memory for as long as a worker uses it, and nothing bounds how many there are but the number of restores.
+
+## Afterwards
+
+Only four large downloads now fill in at once, so that those can go to disk while the others hold just what their workers touch. The first version made small layers take turns too.
+A simulated owner with no disk then read its 48 layers four at a time, and seeded its standby too late. Memory under many downloads has still not been measured.
+
+A lender gave 256 KiB in a round trip, which is about 100 MB/s at 2.5 ms. It is now asked four questions at once. That was not timed by itself.

@@ -17,7 +17,7 @@ A program could also have a *candidate*, which downloaded the layers to replace 
 |---|---|
 | How many | Two while it is awake. One for a sleeper, and for a program that has failed. |
 | When | In the commit that gives the program its owner. A standby that is lost is replaced at the next tick. |
-| Where | The first in another rack. The second so that the three are in three racks and at least two zones. Nobody takes on more than twice the mean. |
+| Where | The first in another rack. The second so that the three are in three racks and at least two zones. Nobody takes on more than twice the mean, and [the third rack can wait](reseeding.md). |
 | Who inherits | The readier, then the fitter, then the one that has not lagged lately, then the first. |
 | How one is replaced | A third is appointed. Once none is still being seeded, the worst goes. |
 
