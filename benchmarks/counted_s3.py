@@ -15,7 +15,7 @@ KEYS = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": os.urandom(16).hex
 # What makes nodes use it.
 ENV = {"DRIFTWOOD_STORE": f"s3://driftwood?endpoint=http://{OUTSIDE}:9000", **KEYS}
 # A client waits for each answer, so a request begins where a read does.
-REQUEST = re.compile(rb"([A-Z]+) /\S* HTTP/1\.1\r\n")
+REQUEST = re.compile(rb"([A-Z]+) /(?:driftwood/(\w+))?\S* HTTP/1\.1\r\n")
 
 
 class CountedS3:
@@ -26,7 +26,7 @@ class CountedS3:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def take_counts(self) -> collections.Counter[str]:
-        """By method, since the last call."""
+        """By method and folder, since the last call."""
         methods, self.methods = self.methods, []
         return collections.Counter(methods)
 
@@ -46,6 +46,6 @@ class CountedS3:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
                 if request := REQUEST.match(data):
-                    self.methods.append(request[1].decode())
+                    self.methods.append(b" ".join(request.groups(b"bucket")).decode())
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
