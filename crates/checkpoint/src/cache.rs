@@ -22,7 +22,6 @@ use crate::cache_file::{self, CHECKSUM_BYTES};
 use crate::calls::Calls;
 use crate::files::Files;
 use crate::inventory::Inventory;
-use crate::write_back::BACKLOG_BYTES_MAX;
 use crate::{Ciphertext, Disk, Error, Store};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
@@ -91,7 +90,7 @@ struct Local {
 impl Cache {
     /// A cache of up to `budget_bytes` that has `dir` to itself, and starts with what is there.
     pub fn open(dir: impl AsRef<Path>, store: Store, budget_bytes: u64) -> Self {
-        Self::new(Files::new(dir.as_ref(), store.pace().files.clone()), store, budget_bytes)
+        Self::new(Files::new(dir.as_ref()), store, budget_bytes)
     }
 
     /// The same on any disk.
@@ -145,11 +144,6 @@ impl Cache {
     pub fn is_nearly_full(&self) -> bool {
         let used_bytes = self.local.as_ref().map_or(0, |it| it.inventory.lock().used_bytes());
         self.free_bytes() < used_bytes / 4
-    }
-
-    /// Whether much that it has taken has yet to reach the device.
-    pub fn is_far_behind(&self) -> bool {
-        self.store.pace().files.backlog_bytes() > BACKLOG_BYTES_MAX
     }
 
     /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.

@@ -12,7 +12,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::write_back::{WriteBack, throttled};
-use crate::{Disk, Fill, Flow, Stamp, Trust, measure_disk};
+use crate::{Disk, Fill, Stamp, Trust, measure_disk};
 
 /// Dots are escaped, so only an unfinished file's name starts with one.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -26,8 +26,8 @@ pub(crate) struct Files {
 }
 
 impl Files {
-    pub fn new(dir: &Path, flow: Arc<Flow>) -> Self {
-        Self { dir: dir.to_owned(), write_back: Arc::new(WriteBack::new(flow)) }
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), write_back: Arc::default() }
     }
 
     fn path(&self, key: &str) -> PathBuf {

@@ -86,9 +86,8 @@ impl Node {
         let followed = Progress::default();
         let watch = Watch::new(followed.clone());
         let (orders, _uplink) = self.connect(boot, progress, watch, &meters, &vitals, outgoing);
-        let (log, pace) = (ports.log.clone(), self.executor.cache.store().pace().clone());
-        let writing =
-            platform.io_runtime().spawn(async move { log.write(writer, &meters, &pace).await });
+        let log = ports.log.clone();
+        let writing = platform.io_runtime().spawn(async move { log.write(writer, &meters).await });
 
         let (links, outbox) = (ports.links.clone(), ports.outbox.clone());
         let connections = Connections::new(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
-use driftwood_checkpoint::{Error, Pace};
+use driftwood_checkpoint::Error;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{CodeKey, Report};
 use driftwood_protocol::{ModuleHash, UnsupportedFormat};
@@ -111,16 +111,9 @@ impl Templates {
     }
 
     /// A disk that is full or broken costs only a download after a restart.
-    fn verify_and_keep(
-        &self,
-        hash: &ModuleHash,
-        bytes: Bytes,
-        pace: &Pace,
-    ) -> Result<Artifact, CodeError> {
+    fn verify_and_keep(&self, hash: &ModuleHash, bytes: Bytes) -> Result<Artifact, CodeError> {
         let artifact = self.verify(hash, bytes)?;
-        if let Some(path) = self.path(hash).filter(|path| replace(path, artifact.bytes()).is_ok()) {
-            pace.files.write_back(path, artifact.bytes().len() as u64);
-        }
+        self.path(hash).inspect(|path| _ = replace(path, artifact.bytes()));
         Ok(artifact)
     }
 
@@ -215,11 +208,7 @@ impl Modules {
         let key = hash.artifact_key(&self.templates.engine().fingerprint());
         let stored = match retry(&self.meters, || store.get_urgently(&key)).await {
             Ok(bytes) => {
-                let pace = store.pace().clone();
-                Some(
-                    self.blocking(hash, move |it, hash| it.verify_and_keep(hash, bytes, &pace))
-                        .await,
-                )
+                Some(self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await)
             }
             Err(Error::NotFound(_)) => None,
             Err(error) => Some(Err(error.into())),
@@ -230,10 +219,10 @@ impl Modules {
             Some(Err(CodeError::Unsupported(_))) | None => {}
         }
 
-        let (module, pace) = (self.fetch_module(hash).await?, store.pace().clone());
+        let module = self.fetch_module(hash).await?;
         let compile = move |templates: &Templates, hash: &ModuleHash| {
             let artifact = templates.engine().compile_with(&*templates.compiler, &module, &[])?;
-            templates.verify_and_keep(hash, artifact.into(), &pace)
+            templates.verify_and_keep(hash, artifact.into())
         };
         let artifact = self.blocking(hash, compile).await?;
         if let Err(error) = store.put(&key, artifact.bytes().clone()).await {

@@ -20,8 +20,6 @@ pub const LARGE_BYTES: u64 = 8 << 20;
 /// Two being uploaded, and the next being compressed. More would only wait in memory, and are
 /// [let in](Scheduler::admit_extra_heap) only slowly.
 const HEAPS_MAX: usize = 3;
-/// So many may wait for a disk that is behind. With more, the last would have too long a tail to replay.
-const PATIENT_HEAPS_MAX: usize = 24;
 /// A layer of over one part in this many of the executor's memory is [huge](Scheduler::turn_for).
 const MEMORY_PER_HUGE_LAYER: u64 = 16;
 /// More calls than this would time out and be sent again when the store is slow.
@@ -136,12 +134,6 @@ impl RunQueue {
         Some(number)
     }
 
-    fn start_extra_heap(&mut self, is_disk_behind: bool) -> Option<u64> {
-        let mut heaps = self.waiting.iter().filter(|(work, _)| *work == Work::Heap);
-        heaps.nth(if is_disk_behind { PATIENT_HEAPS_MAX } else { 0 })?;
-        self.start(Work::Heap)
-    }
-
     /// One of each kind may always run, so that none starves.
     fn has_room(&self, work: Work) -> bool {
         let (resource, limit) = work.limit(self.cores);
@@ -211,10 +203,10 @@ impl Scheduler {
     }
 
     /// Lets one more heap be captured, if any waits. Those before it may be waiting for a store that
-    /// is out, and its standby should get it all the same. While the disk `is_behind`, a few are left to wait.
-    pub fn admit_extra_heap(&self, is_behind: bool) {
+    /// is out, and its standby should get it all the same.
+    pub fn admit_extra_heap(&self) {
         self.update(|queue, wakers| {
-            let waker = queue.start_extra_heap(is_behind).and_then(|number| wakers.remove(&number));
+            let waker = queue.start(Work::Heap).and_then(|number| wakers.remove(&number));
             waker.into_iter().for_each(Waker::wake);
         });
     }
@@ -299,14 +291,6 @@ mod tests {
         assert_eq!(queue.running[Work::Bulk as usize], 4);
         let drafts = [(); 3].map(|()| queue.request(Work::Draft));
         assert_eq!([(); 3].map(|()| queue.poll_start().unwrap()), drafts);
-    }
-
-    #[test]
-    fn only_so_many_heaps_wait_for_a_disk_that_is_behind() {
-        let mut queue = queue_with(&[(Work::Heap, 133)]);
-        while queue.start_extra_heap(true).is_some() {}
-        assert_eq!(queue.waiting.len(), PATIENT_HEAPS_MAX);
-        assert!(queue.start_extra_heap(false).is_some());
     }
 
     #[test]

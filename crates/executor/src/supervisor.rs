@@ -301,8 +301,7 @@ impl Supervisor {
         let largest = self.active_slots().map(|slot| slot.counted.memory_bytes).max().unwrap_or(0);
         if now >= self.next_extra_heap_at && memory.can_spare(largest.saturating_mul(2)) {
             self.next_extra_heap_at = now + EXTRA_HEAP_EVERY;
-            let restorer = &self.ports.restorer;
-            restorer.scheduler.admit_extra_heap(restorer.layers.cache.is_far_behind());
+            self.ports.restorer.scheduler.admit_extra_heap();
         }
     }
 

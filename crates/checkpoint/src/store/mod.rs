@@ -31,7 +31,7 @@ use crate::lanes::Lanes;
 use crate::ledgers::is_lost;
 use crate::mount::Root;
 use crate::refusal::{Action, Refusal};
-use crate::{Pace, Stride, Urgency, backend, ciphertext, unfinished};
+use crate::{Stride, Urgency, backend, ciphertext, unfinished};
 
 /// How long to wait for a response, or for the next part of one.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -96,7 +96,6 @@ pub struct Store {
     required_claim: Arc<OnceLock<String>>,
     refusal: Arc<Mutex<Option<String>>>,
     lanes: Arc<Lanes>,
-    pace: Pace,
     stride: Stride,
     kind: Kind,
     /// The open directory through which a [pinned](Self::pin) store reaches its files.
@@ -136,16 +135,10 @@ impl Store {
             required_claim: Arc::default(),
             refusal: Arc::default(),
             lanes: Arc::default(),
-            pace: Pace::default(),
             stride: Stride::NEAR,
             kind: Kind::Other,
             pin: None,
         }
-    }
-
-    /// How fast it, and a cache in front of it, may write.
-    pub fn pace(&self) -> &Pace {
-        &self.pace
     }
 
     /// The clusters that have claimed the store. There should be one.

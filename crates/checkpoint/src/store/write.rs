@@ -20,7 +20,7 @@ use super::read::PART_BYTES;
 use super::{Error, Store, TIMEOUT, path, unavailable, within};
 use crate::backend::Kind;
 use crate::refusal::Action;
-use crate::{Ciphertext, Flow, Urgency, ciphertext};
+use crate::{Ciphertext, Urgency, ciphertext};
 
 /// A larger object goes to S3 in parts of this size. It is more than most heaps take, since requests cost money.
 pub(crate) const UPLOAD_PART_BYTES: usize = 128 << 20;
@@ -42,7 +42,7 @@ impl Store {
                 found => return found.map(drop),
             }
         }
-        self.upload(key, Outgoing(contents.into(), self.flow())).await
+        self.upload(key, Outgoing(contents.into())).await
     }
 
     /// Succeeds if every byte of the object is as in `contents`. It holds only a few parts in memory.
@@ -50,17 +50,13 @@ impl Store {
         let bytes = ciphertext_bytes(contents.size());
         let ranges = &self.ranges(key, bytes);
         let read = |range: Range<usize>| async move {
-            if let Some(flow) = self.flow() {
-                flow.admit(range.len()).await;
-            }
             let turn = self.admit(Urgency::Bulk).await;
             let mut part = ciphertext::buffer(key, range.len())?;
             ranges.read(range.start, &mut part, &turn).await.map(|()| (range, part))
         };
         let last_start = (bytes - TRAILER_BYTES) / PART_BYTES * PART_BYTES;
         let last = read(last_start..bytes).await?;
-        let expected =
-            Outgoing(Ciphertext::expected(&self.keys, key, contents, &last.1)?.into(), None);
+        let expected = Outgoing(Ciphertext::expected(&self.keys, key, contents, &last.1)?.into());
         let others =
             Vec::from_iter((0..last_start).step_by(PART_BYTES).map(|at| read(at..at + PART_BYTES)));
         let mut parts = stream::iter([Ok(last)])
@@ -71,11 +67,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// Nothing for a store that cannot be on the journal's disks.
-    fn flow(&self) -> Option<Arc<Flow>> {
-        matches!(self.kind, Kind::StoreNodes(_) | Kind::Files(_)).then(|| self.pace.uploads.clone())
     }
 
     pub(crate) async fn upload(
@@ -129,7 +120,7 @@ impl Store {
     }
 }
 
-struct Outgoing(Arc<Ciphertext>, Option<Arc<Flow>>);
+struct Outgoing(Arc<Ciphertext>);
 
 #[async_trait]
 impl Contents for Outgoing {
@@ -138,9 +129,6 @@ impl Contents for Outgoing {
     }
 
     async fn part(&self, range: Range<usize>) -> io::Result<Bytes> {
-        if let Some(flow) = &self.1 {
-            flow.admit(range.len()).await;
-        }
         let (ciphertext, mut part) = (self.0.clone(), Buffer::with_capacity(range.len()));
         if !ciphertext.is_in_memory() {
             return spawn_blocking(move || ciphertext.read(range)).await?;

@@ -151,7 +151,6 @@ impl Held {
         let backlog = Backlog {
             bytes: total_bytes(chain.parts().iter().filter(|part| part.is_in_memory())),
             is_out_of_room,
-            is_disk_behind: false,
             on_disk: path
                 .iter()
                 .take_while(|part| part.is_on_disk())

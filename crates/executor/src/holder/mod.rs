@@ -314,8 +314,7 @@ impl Holders {
             entry.held.line().into_iter().for_each(|line| _ = line.send(ToOwner::Changed(program)));
         }
         if let Some(watchers) = &entry.watchers {
-            watchers
-                .send_replace(Backlog { is_disk_behind: cache.is_far_behind(), ..review.backlog });
+            watchers.send_replace(review.backlog);
         }
         match review.is_at_rest && review.job.is_none() {
             true => book.restless.remove(&program),

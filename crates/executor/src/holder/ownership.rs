@@ -33,8 +33,6 @@ pub struct Backlog {
     pub bytes: u64,
     /// Whether only the store can take that.
     pub is_out_of_room: bool,
-    /// Whether the executor's files were far from having reached its disk, when the chain last changed.
-    pub is_disk_behind: bool,
     /// Up to here all of it is on disk.
     pub on_disk: Option<Moment>,
     /// Whether a part that the store does not have has been lost, or a file stays unreadable, so that only a new base can help.
@@ -247,9 +245,7 @@ impl Holders {
         layers.truncate(merged_from.unwrap_or(layers.len()));
         // The chain here may have been merged across that layer's top.
         while bytes_after(&layers).is_none() && layers.pop().is_some() {}
-        let bytes_at_most = bytes_after(&layers).map_or(0, |(_, at_most)| at_most);
-        let _queued = self.layers.cache.store().pace().uploads.queue(bytes_at_most);
-        let is_large = bytes_at_most > LARGE_BYTES;
+        let is_large = bytes_after(&layers).is_some_and(|(_, at_most)| at_most > LARGE_BYTES);
         let _ticket = self
             .layers
             .scheduler

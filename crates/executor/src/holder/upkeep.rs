@@ -8,10 +8,9 @@ use driftwood_image::Source;
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::{Layer, ProgramId, Tag};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::chain::{Chain, Job};
-use super::held::Duty;
 use super::part::{self, Part, Place, merged_label, total_bytes};
 use super::{Holders, Upkeep};
 use crate::layers::LayerError;
@@ -21,8 +20,6 @@ use crate::scheduler::{LARGE_BYTES, Work};
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// A disk that takes longer over one part counts as full, so that drafts are merged and stored instead.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The longest that a captured heap waits for a disk that is behind.
-const HEAP_WAIT_MAX: Duration = Duration::from_secs(10);
 
 impl Holders {
     pub(super) async fn run_jobs(&self) -> Infallible {
@@ -84,7 +81,6 @@ impl Holders {
             _ = timeout(super::REVIEW_EVERY, borrowing.cancelled()).await;
             return Err(LayerError::Replaced);
         }
-        self.let_disk_catch_up(program, run).await;
         let takes_memory = !matches!(&run[..], [part] if part.is_in_memory());
         let _ticket = match takes_memory && total_bytes(run) > LARGE_BYTES {
             true => Some(self.layers.scheduler.admit(Work::Maintenance).await),
@@ -108,17 +104,6 @@ impl Holders {
                 is_written.then_some(Part { label, place: Place::Disk })
             }
         })
-    }
-
-    /// Only a few heaps are captured until one has left memory. So an owner that waits here slows the
-    /// source of what it and the standbys write, and no standby has to refuse anything.
-    async fn let_disk_catch_up(&self, program: ProgramId, run: &[Part]) {
-        let is_heap = run.iter().any(|it| it.is_in_memory() && it.label.bytes > LARGE_BYTES);
-        let is_owner = || self.look(program, |held| matches!(held.duty, Duty::Owner(_)));
-        let until = Instant::now() + HEAP_WAIT_MAX;
-        while is_heap && self.layers.cache.is_far_behind() && is_owner() && Instant::now() < until {
-            sleep(HEAP_WAIT_MAX / 100).await;
-        }
     }
 
     async fn write(&self, key: String, object: &Source) -> bool {

@@ -16,8 +16,6 @@ const TIME_PER_PAUSE: u32 = 200;
 const BYTES_PER_SECOND: u64 = 8 << 20;
 /// ...but nothing else bounds a standby's replay, so they are never further apart than this.
 const DRAFT_GAP_MAX: Duration = Duration::from_secs(4);
-/// The same bytes while the disk is behind. A heap that is being built then comes in parts so large that they queue.
-const BYTES_PER_SECOND_BEHIND: u64 = 512 << 10;
 
 /// Something to do when the time comes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -226,8 +224,7 @@ impl Policy {
         ];
         let after =
             |gap| move |at: Duration| self.last_draft.map_or(at, |(last, _)| at.max(last + gap));
-        let rate = if backlog.is_disk_behind { BYTES_PER_SECOND_BEHIND } else { BYTES_PER_SECOND };
-        let for_bytes = Duration::from_millis(self.last_draft_bytes() / (rate / 1000));
+        let for_bytes = Duration::from_millis(self.last_draft_bytes() / (BYTES_PER_SECOND / 1000));
         let for_cost = for_bytes.max(self.pauses[0].min(self.pauses[1]) * TIME_PER_PAUSE);
         let routine_gap = limit.map_or(gap, |it| it.gap).max(for_cost.min(DRAFT_GAP_MAX));
         once.map(after(gap)).into_iter().chain(routine.map(after(routine_gap))).min()
@@ -320,20 +317,6 @@ mod tests {
         let captures =
             [15, 1_000].map(|ms| stream(with(Standing::Fed), 150, Duration::from_millis(ms)).0);
         assert_eq!(captures, [200, 151]);
-    }
-
-    #[test]
-    fn a_disk_that_is_behind_spaces_out_only_large_drafts() {
-        let backlog = Backlog { is_disk_behind: true, ..Backlog::default() };
-        let gaps = [256 << 10, 3 << 20].map(|bytes| {
-            let mut policy = checkpointed();
-            policy.handle_capture(seconds(10), Duration::ZERO, Demand::Nothing);
-            policy.handle_draft(bytes);
-            policy.handle_chunk(seconds(10), 1 << 20);
-            let next = policy.next(&Conditions { backlog, ..with(Standing::Fed) }, IDLE, false);
-            next.unwrap().0.saturating_sub(seconds(10))
-        });
-        assert_eq!(gaps, [CheckpointLimits::default().draft.gap, DRAFT_GAP_MAX]);
     }
 
     #[test]

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use driftwood_checkpoint::Pace;
 use driftwood_journal::{Contact, LogWriter, Sealed};
 use driftwood_protocol::Position;
 use driftwood_protocol::control::{Incarnation, millis};
@@ -153,7 +152,7 @@ impl Log {
     }
 
     /// Moves batches to the journal and outputs to the world, until the log is sealed.
-    pub async fn write(&self, mut writer: LogWriter, meters: &Meters, pace: &Pace) -> Sealed {
+    pub async fn write(&self, mut writer: LogWriter, meters: &Meters) -> Sealed {
         self.started.notified().await;
         let mut encoder = Encoder::default();
         let (mut batches, mut outputs, mut wakers) = (Vec::new(), Vec::new(), Vec::new());
@@ -170,7 +169,6 @@ impl Log {
                                    while let Some(entry @ (_, since, _)) = in_flight.pop_front_if(|(at, ..)| *at < upto) {
             durable.push(entry);
                                        meters.commit_us.add(now.saturating_sub(since).as_micros());
-                                       pace.handle_sync(now.saturating_sub(since));
                                    }
                                    let rest = if in_flight.is_empty() { LOG_REFRESH } else { Duration::ZERO };
                                    *self.committed.lock() = Some((upto, now + rest));

@@ -32,7 +32,7 @@ use crate::mail::News;
 use crate::scheduler::{LARGE_BYTES, Work};
 
 /// After this much growth a capture is much of a heap, which stays in memory until it is on disk.
-const HEAP_BYTES: u64 = 2 * LARGE_BYTES;
+const HEAP_BYTES: u64 = 32 << 20;
 /// A sleeper with a checkpoint this small stores it whole, since a wake from the store pays for each object.
 const ONE_OBJECT_BYTES: u64 = 1 << 20;
 
