@@ -93,7 +93,7 @@ did follow the last after half a second, it had 140 to 180 KB, against about 500
 sampled every 9 s and left out the host's state.
 
 So `Tracker::store_lines_of` is not called yet. Before it is: move the comparison out of the pause, into `Snapshot::finish`, measure a release build on
-quiet cores, and weigh the shadow against the aim that memory does not rise.
+quiet cores, and weigh the shadow against the aim that memory does not rise. [They have since been turned on](less-state.md), for the programs that gain.
 
 ## A test that had to change
 
