@@ -24,6 +24,7 @@ use crate::connections::Connections;
 use crate::holder::{Calls, Holders, Peers};
 use crate::incarnation::Ports;
 use crate::layers::Layers;
+use crate::link::Links;
 use crate::log::Log;
 use crate::log::tail::Tails;
 use crate::mail::{News, Outbox};
@@ -148,7 +149,7 @@ impl Node {
             log: Arc::new(Log::new(clock.clone())),
             platform: platform.clone(),
             clock,
-            links: Arc::default(),
+            links: Arc::new(Links::new(platform.always_gathers())),
             restorer: Arc::new(restorer),
             peers: Peers::new(network.clone(), self.executor.cluster),
             outbox,

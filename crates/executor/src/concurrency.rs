@@ -21,9 +21,14 @@ pub struct Concurrency {
     turns: u32,
     since: Option<Instant>,
     is_high: bool,
+    always_gathers: bool,
 }
 
 impl Concurrency {
+    pub fn new(always_gathers: bool) -> Self {
+        Self { always_gathers, ..Self::default() }
+    }
+
     /// An event from the middle of an answer has come.
     pub fn handle_event(&mut self, program: ProgramId, stream: StreamId) {
         let is_turn = self.last.replace((program, stream)) != Some((program, stream));
@@ -40,7 +45,7 @@ impl Concurrency {
     }
 
     pub fn pace(&self) -> Pace {
-        if self.is_high { Pace::Gathered } else { Pace::AtOnce }
+        if self.is_high || self.always_gathers { Pace::Gathered } else { Pace::AtOnce }
     }
 }
 

@@ -63,6 +63,11 @@ pub struct Links {
 struct Registration<'a>(&'a Links, Boot);
 
 impl Links {
+    /// See [`Platform::always_gathers`](crate::Platform::always_gathers).
+    pub fn new(always_gathers: bool) -> Self {
+        Self { concurrency: Concurrency::new(always_gathers).into(), ..Self::default() }
+    }
+
     pub fn current(&self, anchor: Boot) -> Option<(LinkId, Link)> {
         self.open.read().get(&anchor).cloned()
     }

@@ -25,6 +25,12 @@ pub trait Platform: World + 'static {
         Memory::default()
     }
 
+    /// Whether events gather even for an answer that is alone. That saves a real machine nothing. A
+    /// simulation has too few answers to reach that code otherwise.
+    fn always_gathers(&self) -> bool {
+        false
+    }
+
     /// Gives the system back what memory has been freed.
     fn trim_memory(&self) {}
 

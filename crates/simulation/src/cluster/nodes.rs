@@ -189,6 +189,10 @@ impl Platform for Hardware {
         false
     }
 
+    fn always_gathers(&self) -> bool {
+        true
+    }
+
     fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {
         tokio::spawn(async {
             sleep(job_time()).await;
