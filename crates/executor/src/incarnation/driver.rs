@@ -41,6 +41,9 @@ use crate::scheduler::{LARGE_BYTES, Ticket, Work};
 
 /// After this many inputs in a row, other programs get the thread.
 const INPUTS_PER_TURN: usize = 32;
+/// An answer that misses its tick is looked for at the end of the next, with the others that did. After so
+/// many ticks it has to wake the task instead, since looking costs something too.
+const TICKS_PER_ANSWER: u8 = 3;
 
 /// The parts of an executor that its incarnations act through.
 pub struct Ports {
@@ -98,8 +101,8 @@ pub struct Driver {
     jobs: JoinSet<Done>,
     ownership: Ownership,
     route: Route,
-    /// The tick at whose end the worker's answer is looked for.
-    tick: Option<Tick>,
+    /// The tick at whose end the worker's answer is looked for, and how many more it may take.
+    tick: Option<(Tick, u8)>,
     /// Turns the chain's changes into inputs.
     _watching: AbortOnDropHandle<()>,
     /// The newest capture that the worker has been given, to load its missing pages from.
@@ -243,7 +246,9 @@ impl Driver {
                     let _runtime = self.ports.jobs.enter();
                     self.ownership.set_standbys(std::mem::take(standbys), &self.ports.peers);
                 }
-                Mail::Frame(.., Urgency::Gathered) if self.tick.is_none() => self.join_tick(cx),
+                Mail::Frame(.., Urgency::Gathered) if self.tick.is_none() => {
+                    self.join_tick(cx, TICKS_PER_ANSWER)
+                }
                 Mail::Upgrade(.., bequest) => self.bequest = bequest.take(),
                 _ => {}
             }
@@ -264,7 +269,8 @@ impl Driver {
             return Poll::Ready(Some(input));
         }
         let is_awaited = self.incarnation.awaits_gathered_answer();
-        let is_leaving = self.tick.as_ref().is_some_and(|tick| !is_awaited || tick.has_ended());
+        let is_leaving =
+            self.tick.as_ref().is_some_and(|(tick, _)| !is_awaited || tick.has_ended());
         if let Some(worker) = self.worker.as_mut().filter(|_| is_leaving) {
             worker.allow_silent_answer(false);
         }
@@ -272,14 +278,16 @@ impl Driver {
             return Poll::Ready(input);
         }
         // Only now has all that the worker said reached the log.
-        self.tick.take_if(|_| is_leaving);
+        if let Some((_, ticks_left)) = self.tick.take_if(|_| is_leaving).filter(|_| is_awaited) {
+            self.join_tick(cx, ticks_left);
+        }
         self.alarm.as_mut().poll(cx).map(|()| None)
     }
 
-    fn join_tick(&mut self, cx: &Context<'_>) {
-        if let Some(worker) = &mut self.worker {
+    fn join_tick(&mut self, cx: &Context<'_>, ticks: u8) {
+        if let (Some(worker), Some(ticks_left)) = (&mut self.worker, ticks.checked_sub(1)) {
             worker.allow_silent_answer(true);
-            self.tick = Some(self.ports.log.join_tick(cx.waker()));
+            self.tick = Some((self.ports.log.join_tick(cx.waker()), ticks_left));
         }
     }
 
