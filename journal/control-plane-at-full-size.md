@@ -1,9 +1,9 @@
 # The control plane at full size
 
 [Warm followers](warm-followers.md) and [long sleepers](long-sleepers.md) were measured in small clusters, on ten cores of a busy machine. Their aims are for 100,000 programs and more, on 32 cores.
-At that size, the aim for losing the leader with a rack is met only with sleepers in the store. The aims for starts and wakes are missed.
+This has every run at that size, in order, and what was changed between them.
 
-## How it was measured
+## The first runs
 
 Commit e65b9957, a release build, on a virtual machine with 32 AMD EPYC cores and 128 GiB that ran nothing else. All nodes and the rig share it, and nodes keep their files in memory.
 **Each column is one run.** The old version was not run beside it, since it lacks the rig.
@@ -15,8 +15,6 @@ Commit e65b9957, a release build, on a virtual machine with 32 AMD EPYC cores an
 
 Each has 100,000 programs. During the losses, 2,700 of them have a user who asks once a second. A loss stops the leader, a fifteenth of the executors, and an anchor without users.
 Its victims are the lost executors' programs that were awake, and in A and C up to 100 of their sleepers. Each is asked at the moment of the loss.
-
-## Figures
 
 | | A | B | C | Aim |
 |---|---|---|---|---|
@@ -38,7 +36,7 @@ Its victims are the lost executors' programs that were awake, and in A and C up 
 
 Misses are in bold. No answer was wrong. A and B had no change of leader that the rig did not cause.
 
-## What failed, and what is not known
+### What failed, and what was not known
 
 - **C stalled for nine seconds,** and the cause has not been found. The run was cut off after 305 s, so it has one loss of three, and no count of leaders.
   The machine was never more than half idle in any 20 s of that run, so sharing one machine may be part of it.
@@ -46,4 +44,77 @@ Misses are in bold. No answer was wrong. A and B had no change of leader that th
 - **Starts spend most of their CPU in the kernel.** While A and B filled, it had 44–49% of the machine, and 17–25% was idle. No profile was taken.
   The rig is one Python thread, and pauses while 6,000 programs are awake (3,000 in C), so the rates are lower bounds.
 - **Memory is the growth from half full to full,** so it includes what the allocator keeps. B's is 2.9 MB for each executor, and 0.3 MB for each anchor. That does not tell a leak from slack.
-- These runs did not cover 1,000,000 programs, wakes with 100 MB, or the loss of a zone.
+
+## A million, large heaps, and a zone
+
+Commit 997a2720, on the same kind of machine, one run each. Its host was busy: the virtual CPUs waited 400 s in D, and 679 s in E.
+
+| | Flags | |
+|---|---|---|
+| D | `--programs 1000000 --rest store --store files` | **Not measured.** At 950 starts a second it would not have filled in time, and was stopped. One program was given up by its executor. |
+| E | The same, with `--executors 15 --anchors 4`, so a rack is one executor | The worst stalls were 0.64, 0.68 and **9.47 s**. **1,889** starts and **1,803** wakes a second. A sleeper took 523 bytes of the leader, **288** of executors, none of anchors and 1,041 of a metadata node. At worst `status` took 13 ms, and a page of `ps` 22 ms. All of `ps` took 18 s. [Scans of the store kept failing](bug-a-large-store-was-never-scanned.md). |
+| F | `--rest store --large 10 --losses zone zone zone+metadata-leader` | A wake with 100 MB: p50 74 ms, p99 100 ms (n=50). A zone's p99 was **2.08** and 1.00 s, with **168 s** between the two reports. It was cut off before the third. |
+| G | `--losses zone zone` | The same wake from an executor: p50 9 ms, p99 15 ms (n=100). A zone's p99 was **2.50 s**. It had not settled 105 s later. |
+| H | `--executors 300 --anchors 100 --programs 10000 --rest store` | 699 starts a second. It was cut off before its first loss. |
+
+## Finding the causes
+
+The rig now prints each role's CPU time, and each loss's timeline. These runs had the fixes for store nodes and followers below, and no other. They had 60 executors and 40 anchors, but for K.
+The host was busier still, and took up to a fifth of the machine. The first of each pair of times is the median.
+
+| | Programs | CPUs waited | |
+|---|---|---|---|
+| I | 40,000 | 515 s in 86 | It did not fill in 80 s. It gave the profile below. |
+| J | 100,000 | 1,091 s in 196 | Cut off at 190 s, and its output was lost. |
+| K | 6,000, with 300 executors and 100 anchors | 424 s in 84 | A stall of 3.69 and **4.56 s**: elected at 0.50 s, evicted at 0.81, sealed at 1.66 and 2.05. 634 starts a second. 21,984 threads. |
+| L | 30,000 in the store | 364 s in 124 | 915 starts a second at 26 ms of CPU each, and 913 wakes at 30 ms. A zone's p99 was 1.83 and 1.20 s, and it was green 18 s after the restart. |
+| M | 40,000, with four Tokio threads for each node in place of 32 | 60 s in 72 | 1,712 starts at 14.3 ms, and 1,807 wakes at 12.4 ms. |
+| N | 30,000 in a store of files | 40 s in 39 | 1,469 starts at 17.5 ms. 11,987 threads, and no program was given up. |
+
+### Starts and wakes
+
+A start costs 10 ms of CPU on ten cores, and 14 to 26 on 32. The leader has about 1 ms of that, so cells would not help. Executors and their workers have three quarters.
+
+In I, 11% of all samples were at the release of a write lock in the kernel, and 6% waited for other cores to answer an interrupt. The system calls that stood out were `clone`, `exit` and `wait4`,
+which all take the one lock on the list of tasks. Sixty executors on one kernel share it, as real ones would not. But they also took it far more often than they had to:
+
+| | Share of I's samples | Now |
+|---|---|---|
+| A thread was started to write out each new file, however small | 2.3% in `clone3` | Files under 32 KiB are left to the kernel. |
+| Each use of a module asked `wait4` whether its zygote lived | 2.2% | It polls the pidfd. |
+| Measuring memory listed the children of each worker's threads, every second | 2.5%, with its other reads | Workers cannot fork, so they are not asked. |
+| Each of a capture's jobs had a thread of its own | 3.3% in `exit` and `munmap` | The thread waits 100 ms for the next. |
+
+Nodes' main runtimes also have at most eight threads now, on the weak evidence of M against N.
+
+Two more were seen, and left. The seccomp filter takes a sixth of a small worker's time on ten cores, most of it while the kernel holds a lock, presumably to try the filter on every system call.
+A filter that searches by halves would need BPF written by hand. And the fork with its page faults takes half, which is the price of [a process for each program](a-process-for-each-program.md).
+
+### The program that was given up
+
+D's log was cut, and had one `giving the program up` and one `unavailable (os error N)`. That reads like `EAGAIN` from a thread that could not be started, since the machine has 32,768 process ids for all nodes together.
+**It was not seen again, so that is an inference.** The leader gives such a program to another executor.
+
+### Nine seconds at a million
+
+E's losses were 17 s apart, and each restarted a controller. Decoding a million records takes 19 s without the reads, so by the third loss the oldest follower had had half a minute.
+`status` was green all the same, and an operator who restarted controllers in turn would have met the same stall. It now names a follower that is still reading, and the rig waits for green.
+
+### Sleepers on executors
+
+On ten cores, with 1,500 sleepers on each executor, the seal ended 130 and 200 ms after the eviction. With 400 on each it took 25 ms.
+The tick that evicted an executor also began to replace every standby that it had been, 2,000 at a time, since the head start for users' programs began only with the seal. And it ended after 400 ms, when they were still being restored.
+
+It now begins with the eviction, lasts until 800 ms after the seal, and holds back a new leader's restatements too. It applies only if over 256 sleepers are lost. Their timers, and lost standbys, wait that much longer.
+With 2,000 sleepers on each executor, a debug build then sealed in 80 and 110 ms, and the worst stalls were 1.01 and 0.89 s against 1.29 and 1.13. That run lost one executor and the earlier two, so it is no clean comparison.
+
+### A zone
+
+What took minutes was the store node that had come back. It checks each of its copies, in about five round trips, and did four at a time. It now does up to 32 small ones at a time.
+
+### 300 executors on one machine
+
+The guess was that threads ran out. K had 21,984 of 32,768. What ran out was CPU: **24.5 of the 32 cores were in use before the loss,** and the host took five more. That is only 0.05 cores for each executor,
+but they have 30,000 links with a ping each second, and send 36,000 heartbeats a second. The leader was elected and had its verdicts almost on time, and all that followed waited for a core.
+
+Vitals named every steady anchor, and now name the others. That was not timed. Anchors also ask every executor for a program when the leader is 100 ms late, which is 28,000 messages each time. That was not measured or changed.
