@@ -59,7 +59,7 @@ Commit 997a2720, on the same kind of machine, one run each. Its host was busy: t
 
 ## Finding the causes
 
-The rig now prints each role's CPU time, and each loss's timeline. These runs had the fixes for store nodes and followers below, and no other. They had 60 executors and 40 anchors, but for K.
+The rig now prints each role's CPU time, and each loss's timeline. These runs had the changes to store nodes, followers and vitals below, but not those to starts or to the head start. They had 60 executors and 40 anchors, but for K.
 The host was busier still, and took up to a fifth of the machine. The first of each pair of times is the median.
 
 | | Programs | CPUs waited | |
@@ -110,7 +110,8 @@ With 2,000 sleepers on each executor, a debug build then sealed in 80 and 110 ms
 
 ### A zone
 
-What took minutes was the store node that had come back. It checks each of its copies, in about five round trips, and did four at a time. It now does up to 32 small ones at a time.
+In L, the last problem to clear was the store node that had come back. It checks each of its copies, in about five round trips, and did four at a time. It now does up to 32 small ones at a time.
+L took 18 s for 30,000 programs, and F about 150 s for 100,000.
 
 ### 300 executors on one machine
 
@@ -118,3 +119,19 @@ The guess was that threads ran out. K had 21,984 of 32,768. What ran out was CPU
 but they have 30,000 links with a ping each second, and send 36,000 heartbeats a second. The leader was elected and had its verdicts almost on time, and all that followed waited for a core.
 
 Vitals named every steady anchor, and now name the others. That was not timed. Anchors also ask every executor for a program when the leader is 100 ms late, which is 28,000 messages each time. That was not measured or changed.
+
+## Wakes of the lab's harness
+
+`benchmarks/wakes.py . SOURCE --programs 6 --duration 45 --think 8`, with heaps of 100 MB. It was a release build of 344cd7b9 on ten cores of a very busy machine, once each. The figure is how late a turn's first token was.
+
+| From | Wakes | Median | Worst | Aim |
+|---|---|---|---|---|
+| The executor's files, in memory | 26 | 38 ms | **54 ms** | 50 ms |
+| Store nodes | 25 | 80 ms | 114 ms | 500 ms |
+| An S3 server on the same machine | 25 | 120 ms | 225 ms | 500 ms |
+
+## After the changes
+
+On those ten cores, a debug build with 15 executors started 949 programs a second, and woke 1,627 at 5.8 ms of CPU each.
+
+**The changes to starts and to the head start have not been run on 32 cores,** and no run at a million has been repeated.
