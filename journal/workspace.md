@@ -62,7 +62,7 @@ I first allowed a base in the middle of a chain only beside a memory that goes o
 The state that old code hands over is of the moment when it began to answer, and the files are of the moment when it is frozen. A timer between the two could commit a transaction. So a change to the workspace
 now spoils the answer, as output does. `/tmp` does not, or programs that log there could no longer be upgraded.
 
-**A fork still makes a whole first checkpoint,** and reads all its files in one pause to do so.
+**A fork still makes a whole first checkpoint,** which loads all its files. That is done beside the guest, and not in its pause as for a heap.
 
 ## `driftwood cp`
 

@@ -144,20 +144,22 @@ impl Changes {
 
     /// Returns how many pages it read.
     fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
-        let scanner = self.scanner.filter(|_| !self.wants_all);
-        let Some(Ok(written)) = scanner.map(|it| it.take_written(memory_bytes)) else {
+        let Some(Ok(mut written)) = self.scanner.map(|it| it.take_written(memory_bytes)) else {
             // A scan that failed half-way has reset pages without reporting them, so the last pass
             // must read every page.
             self.want_all();
             return 0;
         };
         self.cover(memory_bytes);
+        if self.wants_all {
+            written = std::iter::once(0..memory_bytes / PAGE_BYTES).collect();
+        }
         let pages = written.iter().map(Range::len).sum();
         let is_bulk = pages > COMPRESS_ABOVE_PAGES && self.copies.is_empty();
         let mut contents = [0; PAGE_BYTES];
         for page in written.into_iter().flatten() {
             let start = std::ptr::with_exposed_provenance(self.address + page * PAGE_BYTES);
-            // SAFETY: the kernel has just found the page in the memory, which outlives us. The guest
+            // SAFETY: the page is within the memory, which outlives us, and is loaded if it is missing. The guest
             // writes with plain machine stores, against which atomic loads merely tear. So do its host
             // calls: Rust's model counts that as a race, but a later pass replaces what it tore.
             let words: &[AtomicU64] = unsafe { std::slice::from_raw_parts(start, PAGE_BYTES / 8) };
@@ -166,6 +168,7 @@ impl Changes {
             }
             self.copy_if_changed(page, &contents, is_bulk);
         }
+        self.wants_all = false;
         pages
     }
 

@@ -72,9 +72,9 @@ impl OwnedMemory {
         self.tracker.clear(self.mapping.bytes_mut(), pages);
     }
 
-    /// As [`Tracker::precopy`].
+    /// As [`Tracker::precopy`]. It also does the work of a base, for which a fork's guest would pause for seconds.
     pub fn precopy(&self) -> Option<Precopy> {
-        self.has_changed.then(|| self.tracker.precopy(self.mapping.len))?
+        self.has_changed.then(|| self.tracker.precopy_any(self.mapping.len))?
     }
 
     /// As [`Tracker::capture`]. If nothing has been written since the last, it keeps that one's

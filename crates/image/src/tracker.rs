@@ -127,6 +127,11 @@ impl Tracker {
         is_of_use.then(|| Precopy { changes: self.changes.clone(), memory_bytes })
     }
 
+    /// The same, even if that is to read every page. It is then the precopy that does, so all must be readable.
+    pub(crate) fn precopy_any(&self, memory_bytes: usize) -> Option<Precopy> {
+        self.is_kernel_assisted().then(|| Precopy { changes: self.changes.clone(), memory_bytes })
+    }
+
     /// Copies the changed pages that no [`Precopy`] has. This is all of the guest's pause.
     ///
     /// The next snapshot builds on this one, so none may be lost while the chain is in use.

@@ -57,6 +57,17 @@ impl Chain {
         assert_eq!((wrong, self.files.check()), (None, Ok(())));
     }
 
+    fn change(&mut self, random: &mut SmallRng) {
+        let start = random.random_range(0..self.expected.len());
+        let pages = start..self.expected.len().min(start + random.random_range(1..300));
+        if random.random() {
+            pages.step_by(3).for_each(|page| self.write(page, random.random()));
+        } else {
+            self.expected[pages.clone()].fill(0);
+            self.files.clear(pages);
+        }
+    }
+
     fn step(&mut self, random: &mut SmallRng) {
         let start = random.random_range(0..self.expected.len());
         let pages = start..self.expected.len().min(start + random.random_range(1..300));
@@ -65,14 +76,20 @@ impl Chain {
             self.capture();
         }
         match choice {
-            0..3 => pages.step_by(3).for_each(|page| self.write(page, random.random())),
-            3 | 4 => {
-                self.expected[pages.clone()].fill(0);
-                self.files.clear(pages);
-            }
+            0..5 => self.change(random),
             5 => self.grow(pages.len()),
             6 => self.assert_holds(pages),
             7 => self.files.precopy().into_iter().for_each(|it| it.run()),
+            8 if start % 2 == 0 => {
+                self.layers.clear();
+                self.heap.rebase();
+                self.files.rebase();
+                let precopy = self.files.precopy();
+                std::thread::scope(|scope| {
+                    scope.spawn(|| precopy.into_iter().for_each(|it| it.run()));
+                    (0..5).for_each(|_| self.change(random));
+                });
+            }
             8 => self.files.prefetch().into_iter().for_each(|it| it.load()),
             9 => {
                 let merged = self.layers.split_off(random.random_range(0..self.layers.len()));
