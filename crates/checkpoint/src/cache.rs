@@ -46,7 +46,7 @@ pub struct Cache {
 /// What is known about a copy's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
-    /// They were verified when they were downloaded, and nothing has written to their file since.
+    /// They were verified when they were downloaded or later, and nothing has written to their file since.
     /// Only the pages that are used get read, so the reader must still check those for disk
     /// corruption.
     Verified,
@@ -273,6 +273,21 @@ impl Cache {
             held.into_iter().map(|key| local.read(&key?, Trust::Verified, open)).collect()
         };
         local.run(read_all).await
+    }
+
+    /// Makes a copy [`Trust::Verified`] if `verify`, which reads all of it, accepts it.
+    pub async fn verify_copy(&self, key: &str, verify: fn(Source) -> Result<(), Corrupt>) {
+        let Some(local) = &self.local else { return };
+        let _guard = local.lock_key(key).await;
+        let verify = move |local: &Local, key: &str| {
+            let stamp = local.disk.stamp(key);
+            if local.read(key, Trust::Verified, |copy| verify(copy.object)).is_some() {
+                local.inventory.lock().set_verified(key, stamp);
+            }
+        };
+        if self.contains(key) {
+            local.on_disk(key, verify).await;
+        }
     }
 
     /// Copies an object from the store to disk, unless it is there. Callers that ask at the same

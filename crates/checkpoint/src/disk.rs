@@ -24,6 +24,11 @@ pub trait Disk: Send + Sync + 'static {
     /// The key and size of every file.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
+    /// The stamp that a file has now, if this disk can tell.
+    fn stamp(&self, _key: &str) -> Option<Stamp> {
+        None
+    }
+
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)>;
 

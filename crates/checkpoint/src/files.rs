@@ -57,6 +57,10 @@ impl Disk for Files {
         Ok(found)
     }
 
+    fn stamp(&self, key: &str) -> Option<Stamp> {
+        stamp(&File::open(self.path(key)).ok()?)
+    }
+
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)> {
         let file = File::open(self.path(key))?;
         let is_same = verified.is_some() && verified == stamp(&file);

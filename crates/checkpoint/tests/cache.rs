@@ -106,6 +106,19 @@ async fn a_copy_that_its_reader_could_not_read_is_kept() {
 }
 
 #[tokio::test]
+async fn an_earlier_boots_copy_is_trusted_from_its_verification_until_its_file_is_touched() {
+    let (dir, store, _) = warmed().await;
+    let cache = Cache::open(dir.path(), store, 1000);
+    cache.verify_copy(KEY, |_| Ok(())).await;
+    assert_eq!(trust(&cache).await, Some(Trust::Verified));
+    let (file, other) = (files(dir.path()).remove(0), dir.path().join("other"));
+    fs::copy(&file, &other).and_then(|_| fs::rename(&other, &file)).unwrap();
+    assert_eq!(trust(&cache).await, Some(Trust::Unknown));
+    cache.verify_copy(KEY, |_| Err(Corrupt::Index)).await;
+    assert_eq!(trust(&cache).await, None);
+}
+
+#[tokio::test]
 async fn a_download_is_trusted_until_its_file_is_touched_or_somebody_doubts_it() {
     let (dir, store, cache) = warmed().await;
     assert_eq!(trust(&cache).await, Some(Trust::Verified));
