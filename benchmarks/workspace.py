@@ -10,6 +10,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -55,17 +56,19 @@ class Cluster:
         while self.ask("status")["problems"]:
             time.sleep(0.5)
 
-    def fail_over(self, name: str, user: User) -> float:
+    def fail_over(self, name: str, user: User, reach: int, wipe: bool) -> float:
         [owner] = [it["executor"] for it in self.ask("ps") if it["name"] == name]
         nodes = json.loads(Path(self.directory, "cluster.json").read_text())["nodes"]
-        [pid] = [node["pid"] for node in nodes if node["name"] == owner]
-        killer = threading.Timer(2.5, kill, [pid])
+        [node] = [node for node in nodes if node["name"] == owner]
+        killer = threading.Timer(2.5, kill, [node["pid"]])
         killer.start()
         began, stall = time.monotonic(), 0.0
         while time.monotonic() < began + 3.5:
-            wait = user.time("/turn")
+            wait = user.time(f"/turn/{reach}")
             stall = max(stall, wait) if time.monotonic() > began + 2.5 else 0
             time.sleep(0.01)
+        if wipe:
+            shutil.rmtree(node["dir"])
         self.run("up", "--detach", "--only", owner)
         return stall
 
@@ -91,7 +94,7 @@ def native(directory: str, files: int) -> None:
         with subprocess.Popen([f"{directory}/native"], env={"ROOT": root}, stdout=subprocess.PIPE, text=True) as guest:
             try:
                 assert guest.stdout
-                time_files("native", User(f"http://{guest.stdout.readline().strip()}"), files, ["write", "read", "read"])
+                time_files("native", User(f"http://{guest.stdout.readline().strip()}"), files, ["write", "read", "read", "compare"])
             finally:
                 guest.kill()
 
@@ -99,17 +102,18 @@ def native(directory: str, files: int) -> None:
 def measure(cluster: Cluster, files: int, args: argparse.Namespace) -> None:
     name = f"files-{files}"
     user = User(cluster.ask("start", "workspace", "--name", name)["urls"]["anchor-0"])
-    user.time("/turn")
+    user.time("/turn/0")
     if files:
-        time_files("workspace", user, files, ["write", "read", "read"])
-        cluster.settle(args.settle_s)
-    stalls = []
-    for _ in range(args.kills):
-        cluster.settle(args.settle_s if files else 1)
-        stalls.append(round(1000 * cluster.fail_over(name, user)))
-    print(f"{files} files: median stall {statistics.median(stalls)} ms of {stalls}", flush=True)
+        time_files("workspace", user, files, ["write", "read", "read", "compare"])
+        cluster.settle(3 * args.settle_s)
+    for reach in (0, 20, files) if files else (0,):
+        stalls = []
+        for _ in range(args.kills):
+            cluster.settle(args.settle_s if files else 0)
+            stalls.append(round(1000 * cluster.fail_over(name, user, reach, args.wipe), 1))
+        print(f"{files} files, {reach} in use: median stall {statistics.median(stalls)} ms of {stalls}", flush=True)
     if files:
-        time_files("after a failover", user, files, ["read", "read"])
+        time_files("after a failover", user, files, ["read", "read", "compare"])
     if args.events:
         print(cluster.run("events"))
     cluster.run("stop", name)
@@ -119,8 +123,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=100_000)
     parser.add_argument("--kills", type=int, default=5)
-    parser.add_argument("--settle-s", type=float, default=8, help="for holders to catch up before each kill")
+    parser.add_argument("--settle-s", type=float, default=4, help="for holders to catch up before each kill")
     parser.add_argument("--within", help="a directory with room for six times the files")
+    parser.add_argument("--wipe", action="store_true", help="restart each killed executor with an empty disk")
     parser.add_argument("--events", action="store_true", help="also print each failover's timeline")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.within) as directory:

@@ -34,7 +34,7 @@ func main() {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
 	fmt.Println(listener.Addr())
-	for name, work := range map[string]func(int){"write": write, "read": read} {
+	for name, work := range map[string]func(int){"write": write, "read": skim, "compare": compare} {
 		http.HandleFunc("/"+name+"/{from}/{to}", func(_ http.ResponseWriter, r *http.Request) {
 			from, _ := strconv.Atoi(r.PathValue("from"))
 			to, _ := strconv.Atoi(r.PathValue("to"))
@@ -43,11 +43,11 @@ func main() {
 			}
 		})
 	}
-	// A turn reads any one file, and rewrites one of a few. Without files it does neither.
-	http.HandleFunc("/turn", func(w http.ResponseWriter, _ *http.Request) {
-		if files > 0 {
-			read(rand.IntN(files))
-			write(rand.IntN(min(files, 20)))
+	// A turn reads one of the first so many files, and rewrites one of the first 20.
+	http.HandleFunc("/turn/{reach}", func(w http.ResponseWriter, r *http.Request) {
+		if reach, _ := strconv.Atoi(r.PathValue("reach")); reach > 0 {
+			compare(rand.IntN(reach))
+			write(rand.IntN(min(reach, 20)))
 		}
 		turns++
 		fmt.Fprint(w, turns)
@@ -76,13 +76,25 @@ func write(file int) {
 	files = max(files, file+1)
 }
 
-func read(file int) {
+func read(file int) []byte {
 	handle, err := os.Open(path(file))
 	check(err)
 	count, err := handle.Read(buffer)
 	check(err)
 	check(handle.Close())
-	if !bytes.Equal(buffer[:count], contents(file)) {
+	return buffer[:count]
+}
+
+// skim checks only a file's length and its end, since Go compares bytes more slowly in WebAssembly than it reads them.
+func skim(file int) {
+	found, wanted := read(file), contents(file)
+	if len(found) != len(wanted) || !bytes.HasSuffix(found, wanted[max(0, len(wanted)-32):]) {
+		log.Fatal(path(file), " is not what was written")
+	}
+}
+
+func compare(file int) {
+	if !bytes.Equal(read(file), contents(file)) {
 		log.Fatal(path(file), " is not what was written")
 	}
 }

@@ -18,7 +18,8 @@ const plain = <T extends Entry>(entry: T) => ({ ...entry, isFile: entry.isFile()
 
 const { chmod, cp, link, mkdir, readdir, readlink, realpath, rename, rm, symlink, utimes } = fs.promises;
 const files = {
-  chmod, cp, link, mkdir, readdir, readlink, realpath, rm, symlink, utimes,
+  chmod, cp, link, readdir, readlink, realpath, rm, symlink, utimes,
+  mkdir: async (path: string, options?: { recursive?: boolean }): Promise<void> => void (await mkdir(path, options)),
   mv: rename,
   resolvePath: resolve,
   exists: async (path: string) => fs.existsSync(path),
