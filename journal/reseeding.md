@@ -20,7 +20,7 @@ sending to the same executor. It was the last of its rack, three racks were left
 | A seed's merges queued behind routine ones, with its seat idle | They go first | Not timed alone |
 | A seed that became urgent kept its small pieces | Urgency is judged for each piece | Not timed alone |
 | A restore from the store shared its link with seeding after 500 ms | Seeding waits for it, for up to 4 s | See [the worst stall](the-worst-stall.md) |
-| Each owner put urgent seeds first, but other owners' spare ones took the receiver's link | The receiver says that it is pressed, and they give way | See the same |
+| Each owner put urgent seeds first, but other owners' spare ones took the receiver's link | The receiver says that it is pressed, and they give way | With it, 14 s until each had a standby became 11, but on another machine and with smaller drafts |
 | On executors that were 90% busy, merges at nice 15 took half of all the time of seeding | Those for a program's only standby run at nice 0 | Made after the last run on real machines, and so not shown |
 
 ## What it costs

@@ -44,6 +44,36 @@ The later build also has other changes to seeding, and [the verdict on slow exec
 
 In `second:2`, one heir had no chain. A standby could then say that it was ready before it had been seeded, which has been fixed since; that probably explains the 4.20 too.
 
+## With paging, and quicker reseeding
+
+On the quiet machine, three copies of the rig side by side. The two builds ran 85 minutes apart and did not take turns. The later one has [quicker reseeding](reseeding.md), and others' work on events and captures. Cells have every run, in seconds.
+
+| Case | `344cd7b9` | Later | Aim |
+|---|---|---|---|
+| `anchor`; later with the store stopped | 0.39, 0.41, 0.38 | 0.39 | 0.5 |
+| `rack+store`; `pair+store` | | 0.38; 0.41 | 0.5; 0.6 |
+| `second:2`; later with the store stopped | 0.46, 0.38 | 0.40, 0.38, 0.35 | 0.6 |
+| &emsp;until each has a standby | **18, 11** | **11, 11, 11** | 10 |
+| &emsp;until each has both | **61, 58** | 29, 27, 27 | 30 |
+| `holders` | **6.11** | **8.19**, 3.86, 2.49 | 5 |
+| &emsp;until each has a standby; both | **19; 37** | **17-19; 36-39** | 10; 30 |
+
+**The 8.19 s is a pile-up.** At least five programs with no holder left went to one executor, and shared its link for their heaps and minutes of two logs. None had begun on suspicion. An heir with no copy is
+chosen by its number of programs, which counts such a restore like any other. It should go to whoever has the fewest of those under way. That is not built. These runs cannot tell whether it helps that seeding waits for such a restore.
+
+These ran once each on a busy machine, with the first half of the changes to reseeding:
+
+| Case | Worst stall | A standby; both |
+|---|---|---|
+| `one+store` | 0.49 | 5; 11 |
+| `slow` | 0.57 | |
+| `pair` after ten calm minutes, with 24 programs | 0.42 | 4; 10 |
+| `second:5` beside 3,000 sleepers | 0.60 for a victim, and **0.70** for a bystander 20 s later | **13; 37** |
+| `second:2`, with four heaps of 1 GB and links of 2 Gbit/s, after 40 calm seconds | 0.36 | 8; 19 |
+
+On `344cd7b9`, the last case took **6.8 s** when the fault came as soon as `status` was green. By the logs, a standby still lacked the new heap, and replayed the building of it. One that falls behind counted as
+ready for ten seconds more. Now it stops at once, if what is on its way is over 64 MB and half of what it has. That has a unit test, and the case was not run again.
+
 ## What is left
 
 - Detection takes 250 to 300 ms, since silence is counted in ticks of 50. That is most of the way to the floor of 0.28 s.
