@@ -24,6 +24,9 @@ The lab retried a start only if *one* executor was overloaded, which is the like
 | Wake-ups | 6.3 | 4.7 | 2.8 | 2.1 |
 | PSS, GB | 6.4 | 6.5 | 4.0 | 4.0 |
 
+The template's Python agent (`languages.py cpu-dense`, side by side with `native-dense` on the same cores) took 1,870 µs against 859, which is **2.2×** where the aim is 1.4. Its workers alone took 1,323, so no change
+to the event's path can reach that. It [had been 2.6×](cheaper-interpreters.md#in-a-cluster) on another day, which is no fair comparison. TypeScript and `tool-loop` were not measured.
+
 ## The profile
 
 Of a guest's thread at 344cd7b9, 113 µs were guest code, 40 the host and its C library, and 42 the kernel. A quarter of the guest code is the work at the end of a turn.

@@ -14,11 +14,12 @@ reach that, and so do two at 200.
 
 **The price.** A surge is carried without ticks until the next ping, for up to a second. And a simulation has too few answers to reach the threshold, so its executors always gather.
 
-**Figures.** `workloads/lone-stream.json`, replicated, release builds, one short run each. The machine had a load average near 200, and other clusters used its disk.
+**Figures.** `workloads/lone-stream.json`, replicated, release builds, short runs. The machine had a load average near 200, and other clusters used its disk.
 
 | | p50, ms | p99 | CPU of all nodes, ms an event |
 |---|---|---|---|
 | 344cd7b9 | 15.2 | 28.5 | 6.9 |
-| With this | 6.1 | 17.4 | 6.9 |
+| With this, twice | 6.1, 8.8 | 17.4, 120 | 6.9, 6.6 |
+| That, with the cluster's files in memory | 5.2 | 16.0 | 6.3 |
 
-So the wait had saved nothing. **The aim of 3 ms is not shown.** What is left is the journal's commit and the trips through the scheduler. A prototype that gathered nothing had 2.2 ms on a quiet machine.
+So the wait had saved nothing. **The aim of 3 ms is missed here,** even with no disk. What is left is the journal's commit and the trips through the scheduler. A prototype that gathered nothing had 2.2 ms on a quiet machine.
