@@ -17,6 +17,9 @@ So loops at CI's own load show nothing, and a test that has passed ten times may
 | `a_live_program_that_needs_a_bad_page…` | The damage was found before the program ran, and no lineage did without that layer. It rightly waited for a good copy | The test, which knew only two outcomes |
 | `a_sleeper_is_woken_to_learn_that_its_anchor_has_died` | Probably the harness took over 5 s to start, so the lab's user had moved to the other anchor, and the kill hit nobody. The times in the log fit, and 68 users whose anchor was killed on purpose were all noticed | The lab. A user now stays until its first greeting |
 
+Two more failed once each with 12 tests on 3 busy cores, and are unchanged. The chat page's deploy took over 300 s.
+`a_metadata_node_with_an_old_disk_and_one_that_lags_lose_nothing` restarts two JVMs while there is no quorum, which took 34 s where users wait 30 s. In CI the whole test takes 19 to 24 s.
+
 The script of an overloaded executor takes up to 221 s. Its limit is 840 s, and not the 280 s that open issues get.
 
 ## Tests that had lost strength
