@@ -43,6 +43,33 @@ For 2 GiB that is 6 MB and half a million pages. I reckoned 25 ms, and built the
 A run of 512 index entries of the second memory is now a *section*, which the index names with the regions of 8 MiB that it has pages of. A region is planned at its first fault. A restore
 had checked the sum of all pages' checksums, to catch a bad merge. The host's state now has a sum for each region, so the same check is made as a region is planned. Heaps are as they were.
 
+## What was measured
+
+`benchmarks/workspace.py`, with 2 GiB in 100,000 files: a release build, on eight cores of a machine with a load average near 200, with everything in tmpfs. So small differences mean nothing.
+
+| Seconds, in two runs | Native | Workspace |
+|---|---|---|
+| Write all | 3.14, 3.00 | 2.40, 2.59 |
+| Read all | 1.48, 1.37 | 0.89, 0.74 |
+| Read all, and compare each byte in the guest | 1.71, 1.63 | 2.71, 6.86 |
+| Read all for the first time after a failover | | **9.31, 11.07** |
+
+| The stall at five kills, with `--wipe`, ms | Median | Range | Of which loading; replay |
+|---|---|---|---|
+| No files | 19 | 13 to 26 | |
+| 100,000, and none in use | 29 | 20 to 48 | 4 to 11; 4 to 20 |
+| 20 in use | 26 | 16 to 47 | 4 to 12; 10 to 23 |
+| Each turn reads any one | **83** | 65 to 124 | 5 to 8; 33 to 109 |
+
+The other run's median with no files was 32 ms, and its loading took 5 to 9. So loading does not grow with the files, but this machine cannot show the aim of 20%. The last row misses it outright:
+replay must fault in and plan what the live program had in memory. Drafts are spaced by live CPU time, which does not see that. Reading cold files is six times slower than native, at one fault for
+each 16 KiB. Reading ahead within a file was not tried.
+
+**Without `--wipe`, most stalls were 0.6 to 1.2 s.** The benchmark restarts each executor that it kills, and a restore verified every byte of the files that an earlier boot had left. My first fix read them at
+boot, and changed nothing: only a write had ever marked a copy as verified, so each restore and each wake had been paying this again. Chains over 128 MiB are now verified at boot and marked. That fix has not been measured.
+
+The test of SQLite passed with 100 faults: 40 kills, half with the disk, 40 upgrades and 20 moves. It first found [an old bug](bug-python-wrote-at-the-wrong-place.md).
+
 ## Upgrades
 
 [`/tmp` was journaled](files-across-upgrades.md) into the new code's first records.
