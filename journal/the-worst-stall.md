@@ -74,8 +74,13 @@ These ran once each on a busy machine, with the first half of the changes to res
 On `344cd7b9`, the last case took **6.8 s** when the fault came as soon as `status` was green. By the logs, a standby still lacked the new heap, and replayed the building of it. One that falls behind counted as
 ready for ten seconds more. Now it stops at once, if what is on its way is over 64 MB and half of what it has. That has a unit test, and the case was not run again.
 
+**Requests.** In 5.2 minutes, 24 busy programs made 103 requests to an S3 server, which is 0.83 a minute each. Listing, deleting and custody made 77 more, so 1.44 in all.
+That is one run of a development build, and too short for a pass of the scrub. A sleeper's turn should cost a write and a read, and was not counted.
+
 ## What is left
 
+- 0.3.0's stall of 1.8 s, which came after all victims were live and with cold disks, is still not traced. Nothing as long came in six faults with cold disks [on twelve machines](holders-on-twelve-executors.md).
+- Once, on a busy machine, an executor was evicted for silence as 128 programs built their heaps. Not traced.
 - Detection takes 250 to 300 ms, since silence is counted in ticks of 50. That is most of the way to the floor of 0.28 s.
 - `slow:12` was not traced. Pauses of over 100 ms count for only that much, which would slow the verdict.
 - In `zone`, the verdict came after 0.9 s, and reading the last entries took 350 ms, with a journal node and a metadata node silent.
