@@ -9,7 +9,7 @@ use crate::format::{convert, stored};
 use crate::host::Error;
 
 /// How much unacknowledged output makes a write block.
-const SEND_BUFFER_BYTES: usize = 256 << 10;
+pub(super) const SEND_BUFFER_BYTES: usize = 256 << 10;
 const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait for ever");
 /// The guest never waits for a user who is absent. If it writes more than this, the connection breaks.
 pub(super) const ABSENT_BUFFER_BYTES: usize = 4 << 20;

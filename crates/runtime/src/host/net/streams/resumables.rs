@@ -22,7 +22,7 @@ use super::pings::Pings;
 use super::{Key, MAX_STREAMS, Streams};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::net::dialogue::{Dialogue, final_head};
-use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place, Stream};
+use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place, SEND_BUFFER_BYTES, Stream};
 use crate::host::{Error, Instant};
 
 type Name = [u8; 16];
@@ -35,6 +35,10 @@ const SPARE_STREAMS: usize = 32;
 /// So much unconfirmed output makes a write block, while the user is slow or has only just gone silent. It
 /// leaves room for a slow reader to lose a socket.
 const PRESENT_BUFFER_BYTES: usize = ABSENT_BUFFER_BYTES / 4 * 3;
+/// Once so much is kept for all resuming users together, writes to them block as early as any others.
+const ALL_PRESENT_BYTES: usize = 32 << 20;
+/// Beyond this, the absent user for whom most is kept loses its connection. Slow readers alone stay below it.
+const ALL_ABSENT_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct Resumables {
@@ -181,12 +185,36 @@ impl Streams {
                 it.head = it.head[..length].to_vec();
             }
         }
-        let stream = self.get(key);
-        if matches!(stream.place, Place::Absent) && stream.sender.kept_bytes() > ABSENT_BUFFER_BYTES
-        {
-            self.give_up_on_user(key);
+        if matches!(self.get(key).place, Place::Absent) {
+            self.limit_absent_output(key);
         }
         self.answer_ping(key);
+    }
+
+    fn limit_absent_output(&mut self, key: Key) {
+        if self.kept_bytes(key) > ABSENT_BUFFER_BYTES {
+            self.give_up_on_user(key);
+        } else if self.kept_bytes(key) > SEND_BUFFER_BYTES {
+            while self.keeps_more_than(ALL_ABSENT_BYTES)
+                && let Some(most) = self.costliest_absent_user()
+            {
+                self.give_up_on_user(most);
+            }
+        }
+    }
+
+    fn costliest_absent_user(&self) -> Option<Key> {
+        self.absent().map(|(key, _)| key).max_by_key(|key| self.kept_bytes(*key))
+    }
+
+    fn kept_bytes(&self, key: Key) -> usize {
+        self.get(key).sender.kept_bytes()
+    }
+
+    /// For all users who can resume.
+    fn keeps_more_than(&self, bytes: usize) -> bool {
+        let mut kept = self.resumables.open.keys().map(|key| self.kept_bytes(*key));
+        kept.try_fold(bytes, usize::checked_sub).is_none()
     }
 
     /// If the user is absent, and did not leave in the middle of a frame.
@@ -208,9 +236,13 @@ impl Streams {
 
     /// How much a write would take.
     pub(in crate::host::net) fn room(&self, key: Key) -> Result<usize, Error> {
-        match self.resumables.open.contains_key(&key) {
-            true => self.get(key).room_within(PRESENT_BUFFER_BYTES),
-            false => self.get(key).room(),
+        let may_have_more =
+            || self.resumables.open.contains_key(&key) && !self.keeps_more_than(ALL_PRESENT_BYTES);
+        match self.get(key).room() {
+            Err(Error::WouldBlock) if may_have_more() => {
+                self.get(key).room_within(PRESENT_BUFFER_BYTES)
+            }
+            room => room,
         }
     }
 
@@ -352,6 +384,27 @@ mod tests {
         lose_socket(&mut streams, key);
         streams.write(key, &vec![0; streams.room(key).unwrap()]);
         assert!(streams.has_absent_users());
+    }
+
+    #[test]
+    fn many_slow_or_absent_users_share_a_bound_and_cost_no_other_user_its_connection() {
+        let mut streams = Streams::default();
+        let modest = connect(&mut streams, 1, 1).unwrap();
+        let keys = Vec::from_iter((2..200).map(|user| connect(&mut streams, user, user).unwrap()));
+        for &key in &keys {
+            while let Ok(room) = streams.room(key) {
+                streams.write(key, &vec![0; room]);
+            }
+            assert!(streams.kept_bytes(key) > 0 && !streams.keeps_more_than(100 << 20));
+        }
+        lose_socket(&mut streams, modest);
+        streams.write(modest, &[0; 9_000]);
+        for &key in &keys {
+            lose_socket(&mut streams, key);
+            streams.write(key, &vec![0; 1 << 20]);
+            assert!(!streams.keeps_more_than(128 << 20));
+        }
+        assert_eq!(streams.kept_bytes(modest), 9_000);
     }
 
     #[test]
