@@ -451,18 +451,25 @@ impl Attempt<'_> {
         });
         for _ in 0..READS_PER_TURN {
             match demand {
-                _ if reply.answer.is_complete() => return Poll::Ready(Ok(())),
+                _ if reply.is_complete() => return Poll::Ready(Ok(())),
                 Demand::More => {}
                 Demand::Full => return Poll::Pending,
                 Demand::Gone => return Poll::Ready(Ok(())),
             }
-            let read = outside::poll_read(wire, cx, |bytes| {
-                let bytes = Some(bytes).filter(|bytes| !bytes.is_empty());
+            let is_behind = reply.is_behind();
+            let mut pass_on = |bytes: Option<&[u8]>| {
                 self.port.with(|stream| {
                     reply.pass_on(&[], bytes, stream).map(|()| stream.demand(read_ahead_bytes))
                 })
-            });
-            demand = ready!(read).map_err(|_| Break::Cut)??;
+            };
+            demand = if is_behind {
+                pass_on(Some(&[]))?
+            } else {
+                let read = outside::poll_read(wire, cx, |bytes| {
+                    pass_on(Some(bytes).filter(|bytes| !bytes.is_empty()))
+                });
+                ready!(read).map_err(|_| Break::Cut)??
+            };
         }
         cx.waker().wake_by_ref();
         Poll::Pending

@@ -21,6 +21,15 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Whether [`Self::pass_on`] has more to give before anything more is read.
+    pub fn is_behind(&self) -> bool {
+        self.inflater.as_ref().is_some_and(Inflater::is_behind)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.answer.is_complete() && !self.is_behind()
+    }
+
     /// Hands the program `head` and the next bytes of the body, or `None` once the server has closed.
     pub fn pass_on(
         &mut self,
@@ -46,11 +55,12 @@ impl Reply {
             None if self.upload.has_failed() => return Err(Break::Cut),
             None => self.answer.handle_close(emit).map_err(|_| Break::Cut)?,
         }
+        let mut has_ended = self.answer.is_complete();
+        if let Some((events, inflater)) = self.events.as_mut().zip(self.inflater.as_mut()) {
+            events.push(&inflater.push(&compressed).map_err(|_| Break::Cut)?);
+            has_ended &= !inflater.is_behind();
+        }
         if let Some(events) = &mut self.events {
-            if let Some(inflater) = &mut self.inflater {
-                events.push(&inflater.push(&compressed).map_err(|_| Break::Cut)?);
-            }
-            let has_ended = self.answer.is_complete();
             let is_cut = has_ended && self.inflater.as_ref().is_some_and(|it| !it.is_whole());
             let mut pieces = Vec::new();
             let polled = events.poll(has_ended && !is_cut, has_room, &mut pieces);
@@ -61,7 +71,7 @@ impl Reply {
                 return Err(Break::Cut);
             }
         }
-        match (&mut self.held, self.answer.is_complete()) {
+        match (&mut self.held, has_ended) {
             (Some(held), false) => stream.write(&std::mem::take(held)),
             (None, true) => stream.end(Ending::Clean),
             (Some(_), true) | (None, false) => {}

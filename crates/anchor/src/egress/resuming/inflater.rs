@@ -10,8 +10,8 @@ use miniz_oxide::inflate::core::inflate_flags::{
 use miniz_oxide::inflate::core::{DecompressorOxide, TINFL_LZ_DICT_SIZE, decompress};
 use serde::{Deserialize, Serialize};
 
-use super::EVENT_BYTES_MAX;
-
+/// One read may stand for a thousand times its size, and the anchor's budgets are checked between steps.
+const STEP_BYTES: usize = 16 << 10;
 const GZIP_HEADER_BYTES_MAX: usize = 4 << 10;
 const DAMAGED: Malformed = Malformed("the answer's compression is damaged");
 
@@ -40,8 +40,9 @@ impl Coding {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Inflater {
     expects: Section,
-    /// The start of a gzip header or trailer.
+    /// Input that waits for the next step, or for the rest of a gzip header or trailer.
     unfinished: Vec<u8>,
+    is_behind: bool,
     decompressor: Box<DecompressorOxide>,
     /// The last output, in a ring that goes on at `window_at`.
     window: Vec<u8>,
@@ -69,6 +70,7 @@ impl Inflater {
         Some(Self {
             expects,
             unfinished,
+            is_behind: false,
             decompressor,
             window: vec![0; TINFL_LZ_DICT_SIZE],
             window_at,
@@ -81,11 +83,19 @@ impl Inflater {
         matches!(self.expects, Section::GzipHeader | Section::Nothing) && self.unfinished.is_empty()
     }
 
-    /// Returns what the next bytes of the body stand for. It fails if that is too much to hold.
+    /// Whether it may have more output without more input.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Takes the next bytes of the body, which may be none, and returns one step's output.
     pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         let input = [&self.unfinished, bytes].concat();
         let (mut rest, mut output) = (&input[..], Vec::new());
-        while !rest.is_empty() {
+        // The decompressor may have read more than it had room to write.
+        let mut holds_output =
+            self.is_behind && matches!(self.expects, Section::GzipBlocks | Section::Zlib);
+        while output.len() < STEP_BYTES && (std::mem::take(&mut holds_output) || !rest.is_empty()) {
             rest = match self.expects {
                 Section::GzipBlocks | Section::Zlib => self.inflate(rest, &mut output)?,
                 Section::GzipHeader => match after_gzip_header(rest) {
@@ -108,11 +118,11 @@ impl Inflater {
                 Section::Nothing => return Err(DAMAGED),
             };
         }
-        self.unfinished = rest.to_vec();
+        (self.unfinished, self.is_behind) = (rest.to_vec(), output.len() >= STEP_BYTES);
         Ok(output)
     }
 
-    /// Returns what follows the last block.
+    /// Returns the input that is left.
     fn inflate<'a>(
         &mut self,
         mut input: &'a [u8],
@@ -124,7 +134,7 @@ impl Inflater {
             }
             _ => (TINFL_FLAG_HAS_MORE_INPUT, Section::GzipTrailer),
         };
-        while output.len() <= EVENT_BYTES_MAX {
+        while output.len() < STEP_BYTES {
             let (status, read, written) =
                 decompress(&mut self.decompressor, input, &mut self.window, self.window_at, flags);
             let new = &self.window[self.window_at..][..written];
@@ -139,9 +149,9 @@ impl Inflater {
                 TINFLStatus::Done => self.expects = next,
                 _ => return Err(DAMAGED),
             }
-            return Ok(input);
+            break;
         }
-        Err(Malformed("one read of the answer inflates to over 4 MiB"))
+        Ok(input)
     }
 }
 
@@ -174,6 +184,26 @@ mod tests {
         [&header[..], &compress_to_vec(text, 6), trailer.as_flattened()].concat()
     }
 
+    fn steps(inflater: &mut Inflater, mut input: &[u8]) -> Vec<Vec<u8>> {
+        let mut steps = Vec::new();
+        while !input.is_empty() || inflater.is_behind() {
+            steps.push(inflater.push(std::mem::take(&mut input)).unwrap());
+            *inflater = postcard::from_bytes(&postcard::to_stdvec(inflater).unwrap()).unwrap();
+        }
+        steps
+    }
+
+    #[test]
+    fn a_bomb_comes_out_whole_in_small_steps() {
+        let text = vec![0; 5 << 20];
+        for cut in [100, usize::MAX] {
+            let (mut inflater, body) = (Inflater::new(Coding::Gzip).unwrap(), gzip(&text));
+            let steps = Vec::from_iter(body.chunks(cut).flat_map(|it| steps(&mut inflater, it)));
+            assert!(steps.iter().all(|it| it.len() <= STEP_BYTES + TINFL_LZ_DICT_SIZE));
+            assert!(steps.concat() == text && inflater.is_whole());
+        }
+    }
+
     #[test]
     fn a_body_is_inflated_however_it_is_cut_and_whichever_process_goes_on() {
         let text = String::from_iter((0..9_000).map(|it| format!("data: {it}\n\n"))).into_bytes();
@@ -185,8 +215,7 @@ mod tests {
             let (start, rest) = body.split_at(150);
             let (middle, end) = rest.split_at(rest.len() - 1);
             for piece in start.chunks(1).chain(middle.chunks(9_973)) {
-                output.extend(inflater.push(piece).unwrap());
-                inflater = postcard::from_bytes(&postcard::to_stdvec(&inflater).unwrap()).unwrap();
+                output.extend(steps(&mut inflater, piece).concat());
             }
             assert!(output == text && !inflater.is_whole());
             assert!(inflater.push(end).unwrap().is_empty() && inflater.is_whole());
@@ -194,12 +223,10 @@ mod tests {
     }
 
     #[test]
-    fn damage_and_bombs_are_refused() {
+    fn damage_is_refused() {
         let mut wrong_crc = gzip(b"data: 1\n\n");
         *wrong_crc.iter_mut().nth_back(5).unwrap() ^= 1;
-        for body in
-            [wrong_crc, b"data: not compressed\n\n".to_vec(), gzip(&vec![0; 2 * EVENT_BYTES_MAX])]
-        {
+        for body in [wrong_crc, b"data: not compressed\n\n".to_vec()] {
             assert!(Inflater::new(Coding::Gzip).unwrap().push(&body).is_err());
         }
     }
