@@ -59,13 +59,40 @@ impl Body {
         self.decode(bytes, usize::MAX, |_| ())
     }
 
+    /// Advances like [`Self::advance`], and gives `pass` those bytes, except for any trailers.
+    pub fn advance_without_trailers(
+        &mut self,
+        bytes: &[u8],
+        mut pass: impl FnMut(&[u8]),
+    ) -> Result<usize, Malformed> {
+        let mut trailers = None;
+        let note = |at| trailers.get_or_insert(at..at).end = at + 1;
+        let count = self.walk(bytes, usize::MAX, |_| (), note)?;
+        match trailers {
+            Some(it) => [&bytes[..it.start], &bytes[it.end..count]].into_iter().for_each(pass),
+            None => pass(&bytes[..count]),
+        }
+        Ok(count)
+    }
+
     /// Advances like [`Self::advance`], and gives `content` the bytes that are not framing. It stops
     /// early rather than give more than `limit` of them.
     pub fn decode(
         &mut self,
         bytes: &[u8],
+        limit: usize,
+        content: impl FnMut(&[u8]),
+    ) -> Result<usize, Malformed> {
+        self.walk(bytes, limit, content, |_| ())
+    }
+
+    /// `trailer` is given the index of each byte that belongs to one.
+    fn walk(
+        &mut self,
+        bytes: &[u8],
         mut limit: usize,
         mut content: impl FnMut(&[u8]),
+        mut trailer: impl FnMut(usize),
     ) -> Result<usize, Malformed> {
         let mut rest = bytes;
         while let Some((&byte, after)) = rest.split_first().filter(|_| !self.is_complete()) {
@@ -75,8 +102,11 @@ impl Body {
                     take(left, rest.len().min(limit))
                 }
                 Self::Chunked(state) => {
-                    *state = state.after(byte).ok_or(Malformed("a chunk is badly framed"))?;
-                    rest = after;
+                    let next = state.after(byte).ok_or(Malformed("a chunk is badly framed"))?;
+                    if next == Chunking::Trailer || [*state, next].contains(&Chunking::TrailerLf) {
+                        trailer(bytes.len() - rest.len());
+                    }
+                    (*state, rest) = (next, after);
                     continue;
                 }
             };

@@ -145,6 +145,9 @@ func send(method, url, content, key string) (string, error) {
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
+	if name := os.Getenv("SENDS_HEADER"); name != "" {
+		request.Header.Set(name, "forged")
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return "", err

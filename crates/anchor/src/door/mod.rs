@@ -28,6 +28,7 @@ use driftwood_protocol::ticket::{self, Ticket};
 pub use jwks::KeySets;
 use serde_json::{Map, Value};
 
+use crate::egress::has_override;
 use crate::hub::Hub;
 
 const CLAIMS_HEADER: &str = "Driftwood-Claims";
@@ -95,6 +96,9 @@ fn check_ticket(
     if !terms.allow.is_empty() {
         let plain = |name: &str| name.to_ascii_lowercase().replace('_', "-");
         request.headers.retain(|name, _| !OVERRIDES.contains(&&*plain(name)));
+        if has_override(request) {
+            return Err(forbidden("the ticket allows no `_method` in the query"));
+        }
     }
     let claims = terms.claims.into_iter().map(|(name, value)| (name, value.into()));
     Ok((Proof::Ticket(tenure, generation), claims.collect()))

@@ -60,6 +60,7 @@ fn a_ticket_opens_only_its_name_and_its_requests_until_it_expires() {
         ("chat/a", "POST /hooks/x", 9, Some(401)),
         ("chat/b", "POST /hooks/x", 8, Some(403)),
         ("chat/a", "GET /hooks/x", 8, Some(403)),
+        ("chat/a", "POST /hooks/x?%5Fmethod=DELETE", 8, Some(403)),
         ("chat/a", "POST /hooks/../admin", 8, Some(403)),
     ] {
         let head = format!("{line} HTTP/1.1\r\nX-HTTP-Method-Override: DELETE\r\n\r\n");

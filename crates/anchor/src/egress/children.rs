@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{CALL_HEADER, Malformed, Notice, Request, StatusCode};
+use driftwood_http::{Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, egress};
@@ -103,7 +103,7 @@ pub async fn handle(
             head.target = target[1 + name.len()..].to_owned();
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
-            head.headers.remove(CALL_HEADER);
+            ingress::remove_own_headers(&mut head.headers);
             let wire = connect(port, &full_name, key, opening).await?;
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }

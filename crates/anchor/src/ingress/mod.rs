@@ -24,6 +24,7 @@ use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
 pub use host_paths::refuse as refuse_host_paths;
 pub use idle::IdleUsers;
+pub use route::remove_own_headers;
 use route::{Destination, Route};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};

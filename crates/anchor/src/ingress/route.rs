@@ -1,6 +1,6 @@
 //! Turns a request for `/<credential>/<rest>` or `/apps/APP/NAME/<rest>` into one for `/<rest>`, and finds whom it is for.
 
-use driftwood_http::{Body, Notice, Request, StatusCode};
+use driftwood_http::{Body, Headers, Notice, Request, StatusCode};
 use driftwood_protocol::control::{UrlId, UrlKey};
 
 use super::host_paths;
@@ -51,9 +51,7 @@ impl Route {
         };
         let headers = &mut request.headers;
         site.sanitize_request(headers);
-        headers.retain(|name, _| {
-            !OWN_HEADERS.iter().any(|it| name.to_ascii_lowercase().starts_with(it))
-        });
+        remove_own_headers(headers);
         let wants_websocket = headers.lists("upgrade", "websocket") && body.is_complete();
         let wants_reuse = request.minor_version > 0 && !headers.lists("connection", "close");
         if !wants_websocket {
@@ -66,6 +64,11 @@ impl Route {
         }
         Ok(Self { to, site, request, body, wants_websocket, wants_reuse })
     }
+}
+
+pub fn remove_own_headers(headers: &mut Headers) {
+    headers
+        .retain(|name, _| !OWN_HEADERS.iter().any(|it| name.to_ascii_lowercase().starts_with(it)));
 }
 
 pub fn unknown_url() -> Notice {

@@ -151,9 +151,9 @@ impl Session {
             Stage::Asking { early_frames: Some(frames), .. } => frames.extend_from_slice(bytes),
             // Whatever follows the one request has not been routed, so the program never sees it.
             Stage::Asking { request, next, .. } | Stage::Answering { request, next, .. } => {
-                match request.advance(bytes) {
+                // Some servers add trailers to the headers, of which a user may not set all.
+                match request.advance_without_trailers(bytes, |it| stream.write(it)) {
                     Ok(count) => {
-                        stream.write(&bytes[..count]);
                         next.iter_mut().for_each(|next| next.extend_from_slice(&bytes[count..]));
                     }
                     Err(_) => stream.end(Ending::Broken(Failure::PeerLost)),

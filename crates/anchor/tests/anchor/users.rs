@@ -67,6 +67,19 @@ async fn a_connection_is_closed_if_its_user_asks_or_the_end_of_either_message_is
 }
 
 #[tokio::test]
+async fn no_header_reaches_a_program_as_a_trailer() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    let request = "POST /CREDENTIAL HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n\
+        2\r\nhi\r\n0\r\nDriftwood-Claims: {}\r\nDrift";
+    let mut user = rig.user(request).await;
+    let serial = executor.accept().await;
+    executor.read_head(serial).await;
+    user.write("wood-Alarm: a\r\n\r\n").await;
+    assert_eq!(executor.read_head(serial).await, "2\r\nhi\r\n0\r\n\r\n");
+}
+
+#[tokio::test]
 async fn a_refused_upgrade_is_no_tunnel() {
     let rig = Rig::on_sockets().await;
     let mut executor = rig.executor().await;

@@ -182,3 +182,14 @@ fn a_program_gets_a_ticket_only_for_itself_and_only_if_its_app_allows_that() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_parent_cannot_give_its_child_claims() -> Result<()> {
+    let cluster = cluster("[[egress]]\nto = 'http://probe.app.driftwood'")?;
+    cluster.cli(&["start", "probe", "--name", "a", "--env", "SENDS_HEADER=Driftwood-Claims"])?;
+    let mut user = User::connect(&cluster.program("a")?, "anchor-0")?;
+    user.ask("send PUT http://probe.app.driftwood/kid")?;
+    let seen = user.ask("send GET http://probe.app.driftwood/kid/show")?;
+    assert!(seen.starts_with("200 GET /show") && !seen.contains("forged"), "{seen}");
+    Ok(())
+}
