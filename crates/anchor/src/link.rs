@@ -110,9 +110,7 @@ async fn read_loop(
                 match &message {
                     ToAnchor::Ping { .. } => *pinged_at.lock() = Instant::now(),
                     ToAnchor::Named(name, it) => hub.directory.handle_executors_answer(name, *it),
-                    ToAnchor::LookedUp(number, answer) => {
-                        hub.directory.handle_leaders_answer(*number, answer.clone());
-                    }
+                    ToAnchor::LookedUp(answer) => hub.directory.handle_leaders_answer(answer),
                     _ => {}
                 }
                 let dial = hub.switchboard().handle_message(link, message);

@@ -349,8 +349,8 @@ impl Anchor {
                     UplinkEvent::Message(AnchorOrder::Child(id, answer)) => {
                         self.hub.children.handle_answer(id, answer);
                     }
-                    UplinkEvent::Message(AnchorOrder::LookedUp(number, answer)) => {
-                        self.hub.directory.handle_leaders_answer(number, answer);
+                    UplinkEvent::Message(AnchorOrder::LookedUp(answer)) => {
+                        self.hub.directory.handle_leaders_answer(&answer);
                     }
                     UplinkEvent::Message(AnchorOrder::Ticket(number, answer)) => {
                         self.hub.directory.handle_ticket(number, answer);

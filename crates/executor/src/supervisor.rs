@@ -125,9 +125,7 @@ impl Supervisor {
                 }
             }
             Order::Relay(anchor, fates) => self.relay(anchor, ToAnchor::Fates(fates)),
-            Order::LookedUp(anchor, number, it) => {
-                self.relay(anchor, ToAnchor::LookedUp(number, it))
-            }
+            Order::LookedUp(anchor, it) => self.relay(anchor, ToAnchor::LookedUp(it)),
             Order::Sought(anchor, programs) => {
                 programs.into_iter().for_each(|program| self.post(program, Mail::Sought(anchor)));
             }

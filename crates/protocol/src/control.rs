@@ -21,7 +21,7 @@ use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
 use crate::inquiry::{Fate, Inquiry};
 use crate::long_sleep::{Disuse, ModuleUse, Resting};
-use crate::naming::{Denial, Holder, JwtAuth, Lookup};
+use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
@@ -175,7 +175,7 @@ pub enum Order {
     /// The answer to `Inquire`, to be passed on to that anchor.
     Relay(Boot, Vec<(ProgramId, Fate)>),
     /// Likewise, to `LookUp`.
-    LookedUp(Boot, u64, Result<Holder, Denial>),
+    LookedUp(Boot, Box<LookedUp>),
     /// That anchor wants these programs to attach.
     Sought(Boot, Vec<ProgramId>),
     /// Run this.
@@ -635,7 +635,7 @@ pub enum AnchorOrder {
     /// The answer to the [`ChildRequest`] with this id.
     Child(u64, ChildAnswer),
     /// The answer to `LookUp`.
-    LookedUp(u64, Result<Holder, Denial>),
+    LookedUp(LookedUp),
     /// The answer to `Ticket`.
     Ticket(u64, Result<IssuedTicket, Denial>),
     /// It was declared dead, so it must reset its peers and exit.

@@ -21,7 +21,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::inquiry::{Fate, Inquiry};
-use crate::naming::{Denial, Holder, Lookup};
+use crate::naming::{Holder, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess};
 use crate::round::Round;
 use crate::stream::Progress;
@@ -87,7 +87,7 @@ pub enum ToAnchor {
     /// The answer to `SeekName`, from an executor that has the program.
     Named(String, Holder),
     /// The leader's answer to `LookUp`.
-    LookedUp(u64, Result<Holder, Denial>),
+    LookedUp(Box<LookedUp>),
 }
 
 /// When an anchor sends events from the middle of an answer.

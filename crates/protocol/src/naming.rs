@@ -101,6 +101,18 @@ pub struct Lookup {
     pub may_create: bool,
 }
 
+/// The leader's answer to a [`Lookup`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookedUp {
+    /// What the anchor called the question.
+    pub number: u64,
+    /// The question itself. A process that replaces an anchor in place numbers its own afresh, and may be
+    /// sent the answers to its predecessor's.
+    pub lookup: Lookup,
+    /// Which program has the name.
+    pub found: Result<Holder, Denial>,
+}
+
 /// Why the leader turns a request down.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Denial {

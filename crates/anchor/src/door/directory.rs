@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorReport, UrlId};
-use driftwood_protocol::naming::{Denial, Holder, Lookup, Match};
+use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match};
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
 use driftwood_protocol::timeouts::INQUIRY_PERIOD;
 use parking_lot::Mutex;
@@ -136,8 +136,11 @@ impl Directory {
         }
     }
 
-    pub fn handle_leaders_answer(&self, number: u64, answer: Result<Holder, Denial>) {
-        self.0.lock().answer(number, answer);
+    pub fn handle_leaders_answer(&self, LookedUp { number, lookup, found }: &LookedUp) {
+        let mut state = self.0.lock();
+        if state.lookups.get(number).is_some_and(|(asked, _)| asked == lookup) {
+            state.answer(*number, found.clone());
+        }
     }
 
     pub fn handle_executors_answer(&self, name: &str, holder: Holder) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base64::prelude::*;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
-use driftwood_protocol::naming::{Denial, JwtAuth};
+use driftwood_protocol::naming::{Denial, JwtAuth, LookedUp};
 use parking_lot::Mutex;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde_json::{Value, json};
@@ -70,9 +70,9 @@ impl Product {
     async fn lead_until<T>(&mut self, done: impl Future<Output = T>) -> T {
         let leading = async {
             loop {
-                if let AnchorReport::LookUp(number, _) = self.0.next_report().await {
-                    let denial = Denial { status: 404, message: "accepted".into() };
-                    self.0.order(AnchorOrder::LookedUp(number, Err(denial)));
+                if let AnchorReport::LookUp(number, lookup) = self.0.next_report().await {
+                    let found = Err(Denial { status: 404, message: "accepted".into() });
+                    self.0.order(AnchorOrder::LookedUp(LookedUp { number, lookup, found }));
                 }
             }
         };

@@ -2,7 +2,7 @@
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
-use driftwood_protocol::naming::{Holder, Tenure};
+use driftwood_protocol::naming::{Holder, LookedUp, Lookup, Tenure};
 use driftwood_protocol::ticket::{Terms, Ticket};
 use driftwood_protocol::timeouts::STALL_MAX;
 use tokio::time::timeout;
@@ -17,6 +17,10 @@ async fn visit(rig: &Rig) -> Peer {
     rig.user(&format!("GET /apps/app/a/?ticket={ticket} HTTP/1.1\r\n\r\n")).await
 }
 
+fn answer(number: u64, lookup: Lookup, holder: Holder) -> ToAnchor {
+    ToAnchor::LookedUp(LookedUp { number, lookup, found: Ok(holder) }.into())
+}
+
 #[tokio::test(start_paused = true)]
 async fn it_asks_through_an_executor_and_believes_no_zombie_that_names_an_earlier_program() {
     let rig = Rig::on_pipes().await;
@@ -25,12 +29,33 @@ async fn it_asks_through_an_executor_and_believes_no_zombie_that_names_an_earlie
     let sought = async {
         loop {
             let answer = match link.from_anchor.recv().await.unwrap() {
-                FromAnchor::LookUp(number, _) => ToAnchor::LookedUp(number, Ok(holder(PROGRAM))),
+                FromAnchor::LookUp(number, lookup) => answer(number, lookup, holder(PROGRAM)),
                 FromAnchor::Seek(programs) => break programs,
                 _ => continue,
             };
             link.to_anchor.send(ToAnchor::Named("app/a".into(), holder(ProgramId(1)))).unwrap();
             link.to_anchor.send(answer).unwrap();
+        }
+    };
+    assert_eq!(timeout(STALL_MAX, sought).await, Ok(vec![PROGRAM]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_answer_to_a_predecessors_question_leads_no_user_to_another_names_program() {
+    let rig = Rig::on_pipes().await;
+    let (mut link, _user) = (rig.link().await, visit(&rig).await);
+    let holder = |id: ProgramId| Holder { url: id.into(), tenure: Tenure(PROGRAM.0) };
+    let sought = async {
+        loop {
+            match link.from_anchor.recv().await.unwrap() {
+                FromAnchor::LookUp(number, own) => {
+                    let other = Lookup { name: "app/b".into(), ..own.clone() };
+                    link.to_anchor.send(answer(number, other, holder(PROGRAM.next()))).unwrap();
+                    link.to_anchor.send(answer(number, own, holder(PROGRAM))).unwrap();
+                }
+                FromAnchor::Seek(programs) => break programs,
+                _ => {}
+            }
         }
     };
     assert_eq!(timeout(STALL_MAX, sought).await, Ok(vec![PROGRAM]));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Order, UrlId};
-use driftwood_protocol::naming::{Denial, Holder, Lookup, Match, Proof};
+use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match, Proof};
 use driftwood_protocol::stop_point::StopPoint;
 
 use crate::cluster::fleet::Program;
@@ -50,7 +50,7 @@ impl Cluster {
         let question = Question { asker, number, lookup };
         match check_program_name(&question.lookup.name) {
             Ok(()) => self.advance_lookup(question, false),
-            Err(refusal) => self.answer_lookup(&question, Err(refusal.into())),
+            Err(refusal) => self.answer_lookup(question, Err(refusal.into())),
         }
     }
 
@@ -73,9 +73,9 @@ impl Cluster {
                 if let Match::Opens(url) = holder.check(question.lookup.proof) {
                     self.handle_demand(&[url.program]);
                 }
-                self.answer_lookup(&question, Ok(holder));
+                self.answer_lookup(question, Ok(holder));
             }
-            Finding::Denied(denial) if is_confirmed => self.answer_lookup(&question, Err(denial)),
+            Finding::Denied(denial) if is_confirmed => self.answer_lookup(question, Err(denial)),
             Finding::Denied(_) | Finding::Unsaved if self.door.lookups.0.len() < WAITING_MAX => {
                 self.door.lookups.0.push_back((self.unsaved.confirm_leadership(), question));
             }
@@ -83,14 +83,16 @@ impl Cluster {
         }
     }
 
-    fn answer_lookup(&mut self, question: &Question, answer: Result<Holder, Denial>) {
-        match question.asker {
+    fn answer_lookup(&mut self, question: Question, found: Result<Holder, Denial>) {
+        let Question { asker, number, lookup } = question;
+        let answer = LookedUp { number, lookup, found };
+        match asker {
             Asker::Anchor(session) => {
-                let order = AnchorOrder::LookedUp(question.number, answer);
+                let order = AnchorOrder::LookedUp(answer);
                 self.outputs.push_back(Output::AnchorOrder(session, order));
             }
             Asker::Through(executor, anchor) => {
-                self.order(executor, Order::LookedUp(anchor, question.number, answer));
+                self.order(executor, Order::LookedUp(anchor, answer.into()));
             }
         }
     }

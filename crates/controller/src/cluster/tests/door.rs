@@ -90,7 +90,7 @@ fn an_anchor_that_has_lost_the_leader_is_answered_through_an_executor() {
     let anchor = world.node("a0").hello.boot;
     let lookup = Lookup { name: "chat/a".into(), proof: LOGIN, may_create: true };
     world.report("e0", Report::LookUp(anchor, 7, lookup));
-    let is_answer = |it: &Order| matches!(it, Order::LookedUp(to, 7, Ok(_)) if *to == anchor);
+    let is_answer = |it: &Order| matches!(it, Order::LookedUp(to, it) if (*to, it.number) == (anchor, 7) && it.found.is_ok());
     assert!(world.node("e0").received.iter().any(is_answer));
 }
 

@@ -368,7 +368,7 @@ impl World {
                         self.node(&name).fates.extend(all.iter().filter(|it| it.1 != Fate::Live));
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
-                    AnchorOrder::LookedUp(_, answer) => self.node(&name).looked_up.push(answer),
+                    AnchorOrder::LookedUp(it) => self.node(&name).looked_up.push(it.found),
                     AnchorOrder::Access(..) | AnchorOrder::Ticket(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
