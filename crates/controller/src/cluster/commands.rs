@@ -300,6 +300,7 @@ impl Cluster {
                 .help(help));
         }
         let App { manifest, module } = self.apps.remove(&name)?;
+        self.revoke_unused_tickets(&name);
         self.release_module(&module, Key::App(name.clone()));
         self.unsaved.urgently(Key::App(name.clone()));
         self.record_event(name.clone(), "was removed, as an app");

@@ -70,9 +70,9 @@ pub enum Key {
     NextId,
     Settings,
     Boot(Boot),
-    App(String),
-    /// Before the program, so that a reservation never outlasts the program that has used it.
+    /// Before its app and the program that has used it, so that it outlasts neither.
     Reservation(NameDigest),
+    App(String),
     /// Before the program, which would have the cluster's secrets without it.
     Access(ProgramId),
     Program(ProgramId),

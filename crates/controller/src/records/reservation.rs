@@ -1,5 +1,7 @@
 //! A name that has tickets, and no program yet.
 
+use std::ops::RangeInclusive;
+
 use driftwood_protocol::naming::Tenure;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -10,8 +12,19 @@ pub struct NameDigest(pub u128);
 
 impl NameDigest {
     pub fn of(name: &str) -> Self {
-        Self(u128::from_be_bytes(*Sha256::digest(name).first_chunk().expect("it is longer")))
+        let app = name.split_once('/').map_or("", |(app, _)| app);
+        Self(Self::all_of(app).start().0 | half_digest(name))
     }
+
+    /// Those of an app's names, which share their first half.
+    pub fn all_of(app: &str) -> RangeInclusive<Self> {
+        let first = half_digest(app) << 64;
+        Self(first)..=Self(first | u128::from(u64::MAX))
+    }
+}
+
+fn half_digest(text: &str) -> u128 {
+    u64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("it is longer")).into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -74,6 +74,16 @@ impl Reservations {
         }
     }
 
+    /// The app is being removed. Returns whether it had any.
+    pub fn remove_all_of(&mut self, app: &str, unsaved: &mut Unsaved) -> bool {
+        let count = self.all.len();
+        while let Some((&name, _)) = self.all.range(NameDigest::all_of(app)).next() {
+            self.set(name, None);
+            unsaved.urgently(Key::Reservation(name));
+        }
+        self.all.len() < count
+    }
+
     pub fn handle_tick(&mut self, now_ms: u64, unsaved: &mut Unsaved) {
         for _ in 0..EXPIRED_PER_TICK {
             match self.by_expiry.first() {

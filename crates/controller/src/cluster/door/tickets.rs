@@ -7,7 +7,7 @@ use driftwood_protocol::ticket::{IssuedTicket, Terms, Ticket};
 use crate::cluster::Cluster;
 use crate::cluster::goals::Goal;
 use crate::manifest::{Create, check_program_name};
-use crate::records::Reservation;
+use crate::records::{Key, Reservation};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Pending;
 
@@ -51,6 +51,14 @@ impl Cluster {
             return Err(Denial { status: 403, message: message.into() });
         }
         Ok(self.url_builder().issue(&self.ticket_for(id, terms)?))
+    }
+
+    /// A program id is left unused, so that no later reservation has the tenure of one that has gone.
+    pub(in crate::cluster) fn revoke_unused_tickets(&mut self, app: &str) {
+        if self.door.reservations.remove_all_of(app, &mut self.unsaved) {
+            self.fleet.raise_next_id(self.fleet.next_id().next());
+            self.unsaved.urgently(Key::NextId);
+        }
     }
 
     fn ticket_for(&self, id: ProgramId, terms: Terms) -> Result<Ticket, Refusal> {

@@ -114,6 +114,19 @@ fn a_ticket_neither_creates_nor_opens_a_later_program_of_its_name() {
 }
 
 #[test]
+fn an_unused_ticket_goes_with_its_app() {
+    let mut world = world(CREATING);
+    let old = world.ticket("chat/a").unwrap();
+    world.command(Command::RemoveApp("chat".into())).unwrap();
+    world.elect();
+    world.deploy("one");
+    world.configure(CREATING);
+    assert_eq!((world.visit("chat/a", old), &*world.names()), (Err(401), ""));
+    let new = world.ticket("chat/a").unwrap();
+    assert_eq!([new, old].map(|it| world.visit("chat/a", it).map(drop)), [Ok(()), Err(401)]);
+}
+
+#[test]
 fn a_ticket_outlasts_a_long_sleep_and_a_rotation_revokes_it_without_a_wake() {
     let mut world = world(CREATING);
     let ticket = world.ticket("chat/a").unwrap();
