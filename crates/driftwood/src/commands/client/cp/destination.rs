@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, symlinkat, unlinkat};
 use rustix::io::Errno;
 
@@ -15,6 +15,8 @@ pub struct Destination {
     dir: OwnedFd,
     /// What the top of the copy is called in `dir`.
     top: OsString,
+    /// The user wrote a slash after that name.
+    is_top_a_directory: bool,
 }
 
 /// A file under a hidden name, which is deleted unless it is finished.
@@ -32,6 +34,7 @@ struct Hidden {
 impl Destination {
     /// Inside `path` if that is a directory, under the source's own name if it has one. Otherwise `path` itself.
     pub fn open(path: &Path, own_name: Option<&str>) -> Result<Self> {
+        let is_top_a_directory = path.to_string_lossy().ends_with('/') && !path.is_dir();
         let path = std::path::absolute(path)?;
         let (dir, top) = match path.parent().zip(path.file_name()) {
             Some((parent, name)) if !path.is_dir() => (parent, name.to_owned()),
@@ -40,10 +43,11 @@ impl Destination {
         Ok(Self {
             dir: File::open(dir).with_context(|| format!("cannot open {dir:?}"))?.into(),
             top,
+            is_top_a_directory,
         })
     }
 
-    pub fn make_directory(&self, names: &[String]) -> Result<()> {
+    pub fn make_directory(&self, names: &[&str]) -> Result<()> {
         let (dir, name) = self.place(names)?;
         match mkdirat(&dir, &name, Mode::from_raw_mode(0o777)) {
             Err(Errno::EXIST) => enter(&dir, &name).map(drop),
@@ -51,21 +55,26 @@ impl Destination {
         }
     }
 
-    pub fn make_link(&self, names: &[String], target: &str) -> Result<()> {
+    pub fn make_link(&self, names: &[&str], target: &str) -> Result<()> {
         let hidden = self.hide(names)?;
         symlinkat(target, &hidden.dir, &hidden.name)?;
         hidden.reveal()
     }
 
     /// Of `mode` it keeps what the umask allows, and nothing like set-user-ID.
-    pub fn begin_file(&self, names: &[String], mode: u16) -> Result<PartialFile> {
+    pub fn begin_file(&self, names: &[&str], mode: u16) -> Result<PartialFile> {
+        ensure!(
+            !(names.is_empty() && self.is_top_a_directory),
+            "there is no directory {:?}",
+            self.top
+        );
         let (hidden, mode) =
             (self.hide(names)?, Mode::from_raw_mode((mode & 0o777 | 0o400).into()));
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         Ok(PartialFile { file: openat(&hidden.dir, &hidden.name, flags, mode)?.into(), hidden })
     }
 
-    fn hide(&self, names: &[String]) -> Result<Hidden> {
+    fn hide(&self, names: &[&str]) -> Result<Hidden> {
         let (dir, final_name) = self.place(names)?;
         Ok(Hidden {
             dir,
@@ -75,7 +84,7 @@ impl Destination {
     }
 
     /// The directory that the last name is in, and that name.
-    fn place(&self, names: &[String]) -> Result<(OwnedFd, OsString)> {
+    fn place(&self, names: &[&str]) -> Result<(OwnedFd, OsString)> {
         let top = (self.dir.try_clone()?, self.top.clone());
         names.iter().try_fold(top, |(dir, name), next| Ok((enter(&dir, &name)?, next.into())))
     }

@@ -1,6 +1,7 @@
 //! Copies files out of a program. All that it says of them may be hostile.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_protocol::copy::{BATCH_BYTES, Found, ITEM_BYTES, Piece, Work};
@@ -12,11 +13,23 @@ use super::{Host, is_plain, own_name};
 /// How often a file is begun again because the program has changed it.
 const RESTARTS_MAX: u32 = 3;
 
+/// The way to something from the source. A directory's entries share theirs, as both may be long.
+#[derive(Clone, Default)]
+struct Way {
+    dir: Arc<str>,
+    name: String,
+}
+
+impl Way {
+    fn names(&self) -> Vec<&str> {
+        self.dir.split('/').chain([&*self.name]).filter(|name| !name.is_empty()).collect()
+    }
+}
+
 /// Something that has yet to be read, or the rest of it.
 #[derive(Default)]
 struct Wanted {
-    /// The way to it from the source.
-    names: Vec<String>,
+    way: Way,
     from: u64,
     /// What there is of a file so far, and its version.
     partial: Option<(PartialFile, u64)>,
@@ -61,11 +74,11 @@ pub async fn run(
 
 impl Download<'_> {
     fn path_of(&self, wanted: &Wanted) -> String {
-        wanted.names.iter().fold(self.source.to_owned(), |path, name| path + "/" + name)
+        wanted.way.names().iter().fold(self.source.to_owned(), |path, name| path + "/" + name)
     }
 
     fn take(&mut self, wanted: Wanted, found: Found) -> Result<()> {
-        let names = &wanted.names;
+        let names = &wanted.way.names();
         match found {
             // Any other has been deleted since its directory was listed.
             Found::Nothing => ensure!(!names.is_empty(), "the program has no such file"),
@@ -84,14 +97,15 @@ impl Download<'_> {
             Found::Directory(entries, rest) => {
                 self.destination.make_directory(names)?;
                 self.wanted.extend(rest.map(|from| Wanted {
-                    names: names.clone(),
+                    way: wanted.way.clone(),
                     from,
                     ..Wanted::default()
                 }));
+                let dir = Arc::<str>::from(names.join("/"));
                 for name in entries {
                     ensure!(is_plain(&name), "it holds {name:?}, which is no name");
                     self.wanted
-                        .push(Wanted { names: [names, &[name][..]].concat(), ..Wanted::default() });
+                        .push(Wanted { way: Way { dir: dir.clone(), name }, ..Wanted::default() });
                 }
             }
             Found::File(piece) => self.take_piece(wanted, &piece)?,
@@ -101,19 +115,19 @@ impl Download<'_> {
 
     fn take_piece(
         &mut self,
-        Wanted { names, from, partial, restarts }: Wanted,
+        Wanted { way, from, partial, restarts }: Wanted,
         piece: &Piece,
     ) -> Result<()> {
         ensure!(piece.offset == from && piece.next() != Some(from), "another piece was asked for");
         let mut file = match partial {
-            None => self.destination.begin_file(&names, piece.mode)?,
+            None => self.destination.begin_file(&way.names(), piece.mode)?,
             Some((file, version)) if version == piece.version => file,
             Some(_) => {
                 ensure!(
                     restarts < RESTARTS_MAX,
                     "the program keeps changing it; copy it while the program is idle, or from a fork"
                 );
-                self.wanted.push(Wanted { names, restarts: restarts + 1, ..Wanted::default() });
+                self.wanted.push(Wanted { way, restarts: restarts + 1, ..Wanted::default() });
                 return Ok(());
             }
         };
@@ -121,7 +135,7 @@ impl Download<'_> {
         self.progress.inc(piece.bytes.len() as u64);
         match piece.next() {
             Some(from) => self.wanted.push(Wanted {
-                names,
+                way,
                 from,
                 partial: Some((file, piece.version)),
                 restarts,
@@ -199,6 +213,15 @@ mod tests {
         }
         assert_eq!((names_in(&outside).len(), names_in(dir.path()).len()), (0, 2));
         assert_eq!(fs::symlink_metadata(top.join("file")).unwrap().permissions().mode(), 0o100_700);
+    }
+
+    #[tokio::test]
+    async fn a_file_is_not_given_the_name_of_a_directory_that_is_missing() {
+        let dir = tempfile::tempdir().unwrap();
+        let missing = dir.path().join("missing/");
+        assert!(copy(&missing, |_, _| file(1, 0, 1)).await.is_err());
+        copy(&missing, |_, _| directory(&[])).await.unwrap();
+        assert!(missing.is_dir());
     }
 
     #[tokio::test]

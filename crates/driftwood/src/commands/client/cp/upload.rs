@@ -22,6 +22,9 @@ pub async fn run(
         ([Found::Directory(..)], Some(name)) => {
             format!("{}/{name}", destination.trim_end_matches('/'))
         }
+        ([Found::Nothing], _) if destination.ends_with('/') && Path::new(source).is_file() => {
+            anyhow::bail!("the program has no directory {destination:?}")
+        }
         _ => destination.to_owned(),
     };
     let mut batch = Batch { host, progress, changes: Vec::new(), bytes: 0 };
