@@ -9,6 +9,11 @@
 //!
 //! **A file that is read and written in turn** has a stream for each, and neither learns how far the
 //! other has moved it, so bytes land in the wrong place. It is made to have one stream at a time.
+//!
+//! **A file that is open for appending** moves to its end whenever its position is asked for, so
+//! Python reads nothing after `seek(0)`. Only a write moves it there now.
+//!
+//! **A failed `pread`** copies and frees whatever was on the stack. What would fail is refused first.
 
 use std::collections::HashMap;
 
@@ -26,11 +31,13 @@ const SEEK_SET: i32 = 0;
 const SEEK_CUR: i32 = 1;
 
 /// The functions that are given code of ours in front of their own.
-const PROLOGUES: [(&str, &str); 4] = [
+const PROLOGUES: [(&str, &str); 6] = [
     ("__secs_to_zone", include_str!("zones.wat")),
     ("isDate", include_str!("sqlite_zones.wat")),
     ("file_get_read_stream", include_str!("before_read.wat")),
     ("file_get_write_stream", include_str!("before_write.wat")),
+    ("file_seek", include_str!("before_seek.wat")),
+    ("pread", include_str!("before_pread.wat")),
 ];
 
 pub fn correct(component: &[u8]) -> Result<Vec<u8>> {

@@ -2,6 +2,7 @@
 
 import array
 import asyncio
+import errno
 import inspect
 import logging
 import os
@@ -25,6 +26,26 @@ def case_reads_and_writes_of_one_file_share_its_position():
         file.seek(0)
         assert [file.write(b"1"), file.read(2), file.write(b"2"), file.read(2)] == [1, b"bc", 1, b"ef"]
         assert os.pread(file.fileno(), 9, 0) == b"1bc2efgh"
+
+
+def case_a_file_that_is_open_for_appending_is_read_from_its_position():
+    with tempfile.TemporaryDirectory() as directory, open(f"{directory}/log", "a+") as file:
+        for line, whole in [("one\n", "one\n"), ("two\n", "one\ntwo\n")]:
+            file.seek(0)
+            os.write(file.fileno(), line.encode())
+            assert os.lseek(file.fileno(), 0, os.SEEK_CUR) == len(whole)
+            file.seek(0)
+            assert file.read() == whole
+
+
+def case_a_read_at_an_offset_can_fail():
+    with tempfile.TemporaryDirectory() as directory, open(f"{directory}/log", "w") as file:
+        try:
+            os.pread(file.fileno(), 9, 0)
+        except OSError as error:
+            assert error.errno == errno.EBADF
+        else:
+            raise AssertionError("it was opened only for writing")
 
 
 def case_a_pair_carries_bytes_of_any_type():
