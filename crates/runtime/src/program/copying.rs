@@ -1,6 +1,7 @@
 //! Files that an operator copies in and out, while the guest goes on.
 
-use driftwood_protocol::copy::{Found, Reply, Request, Work};
+use driftwood_image::PAGE_BYTES;
+use driftwood_protocol::copy::{Change, Found, Reply, Request, Work};
 
 use super::Program;
 use crate::Fault;
@@ -8,7 +9,9 @@ use crate::format::{self, Convert, stored};
 use crate::record::Record;
 use crate::recorder::Recorder;
 
-const TOO_OLD: &str = "Driftwood 0.3.0 started this program; `driftwood upgrade` it first";
+const TOO_OLD: &str =
+    "files of a program that Driftwood 0.3.0 started; deploy its app again, and upgrade it";
+const NO_ROOM: &str = "so much: the program would outgrow its share of this executor's memory";
 
 impl Program {
     /// Carries out a request of `driftwood cp`. A write makes a record, unless it has been made before.
@@ -19,23 +22,40 @@ impl Program {
     /// If the program is not live.
     pub fn copy(&mut self, Request { id, work }: Request) -> Result<Reply, Fault> {
         self.check()?;
-        let outcome = carry_out(&mut self.recorder.lock(), id, &work);
+        // A program that outgrows its room fails. A copy must not cause that, so it lets the heap grow.
+        let free_bytes = (self.room_bytes / 8 * 7).saturating_sub(self.paged_bytes() as u64);
+        let outcome = carry_out(&mut self.recorder.lock(), id, &work, free_bytes);
         self.check_files().map_err(|fault| self.fail(fault))?;
         Ok(Reply { id, outcome })
     }
 }
 
-fn carry_out(recorder: &mut Recorder, id: u64, work: &Work) -> Result<Vec<Found>, String> {
+fn carry_out(
+    recorder: &mut Recorder,
+    id: u64,
+    work: &Work,
+    free_bytes: u64,
+) -> Result<Vec<Found>, String> {
     let files = recorder.state.host.fs.paged().ok_or(TOO_OLD)?;
     match (work, files.copied_in(id)) {
         (Work::Read(wanted), _) => files.copy_out(wanted),
         (Work::Write(_), Some(outcome)) => outcome.map(|()| Vec::new()),
+        (Work::Write(changes), None) if bytes_for(changes) > free_bytes => Err(NO_ROOM.into()),
         (Work::Write(changes), None) => {
             // An idle guest's clock stands still, and the files get their times from it.
             recorder.refresh_clock(true);
             let changes = format::encode::<Vec<(String, stored::Change)>>(&changes.store());
             recorder.admit_own(Record::Copy { id, changes: &changes });
-            carry_out(recorder, id, work)
+            carry_out(recorder, id, work, free_bytes)
         }
     }
+}
+
+/// About how much memory they take, with the pieces that are still to come.
+fn bytes_for(changes: &[(String, Change)]) -> u64 {
+    let contents = changes.iter().map(|(_, change)| match change {
+        Change::Piece(piece) => piece.size.saturating_sub(piece.offset),
+        Change::Directory | Change::Symlink(_) => 0,
+    });
+    contents.fold((changes.len() * PAGE_BYTES) as u64, u64::saturating_add)
 }

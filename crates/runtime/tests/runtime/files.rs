@@ -83,6 +83,18 @@ fn a_write_that_is_sent_again_is_made_once() {
 }
 
 #[test]
+fn a_copy_that_would_outgrow_the_machine_is_refused_and_the_program_goes_on() {
+    let mut guest =
+        ScriptedGuest::running(&CODE.clone().with_room(16 << 20), spec(), DISRUPTIONS[0]);
+    for (id, size, fits) in [(1, 20 << 20, false), (2, 1 << 20, true)] {
+        let piece = Piece { version: id, size, mode: 0o644, offset: 0, bytes: "start".into() };
+        let work = Work::Write(vec![("/tmp/a".into(), Change::Piece(piece))]);
+        assert_eq!(guest.program.copy(Request { id, work }).unwrap().outcome.is_ok(), fits);
+    }
+    open(&mut guest, "tmp/b", CREATE, WRITE).unwrap();
+}
+
+#[test]
 fn tmp_fills_up_and_deleting_makes_room() {
     let mut guest = ScriptedGuest::new();
     for _ in 0..2 {

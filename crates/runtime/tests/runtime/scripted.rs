@@ -42,7 +42,7 @@ pub const DATA: u64 = PAGE + 128;
 /// Four MiB of zeros.
 const BULK: u64 = 1 << 16;
 
-static CODE: LazyLock<Code> = LazyLock::new(|| {
+pub static CODE: LazyLock<Code> = LazyLock::new(|| {
     guests::wat_with(&source(r#"(export "_start" (func $run_commands))"#), &files())
 });
 
