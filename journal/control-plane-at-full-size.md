@@ -1,7 +1,7 @@
 # The control plane at full size
 
 [Warm followers](warm-followers.md) and [long sleepers](long-sleepers.md) were measured in small clusters, on ten cores of a busy machine. Their aims are for 100,000 programs and more, on 32 cores.
-This has every run at that size, in order, and what was changed between them.
+This has every run at that size, in order, and what was changed between them. [The last runs](#after-the-changes) meet the aims for losses, at the sizes that they had. With 60 executors, those for starts and wakes are missed.
 
 ## The first runs
 
@@ -134,4 +134,26 @@ Vitals named every steady anchor, and now name the others. That was not timed. A
 
 On those ten cores, a debug build with 15 executors started 949 programs a second, and woke 1,627 at 5.8 ms of CPU each.
 
-**The changes to starts and to the head start have not been run on 32 cores,** and no run at a million has been repeated.
+These are of commit f229217f on 32 cores, a release build without link-time optimisation, once each. **The host was quiet this time,** with at most 5 s of waiting.
+The old version was not run beside them, so they do not show what any one change gains, and part of the gain over K and L is the host's.
+
+| | O | P | Q | R | Aim |
+|---|---|---|---|---|---|
+| Programs | 100,000 | 6,000 | 30,000 | 20,000 | |
+| Executors; anchors | 60; 40 | 300; 100 | 60; 40 | 15; 4 | |
+| Sleepers are | on executors | on executors | on store nodes | in files | |
+| The leader and a rack: worst stall | 0.98 s, and cut off after that | 1.66, 1.55 s | 0.73 s | 0.62, 0.69, 0.66 s | 1.5 s; 2 s for P |
+| The leader and a zone: p99 | | | 1.90, 1.12 s | | 2 s |
+| Starts a second | **1,405** | **917** | **1,461** | 2,738 | 2,000 |
+| CPU for each | 17.2 ms | 23.7 ms | 16.9 ms | 8.1 ms | |
+| Wakes a second | **1,858** | | **1,129** | 2,244 | 2,000 |
+| CPU for each | 14.1 ms | | 24.3 ms | 11.8 ms | |
+| Cores in use with 2,700 users, before a loss | 15.6 | 19.1 | 11.4 | 8.6 | |
+| `status`: worst of 20 | 23 ms | 73 ms | 15 ms | 11 ms | 100 ms |
+
+No answer was wrong. Q was green 13 s after the zone came back. Memory was read too soon after the starts to mean anything.
+
+- **The changes to starts gained next to nothing with 60 executors:** 1,405 against A's 1,343. The machine spends 24 to 27 cores on those rates, half of it in executors.
+  An executor's share of a start is 8.5 ms among 60, and 3.2 ms among 15 with a store of files. Why was not profiled again.
+- **No run at a million was repeated.** So neither the third loss nor the scan has been seen to work at that size.
+- P had 6,000 programs where C had 100,000, and Q had 30,000 where F had 100,000. The loss of a zone with sleepers on executors, which missed its aim in G, was not repeated.
