@@ -1,6 +1,6 @@
 # A controller that refuses the embedded metadata of 0.2.0 adds a file to it
 
-This bug is open.
+This was closed with no fix: 0.2.0 was never released, and all that existed only for it has been deleted.
 
 **How it showed.** An independent review started a controller on such a store. It refused, and changed no byte, but left an empty file under `acknowledged/`. Version 0.2.0 then went on with every program.
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 /// The contents of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterFile {
-    /// The format level at which the cluster was made. Driftwood 0.2 and earlier recorded none.
+    /// The format level at which the cluster was made.
     pub made_at_format: Option<FormatLevel>,
     /// The API, on a port that answers while any controller does.
     pub api: String,

@@ -277,7 +277,7 @@ fn a_cluster_of_an_earlier_version_is_refused_and_left_as_it_was_but_can_be_stop
     let before = cluster.nodes();
     for words in ["up --detach", "up --detach --only executor-0"] {
         let Output { status, stderr, .. } = cluster.command(words).output().unwrap();
-        assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("0.2 or earlier"));
+        assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("unknown format"));
         assert_eq!(cluster.nodes(), before, "no node was started");
     }
 }

@@ -81,16 +81,12 @@ fn replay_reports_a_changed_program_and_a_changed_recording() {
 }
 
 #[test]
-fn a_recording_made_at_level_1_still_replays_and_an_older_one_is_refused() {
+fn a_recording_made_at_level_1_still_replays() {
     let dir = tempfile::tempdir().unwrap();
-    let [current, older] = ["level-1", "driftwood-0.2"]
-        .map(|name| format!("{}/tests/fixtures/{name}.recording", env!("CARGO_MANIFEST_DIR")));
+    let current = format!("{}/tests/fixtures/level-1.recording", env!("CARGO_MANIFEST_DIR"));
     let output = driftwood(&dir, &["replay", &current]).output().unwrap();
     assert!(output.status.success() && output.stdout == b"hello", "{}", stderr(&output));
     assert!(stderr(&output).contains("replay matches") && stderr(&output).contains("code 3"));
-
-    let output = driftwood(&dir, &["replay", &older]).output().unwrap();
-    assert!(!output.status.success() && stderr(&output).contains("Driftwood 0.2 or earlier"));
 }
 
 #[test]

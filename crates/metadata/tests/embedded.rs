@@ -131,24 +131,6 @@ async fn a_commit_that_has_been_read_is_missed_even_if_all_acknowledgements_were
     assert!(error.to_string().contains("commits/2 is missing"), "{error}");
 }
 
-/// A controller reads such a store, and refuses it. To this crate it looks like the one above.
-#[tokio::test]
-async fn expected_failure_reading_a_store_as_0_2_wrote_it_adds_no_file() {
-    let dir = tempfile::tempdir().unwrap();
-    increment(&Files::open(dir.path()).unwrap()).await.unwrap();
-    let acknowledged = dir.path().join("acknowledged");
-    fs::remove_dir_all(&acknowledged).unwrap();
-
-    assert_eq!(read_number(&Files::open(dir.path()).unwrap(), "count").await.unwrap().0, 1);
-    let verdict = match acknowledged.exists() {
-        true => "it gains acknowledged/",
-        false => "it gains nothing, so it may have been fixed",
-    };
-    // Unlike `eprintln!`, this is shown for a test that passes.
-    let line = format!("EXPECTED FAILURE, a store of 0.2 is read: {verdict}\n");
-    _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
-}
-
 struct Writer(Child);
 
 impl Drop for Writer {

@@ -11,9 +11,9 @@
 //! The checksum is looked at first: a version byte that has been damaged must send the reader to
 //! another copy, and one that is merely unknown must not.
 
-use crate::{FormatLevel, FormatRange, UnsupportedFormat};
+use crate::{FormatLevel, UnsupportedFormat};
 
-/// What Driftwood 0.2 and earlier began everything with. It stands for level 0.
+/// The version that stands for level 0, which no release has written.
 const VERSION_BEFORE_LEVELS: u8 = 1;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -50,13 +50,7 @@ pub fn wrap(level: FormatLevel, body: &[u8]) -> Vec<u8> {
 pub fn open(bytes: &[u8]) -> Result<(FormatLevel, &[u8]), Unreadable> {
     let [version, rest @ ..] = bytes else { return Err(Unreadable::Damaged) };
     let (body, found) = rest.split_at(rest.len().saturating_sub(CHECKSUM_BYTES));
-    let is_sound_as = |version| checksum(version, body) == found;
-    // Before levels there was no checksum here. Such bytes are told from ours with a damaged version
-    // by the checksum failing under every version that we write.
-    let mut ours = FormatRange::READABLE.levels();
-    let predates_levels =
-        *version == VERSION_BEFORE_LEVELS && !ours.any(|level| is_sound_as(level.version()));
-    if !is_sound_as(*version) && !predates_levels {
+    if checksum(*version, body) != found {
         return Err(Unreadable::Damaged);
     }
     Ok((FormatLevel::of_version(*version)?, body))
@@ -89,7 +83,7 @@ mod tests {
     fn newer_and_older_bytes_are_unsupported_and_not_damaged() {
         let next = FormatLevel::NEWEST.0 + 1;
         assert_eq!(refused_level(&wrap(FormatLevel(next), b"body")), Some(next));
-        assert_eq!(refused_level(b"\x01as 0.2 wrote it"), Some(0));
+        assert_eq!(refused_level(&wrap(FormatLevel(0), b"body")), Some(0));
     }
 
     #[test]

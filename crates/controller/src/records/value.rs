@@ -64,8 +64,7 @@ pub fn split_level(value: &[u8]) -> Result<(FormatLevel, &[u8]), String> {
         Some((FormatLevel(level), &value[space + 1..]))
     };
     let (level, rest) = parse().ok_or(
-        "it names no format level, as if Driftwood 0.2 or earlier had written it, and this version \
-         cannot continue their clusters\n\
+        "it is in an unknown format\n\
          help: go on with the version that wrote it, or start a new cluster on empty stores",
     )?;
     Ok((level.check().map_err(|mismatch| mismatch.to_string())?, rest))

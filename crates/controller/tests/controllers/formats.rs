@@ -107,12 +107,12 @@ async fn a_controller_carries_on_with_the_programs_in_the_fixtures_of_each_level
 
 #[tokio::test(start_paused = true)]
 async fn older_and_newer_metadata_is_refused_and_left_as_it_was_even_without_a_lease() {
-    let as_0_2_wrote_it = r#"{"term":1,"holder":{"name":"c0","control_address":"c0:1","api_url":""},"nonce":7,"serial":9}"#;
+    let without_level = r#"{"term":1,"holder":{"name":"c0","control_address":"c0:1","api_url":""},"nonce":7,"serial":9}"#;
     let next = FormatLevel::NEWEST.0 + 1;
     for key in ["cluster/leader", "cluster/settings"] {
         for (value, complaint) in [
-            (as_0_2_wrote_it.to_owned(), "Driftwood 0.2 or earlier".to_owned()),
-            (format!("v{next} {as_0_2_wrote_it}"), format!("is at format level {next}")),
+            (without_level.to_owned(), "unknown format".to_owned()),
+            (format!("v{next} {without_level}"), format!("is at format level {next}")),
         ] {
             let rig = Rig::new();
             put(&rig, key, value).await;

@@ -266,9 +266,7 @@ impl Locked {
         let cannot = format!("cannot start the cluster in {}", self.dir.display());
         match cluster.made_at_format {
             None => Err(failure(
-                format!(
-                    "{cannot}: Driftwood 0.2 or earlier made it, and this version cannot continue it"
-                ),
+                format!("{cannot}: it is in an unknown format"),
                 "go on with the version that made it, or choose another --dir",
             )),
             Some(level) if level > FormatLevel::NEWEST => level.check().map(drop).context(cannot),

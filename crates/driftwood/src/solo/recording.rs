@@ -20,7 +20,6 @@ use driftwood_protocol::Spec;
 use crate::report::failure;
 
 const MAGIC: &[u8] = b"driftwood recording 2\n";
-const MAGIC_BEFORE_LEVELS: &[u8] = b"driftwood recording 1\n";
 
 /// Writes a recording. It is whole after every chunk, so an interrupted run can be replayed too.
 pub struct RecordingWriter(File);
@@ -57,16 +56,9 @@ impl Recording {
     /// Reads up to the first chunk.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let mut file = BufReader::new(File::open(path)?);
-        match &take(&mut file, MAGIC.len() as u64)?[..] {
-            MAGIC => {}
-            MAGIC_BEFORE_LEVELS => {
-                let problem = "it was recorded by Driftwood 0.2 or earlier";
-                return Err(failure(problem, "replay it with the version that made it"));
-            }
-            _ => {
-                let problem = "it is not a recording";
-                return Err(failure(problem, "make one with `driftwood run --record FILE`"));
-            }
+        if take(&mut file, MAGIC.len() as u64)? != MAGIC {
+            let problem = "it is not a recording";
+            return Err(failure(problem, "make one with `driftwood run --record FILE`"));
         }
         let spec = part(&mut file).context("its header is unusable")?;
         let spec = driftwood_runtime::decode_spec(&spec)?;

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::rig::{PROGRAM, Rig};
 
-/// Driftwood 0.2, and the next release.
+/// One that is too old, and the next release's.
 const OTHER_LEVELS: [FormatLevel; 2] = [FormatLevel(0), FormatLevel(FormatLevel::NEWEST.0 + 1)];
 
 /// Assigns the program, which must be refused for its `part` and in no other way.
@@ -36,11 +36,6 @@ async fn after_entry(entry: Vec<u8>) -> Rig {
     rig.program.history.open(rig.program.epoch, log, Position(0));
     rig.program.history.close(rig.journal.seal(log).await.unwrap(), Default::default());
     rig
-}
-
-/// Driftwood 0.2 put no checksum after an entry or a module's section.
-fn written_at(level: FormatLevel, body: &[u8]) -> Vec<u8> {
-    if level == FormatLevel(0) { [&[1], body].concat() } else { envelope::wrap(level, body) }
 }
 
 fn layer_at(level: FormatLevel, layer: &[u8]) -> Bytes {
@@ -84,7 +79,7 @@ async fn a_layer_of_another_level_is_refused_and_left_as_it_is() {
 #[tokio::test(start_paused = true)]
 async fn an_entry_or_a_chunk_of_another_level_is_refused_and_not_called_a_divergence() {
     for level in OTHER_LEVELS {
-        assert_refused(&mut after_entry(written_at(level, b"?")).await, "entry", level).await;
+        assert_refused(&mut after_entry(envelope::wrap(level, b"?")).await, "entry", level).await;
 
         // With no unique id to seed its checksum, a program's first chunk is laid out as an envelope.
         let chunk = envelope::wrap(level, b"?");
@@ -111,7 +106,7 @@ async fn an_entry_whose_version_is_damaged_is_not_taken_for_a_newer_one() {
 async fn a_module_of_another_level_is_refused_as_such() {
     for level in OTHER_LEVELS {
         let section =
-            String::from_iter(written_at(level, b"?").iter().map(|it| format!("\\{it:02x}")));
+            String::from_iter(envelope::wrap(level, b"?").iter().map(|it| format!("\\{it:02x}")));
         let module =
             wat::parse_str(format!(r#"(module (@custom "driftwood" "{section}"))"#)).unwrap();
         let mut rig = Rig::new().await;

@@ -107,15 +107,12 @@ fn layers_written_at_level_1_still_load() {
 }
 
 #[test]
-fn a_layer_from_a_newer_or_an_older_build_is_not_called_damaged() {
+fn a_layer_from_a_newer_build_is_not_called_damaged() {
     let next = FormatLevel(FormatLevel::NEWEST.0 + 1);
     let mut memory = Memory::start(&module_data(DATA_PAGES), Mode::Portable);
     let newer = memory.capture(b"state").at_level(next).encode();
-    let older = Bytes::from_static(include_bytes!("../fixtures/driftwood-0.2.layer"));
-    for (layer, level) in [(newer, next), (older, FormatLevel(0))] {
-        let expected = Corrupt::Unsupported(level.check().unwrap_err());
-        assert_eq!(Image::open(vec![layer]).err(), Some(expected));
-    }
+    let expected = Corrupt::Unsupported(next.check().unwrap_err());
+    assert_eq!(Image::open(vec![newer]).err(), Some(expected));
 }
 
 /// Changes a layer's index and puts its checksum right, as only an attacker or a bug could.

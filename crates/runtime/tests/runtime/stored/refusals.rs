@@ -15,7 +15,6 @@ use crate::rig::{ANCHOR, Rig, spec};
 use crate::scripted::{self, DATA, OUT, ScriptedGuest};
 
 const NEWER: FormatLevel = FormatLevel(FormatLevel::NEWEST.0 + 1);
-/// What Driftwood 0.2 wrote counts as this.
 const OLDER: FormatLevel = FormatLevel(0);
 
 /// The same memories with another state, under a sound checksum.
@@ -56,8 +55,8 @@ fn a_checkpoint_or_chunk_of_another_level_is_neither_corrupt_nor_diverged() {
 fn a_module_of_another_level_is_not_compiled() {
     let wasm =
         wat::parse_str(scripted::source(r#"(export "_start" (func $run_commands))"#)).unwrap();
-    // Driftwood 0.2 wrote its version and the number of files, with no checksum.
-    for (level, data) in [(OLDER, b"\x01\x00".into()), (NEWER, envelope::wrap(NEWER, b"?"))] {
+    for level in [OLDER, NEWER] {
+        let data = envelope::wrap(level, b"?");
         let mut module = prepare(&wasm, &Files::default()).unwrap();
         CustomSection { name: "driftwood".into(), data: data.into() }.append_to(&mut module);
         let refusal = ENGINE.compile(&module).unwrap_err();
