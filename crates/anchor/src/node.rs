@@ -266,6 +266,7 @@ impl Anchor {
             name,
             rack,
             zone: None,
+            machine: Default::default(),
             boot: self.hub.boot,
             role,
             formats: FormatRange::SUPPORTED,

@@ -130,6 +130,11 @@ impl Handle {
         self.read(Cluster::nodes).await
     }
 
+    /// How much room the executors have.
+    pub async fn capacity(&self) -> Result<crate::view::Capacity, Refusal> {
+        self.respond(|cluster, _| cluster.capacity()).await
+    }
+
     /// Every app.
     pub async fn apps(&self) -> Result<Vec<AppView>, Refusal> {
         let apps = self.read(Cluster::apps).await?.into_iter();

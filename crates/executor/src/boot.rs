@@ -179,6 +179,7 @@ impl Node {
                 name,
                 rack,
                 zone: executor.zone.clone(),
+                machine: executor.machine.clone(),
                 boot,
                 role: Role::Executor,
                 formats: FormatRange::SUPPORTED,

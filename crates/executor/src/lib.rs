@@ -97,6 +97,8 @@ pub struct Executor {
     pub rack: String,
     /// The racks that may fail with its own.
     pub zone: Option<String>,
+    /// What its operator says of its machine.
+    pub machine: driftwood_protocol::machine::Machine,
     /// The control address of every controller.
     pub controllers: Vec<String>,
     /// Where to keep compiled modules from one run to the next, if anywhere.

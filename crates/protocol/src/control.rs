@@ -112,6 +112,9 @@ pub struct Hello {
     /// The racks that may fail with its own. Only executors name one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// Only executors say anything here.
+    #[serde(default, skip_serializing_if = "crate::machine::Machine::is_default")]
+    pub machine: crate::machine::Machine,
     /// This life of the node. An executor has created its log by now.
     pub boot: Boot,
     /// What it does.

@@ -28,6 +28,7 @@ mod keys;
 mod lineage;
 pub mod link;
 pub mod long_sleep;
+pub mod machine;
 pub mod naming;
 mod page;
 pub mod permit;

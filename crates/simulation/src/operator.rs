@@ -176,7 +176,7 @@ impl Operator {
         }
         tally("drains");
         let number = self.cluster.history().handle_drain(host);
-        let drain = Drain { deadline_ms: Some(chance::within(0..2_000)) };
+        let drain = Drain { deadline_ms: Some(chance::within(0..2_000)), force: true };
         let (command, leader) = (Command::Drain(host.to_string(), drain), chance::pick(&leaders).1);
         tracing::info!("{command:?}");
         let mut answer = Box::pin(leader.command(command));

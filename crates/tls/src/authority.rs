@@ -37,6 +37,40 @@ pub struct Authority {
     key: KeyPair,
 }
 
+/// The files of one machine's credentials.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Folder {
+    authority: String,
+    identity: String,
+}
+
+impl Folder {
+    /// Whether one has been written to `dir`.
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(IDENTITY_FILE).exists()
+    }
+
+    /// Puts them in `dir`.
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        write(&dir.join(AUTHORITY_FILE), &self.authority, 0o644)?;
+        write(&dir.join(IDENTITY_FILE), &self.identity, 0o600)
+    }
+}
+
+/// Refuses what may not be a machine's name in a certificate. Names under `.invalid` stand for roles.
+pub fn check_host(name: &str) -> Result<(), String> {
+    let is_label = |label: &str| {
+        !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+    };
+    let is_name = name.len() <= 253
+        && name.split('.').all(is_label)
+        && !name.to_ascii_lowercase().ends_with(".driftwood.invalid");
+    if is_name || name.parse::<std::net::IpAddr>().is_ok() {
+        return Ok(());
+    }
+    Err(format!("`{}` is neither a host name nor an IP address", name.escape_debug()))
+}
+
 impl Authority {
     /// The authority in `dir`, which is made if there is none.
     pub fn open(dir: &Path) -> Result<Self, Error> {
@@ -47,6 +81,12 @@ impl Authority {
             write(&key_file, &first.key.serialize_pem(), 0o600)?;
             write(&dir.join(AUTHORITY_FILE), &first.certificate()?, 0o644)?;
         }
+        Self::read(dir)
+    }
+
+    /// The authority that is in `dir`.
+    pub fn read(dir: &Path) -> Result<Self, Error> {
+        let key_file = dir.join(KEY_FILE);
         let text = fs::read_to_string(&key_file).map_err(file_error(&key_file))?;
         let name = text.lines().next().filter(|line| line.starts_with(FIRST_NAME));
         let key = KeyPair::from_pem(&text).map_err(file_error(&key_file))?;
@@ -56,13 +96,17 @@ impl Authority {
     /// Puts new [`Credentials`](crate::Credentials) in `dir`, for a machine that others dial by
     /// these names and addresses.
     pub fn issue(&self, names: &[&str], roles: Roles, dir: &Path) -> Result<(), Error> {
-        let file = dir.join(IDENTITY_FILE);
+        self.folder(names, roles)?.write(dir)
+    }
+
+    /// The same, to be written on another machine.
+    pub fn folder(&self, names: &[&str], roles: Roles) -> Result<Folder, Error> {
         let make = || -> Result<String, rcgen::Error> {
             let (key, issuer) = (KeyPair::generate()?, Issuer::new(self.params()?, &self.key));
             Ok(key.serialize_pem() + &member(names, roles)?.signed_by(&key, &issuer)?.pem())
         };
-        write(&dir.join(AUTHORITY_FILE), &self.trusted()?, 0o644)?;
-        write(&file, &make().map_err(file_error(&file))?, 0o600)
+        let identity = make().map_err(file_error(&self.dir.join(KEY_FILE)))?;
+        Ok(Folder { authority: self.trusted()?, identity })
     }
 
     /// Hands over to a new authority, and has every machine's folder trust it beside the old ones.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   DIR/ca.pem           the authority's certificate, and any that it is replacing: all that an operator needs
-//!   DIR/ca.key           its key, which no node needs
+//!   DIR/ca.key           its key, which only controllers that enrol executors need
 //!   DIR/HOST/ca.pem      ┐ one machine's credentials:
 //!   DIR/HOST/node.pem    ┘ its key, and a certificate for its names and roles
 //! ```
@@ -20,7 +20,7 @@ mod role;
 
 use std::path::{Path, PathBuf};
 
-pub use authority::{Authority, MEMBER_ROLE};
+pub use authority::{Authority, Folder, MEMBER_ROLE, check_host};
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use handshake::{Acceptor, Connector};

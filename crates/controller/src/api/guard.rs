@@ -108,5 +108,6 @@ fn require_role(grant: &Grant, role: TokenRole) -> Result<(), Refusal> {
         Forbidden
             .because(format!("that takes the role `{role}`, and this token has `{}`", grant.role))
     };
-    if grant.role >= role { Ok(()) } else { Err(refusal()) }
+    let least = if role == TokenRole::Join { TokenRole::Admin } else { role };
+    if grant.role == role || grant.role >= least { Ok(()) } else { Err(refusal()) }
 }

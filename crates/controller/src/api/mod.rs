@@ -12,6 +12,7 @@ mod forward;
 mod guard;
 mod listing;
 mod logs;
+mod machines;
 mod proof;
 mod replay;
 mod routes;
@@ -63,6 +64,7 @@ struct Api {
 }
 
 /// Serves the API for any controller: one that does not lead forwards to the one that does.
+/// Executors can enrol if it is given an `Extension` with an `Arc<Authority>`.
 pub fn router(
     handle: Handle,
     stores: Stores,

@@ -4,8 +4,8 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{MethodRouter, delete, get, post, put};
 
 use super::guard::Reach::{self, Apps, Cluster, Conversation};
-use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, replay, routes, teams};
-use crate::view::TokenRole::{self, Admin, Deploy, Read, Start};
+use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, machines, replay, routes, teams};
+use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
 /// The path, the method and its handler, the least role, the reach, and the query's parameters.
 pub type Route = (&'static str, MethodRouter, TokenRole, Reach, &'static [&'static str]);
@@ -54,6 +54,10 @@ pub fn others() -> Vec<Route> {
         ("/v1/nodes/{name}", delete(routes::forget), Admin, Cluster, &[]),
         ("/v1/nodes/{name}/drain", post(routes::drain), Admin, Cluster, &[]),
         ("/v1/nodes/{name}/undrain", post(routes::undrain), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/cordon", post(machines::cordon), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/uncordon", post(machines::uncordon), Admin, Cluster, &[]),
+        ("/v1/capacity", get(machines::capacity), Read, Cluster, &[]),
+        ("/v1/certificates/{host}", post(machines::enrol), Join, Cluster, &[]),
         ("/v1/format/raise", post(routes::raise_format), Admin, Cluster, &[]),
         ("/v1/store/claim", post(routes::claim_store), Admin, Cluster, &[]),
         ("/v1/keys", get(routes::keys), Admin, Cluster, &[]),

@@ -62,6 +62,12 @@ pub enum Command {
     Drain(String, Drain),
     /// Let a drained node take work again.
     Undrain(String),
+    /// Keep new work away from an executor.
+    Cordon(String),
+    /// Undo that.
+    Uncordon(String),
+    /// Only put in the audit log that an executor gets a certificate.
+    Enrol,
     /// Stop counting a node that is down as part of the cluster. It may join again.
     Forget(String),
     /// Raise the cluster's format level to the newest that any node reads, if all do.
@@ -199,8 +205,8 @@ impl Cluster {
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
             Command::Remove(name) => self.remove(&name).map(Goal::Gone),
             Command::Retry(name, retry) => self.retry(&name, retry.from_epoch).map(Goal::Live),
-            Command::Drain(name, Drain { deadline_ms }) => {
-                self.drain(&name, deadline_ms.unwrap_or(millis(ANCHOR_DEADLINE)))?;
+            Command::Drain(name, Drain { deadline_ms, force }) => {
+                self.drain(&name, deadline_ms.unwrap_or(millis(ANCHOR_DEADLINE)), force)?;
                 Ok(Goal::Drained(name))
             }
             Command::Undrain(name) => {
@@ -209,6 +215,9 @@ impl Cluster {
                 }
                 self.role_of(&name).map(|_| Goal::Undrained(name))
             }
+            Command::Cordon(name) => self.set_cordon(name, true),
+            Command::Uncordon(name) => self.set_cordon(name, false),
+            Command::Enrol => Ok(Goal::Confirmed),
             Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
             Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
             Command::RotateKey => self
@@ -484,13 +493,36 @@ impl Cluster {
         Ok(())
     }
 
-    fn drain(&mut self, name: &str, within_ms: u64) -> Result<(), Refusal> {
+    pub(super) fn forget_ephemeral_executors(&mut self) {
+        for name in self.membership.gone_for_good(self.now_ms()) {
+            if self.fleet.executors().values().all(|it| it.name != name) {
+                _ = self.forget(&name);
+            }
+        }
+    }
+
+    fn set_cordon(&mut self, name: String, is_cordoned: bool) -> Result<Goal, Refusal> {
+        if self.role_of(&name)? != NodeRole::Executor {
+            return Err(Invalid.because(format!("`{name}` is not an executor")));
+        }
+        if self.settings.set_cordon(&name, is_cordoned, &mut self.unsaved) {
+            let named = self.fleet.executors_mut().filter(|it| it.name == name);
+            named.for_each(|it| it.is_cordoned = is_cordoned);
+            self.record_event(name, if is_cordoned { "was cordoned" } else { "was uncordoned" });
+        }
+        Ok(Goal::Saved(Key::Settings))
+    }
+
+    fn drain(&mut self, name: &str, within_ms: u64, force: bool) -> Result<(), Refusal> {
         if self.role_of(name)? == NodeRole::Controller {
             return Err(Invalid
                 .because(format!("`{name}` is a controller, and holds nothing to drain"))
                 .help("just stop it: running programs do not depend on it"));
         }
         self.check_somewhere_to_go(name)?;
+        if !force {
+            self.fleet.check_can_spare(name)?;
+        }
         let deadline_ms = self.now_ms().saturating_add(within_ms);
         if self.settings.drain(name, deadline_ms, &mut self.unsaved) {
             self.drain_changed(name, "is being drained");

@@ -295,7 +295,16 @@ impl Cluster {
         let known = self.membership.hello(boot).cloned();
         let (name, rack) = known.map_or((boot.to_string(), String::new()), |it| (it.name, it.rack));
         let formats = FormatRange::only(self.leader.format);
-        Hello { cluster: None, name, rack, zone: None, boot, role: Role::Executor, formats }
+        Hello {
+            cluster: None,
+            name,
+            rack,
+            zone: None,
+            machine: Default::default(),
+            boot,
+            role: Role::Executor,
+            formats,
+        }
     }
 
     fn inherit_heartbeats(&mut self, Heard { boot, verifier, silence }: Heard) {

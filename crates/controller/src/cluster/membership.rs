@@ -15,6 +15,8 @@ use crate::records::{BootRecord, Key, Settings};
 
 /// Every executor is sent a list of them all, in one message.
 const ANCHORS_MAX: usize = 1_024;
+/// An ephemeral executor that is back sooner, as after an eviction, is still drained or cordoned.
+const FORGET_EPHEMERAL_AFTER_MS: u64 = 5_000;
 
 struct Session {
     hello: Hello,
@@ -143,6 +145,24 @@ impl Membership {
                 unsaved.urgently(Key::Boot(boot));
             }
         }
+    }
+
+    /// The names of ephemeral executors that have left, and have not come back.
+    pub fn gone_for_good(&self, now_ms: u64) -> Vec<String> {
+        let is_due = |at_ms| at_ms + FORGET_EPHEMERAL_AFTER_MS <= now_ms;
+        let is_gone = |it: &BootRecord| {
+            it.ended_at_ms.is_some_and(is_due)
+                && it.hello.as_ref().is_some_and(|it| it.machine.is_ephemeral)
+        };
+        let named = |gone: bool| {
+            let records = self.boots.values().filter(move |it| is_gone(it) == gone);
+            records.filter_map(|it| Some(&it.hello.as_ref()?.name))
+        };
+        let mut names = std::collections::BTreeSet::from_iter(named(true));
+        if !names.is_empty() {
+            named(false).for_each(|name| _ = names.remove(name));
+        }
+        names.into_iter().cloned().collect()
     }
 
     pub fn forget_boot(&mut self, boot: Boot, unsaved: &mut Unsaved) {

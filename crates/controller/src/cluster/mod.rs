@@ -17,6 +17,7 @@ mod anchors;
 mod apps;
 mod askers;
 mod audit;
+mod capacity;
 mod child_requests;
 mod children;
 mod commands;
@@ -397,6 +398,7 @@ impl Cluster {
         }
         self.askers.handle_tick(self.now);
         self.remove_dismissed();
+        self.forget_ephemeral_executors();
         self.tick_door();
         self.run_policies();
         if self.unreadable.is_empty() && self.housekeeping.has_custody() {

@@ -39,7 +39,10 @@ impl Cluster {
             self.shed_load(source);
         }
         if may_rebalance {
-            for proposal in self.policies.rebalancer.poll(&self.fleet, now) {
+            let thrifty = self.policies.thrift.poll(&self.fleet, now);
+            for proposal in
+                self.policies.rebalancer.poll(&self.fleet, now).into_iter().chain(thrifty)
+            {
                 self.grant_some(proposal);
             }
         }

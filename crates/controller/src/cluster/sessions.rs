@@ -86,6 +86,7 @@ impl Cluster {
             Role::Executor => {
                 let mut executor = Executor::new(hello, self.leader.rng.random(), self.now);
                 (executor.is_saved, executor.is_drained) = (saved.is_some(), is_drained);
+                executor.is_cordoned = self.settings.is_cordoned(&hello.name);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
                 executor.strain.was_slow =

@@ -133,7 +133,19 @@ impl ClusterSettings {
         self.record.drained.remove(name).inspect(|_| unsaved.urgently(Key::Settings)).is_some()
     }
 
+    pub fn is_cordoned(&self, name: &str) -> bool {
+        self.record.cordoned.contains(name)
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_cordon(&mut self, name: &str, is_cordoned: bool, unsaved: &mut Unsaved) -> bool {
+        unsaved.urgently(Key::Settings);
+        let all = &mut self.record.cordoned;
+        if is_cordoned { all.insert(name.to_owned()) } else { all.remove(name) }
+    }
+
     pub fn forget(&mut self, name: &str, unsaved: &mut Unsaved) {
+        self.record.cordoned.remove(name);
         self.record.controllers.remove(name);
         self.record.drained.remove(name);
         unsaved.urgently(Key::Settings);

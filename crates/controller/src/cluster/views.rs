@@ -269,12 +269,18 @@ impl Cluster {
         nodes
     }
 
+    pub fn capacity(&self) -> crate::view::Capacity {
+        self.fleet.capacity()
+    }
+
     fn node(&self, hello: &Hello) -> NodeView {
         let Hello { name, rack, boot, role, formats, .. } = hello;
         let role = if *role == Role::Executor { NodeRole::Executor } else { NodeRole::Anchor };
         let mut node = NodeView {
             rack: Some(rack.clone()),
             zone: hello.zone.clone(),
+            machine: hello.machine.clone(),
+            is_cordoned: self.settings.is_cordoned(name),
             boot: Some(*boot),
             ..absent(name, role, *formats)
         };
@@ -325,6 +331,8 @@ fn absent(name: &str, role: NodeRole, formats: FormatRange) -> NodeView {
         formats,
         rack: None,
         zone: None,
+        machine: Default::default(),
+        is_cordoned: false,
         boot: None,
         programs: 0,
         standby_for: 0,

@@ -190,6 +190,9 @@ pub struct Secrets {
 pub struct Settings {
     /// Nodes that must stay empty, by name, and when an anchor among them closes what is left.
     pub drained: BTreeMap<String, u64>,
+    /// Executors that new work is kept away from, by name.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cordoned: BTreeSet<String>,
     /// Every controller that has been seen, and the format levels that it last said it reads.
     pub controllers: BTreeMap<String, FormatRange>,
     /// The cluster's own ports, as `host:port` or `*:port`.

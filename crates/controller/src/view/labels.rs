@@ -14,9 +14,7 @@ pub type Labels = BTreeMap<String, String>;
 /// Refuses labels that no selector could name, or that take too much room.
 pub fn check_labels(labels: &Labels) -> Result<(), Refusal> {
     if labels.iter().map(|(key, value)| key.len() + value.len() + 2).sum::<usize>() > BYTES_MAX {
-        return Err(
-            Invalid.because(format!("a program's labels may take {BYTES_MAX} bytes in all"))
-        );
+        return Err(Invalid.because(format!("labels may take {BYTES_MAX} bytes in all")));
     }
     let is_plain = |text: &str| !text.contains(|it: char| it == ',' || it.is_control());
     let is_key = |key: &str| !key.is_empty() && is_plain(key) && !key.contains(['=', ' ', '!']);

@@ -1,5 +1,6 @@
 //! The JSON that the API takes and gives. Times are milliseconds since 1970.
 
+mod capacity;
 mod events;
 mod keys;
 mod labels;
@@ -17,6 +18,7 @@ use driftwood_protocol::control::Binding;
 use driftwood_protocol::{FormatLevel, ModuleHash, Term};
 use serde::{Deserialize, Serialize};
 
+pub use self::capacity::Capacity;
 pub use self::events::{Event, Failover, Recovered};
 pub use self::keys::{KeyState, KeyView, KeysView};
 pub use self::labels::{Labels, check_labels, parse_selectors};

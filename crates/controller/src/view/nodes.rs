@@ -55,6 +55,10 @@ pub struct NodeView {
     pub rack: Option<String>,
     /// An executor's zone, if it names one.
     pub zone: Option<String>,
+    /// What an executor has been told of its machine.
+    pub machine: driftwood_protocol::machine::Machine,
+    /// Whether new work is kept away from an executor.
+    pub is_cordoned: bool,
     /// Its latest life. Controllers have none.
     pub boot: Option<Boot>,
     /// How many programs an executor owns.

@@ -83,6 +83,9 @@ pub struct Retry {
 pub struct Drain {
     /// How long an anchor's connections may last.
     pub deadline_ms: Option<u64>,
+    /// Whether to drain an executor even if that leaves no headroom.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// The most programs that the leader lists in one step.

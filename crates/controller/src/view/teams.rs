@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Refusal, RefusalKind};
 
-/// What a token may do. Each role includes those before it.
+/// What a token may do. From `Read` on, each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TokenRole {
+    /// Get certificates for executors, which of the others only `Admin` may.
+    Join,
     /// See apps, programs and nodes, but no URL and nothing that a program has said.
     Read,
     /// Start, reach, stop and remove programs.

@@ -35,6 +35,7 @@ async fn a_heartbeat_reaches_the_leader_on_its_control_port_whatever_else_is_sen
         name: "e0".into(),
         rack: "r0".into(),
         zone: None,
+        machine: Default::default(),
         boot,
         role: Role::Executor,
         formats,

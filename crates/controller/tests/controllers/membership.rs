@@ -51,7 +51,16 @@ async fn join_as_anchor(rig: &Rig, texts: [&str; 4]) -> Option<(Inbound, Outboun
     let socket = rig.network.connect("c0:1").await.ok()?;
     let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, formats).await.ok()?;
     outbound
-        .send(&Greeting::Node(Hello { cluster: None, name, rack, zone: None, boot, role, formats }))
+        .send(&Greeting::Node(Hello {
+            cluster: None,
+            name,
+            rack,
+            zone: None,
+            machine: Default::default(),
+            boot,
+            role,
+            formats,
+        }))
         .await
         .ok()?;
     for _ in 0..100 {

@@ -114,6 +114,7 @@ impl Rig {
                 cluster: Some(cluster),
                 rack: name.clone(),
                 zone: None,
+                machine: Default::default(),
                 name,
                 boot: Boot(boot),
                 role: Role::Executor,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use driftwood_controller::api::{Client, Upload};
 use driftwood_controller::view::RefusalKind::{Forbidden, Overloaded, Unauthorized};
-use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Read, Start as Starter};
+use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Join, Read, Start as Starter};
 use driftwood_controller::view::{Fork, IssuedToken, ProgramQuery, Quota, Start, TokenRequest};
 use driftwood_protocol::control::Binding;
 use futures::TryStreamExt;
@@ -50,6 +50,10 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("DELETE /v1/nodes/x", Admin, false),
     ("POST /v1/nodes/x/drain", Admin, false),
     ("POST /v1/nodes/x/undrain", Admin, false),
+    ("POST /v1/nodes/x/cordon", Admin, false),
+    ("POST /v1/nodes/x/uncordon", Admin, false),
+    ("GET /v1/capacity", Read, false),
+    ("POST /v1/certificates/x", Join, false),
     ("POST /v1/format/raise", Admin, false),
     ("GET /v1/keys", Admin, false),
     ("POST /v1/keys/retire", Admin, false),
@@ -101,12 +105,16 @@ async fn every_route_lets_in_exactly_the_roles_that_it_should() {
     let (_executor, root) = (rig.executor(1), client(&[&url]));
     begin_chat(&root).await;
     let mut tokens = vec![token(&root, Admin, &["other"]).await];
-    for role in [Read, Starter, Deploy, Admin] {
+    for role in [Read, Starter, Deploy, Admin, Join] {
         tokens.push(token(&root, role, &[]).await);
     }
     for &(request, least, is_open_to_strangers) in ROUTES {
         for IssuedToken { token, details } in &tokens {
-            let may = details.role >= least && (details.apps.is_empty() || is_open_to_strangers);
+            let has_role = match least {
+                Join => [Join, Admin].contains(&details.role),
+                _ => details.role >= least,
+            };
+            let may = has_role && (details.apps.is_empty() || is_open_to_strangers);
             let (status, answer) = call(&url, token, request).await;
             assert!(
                 (status != 403) == may && ![401, 405, 500].contains(&status),

@@ -1,6 +1,5 @@
 //! `driftwood certs`
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 
 use driftwood_tls::{Authority, Role, Roles};
@@ -74,12 +73,5 @@ impl Args {
 }
 
 fn parse_machine(names: &str) -> Result<String, String> {
-    let is_label = |label: &str| {
-        !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
-    };
-    let is_host = |name: &str| name.parse::<IpAddr>().is_ok() || name.split('.').all(is_label);
-    match names.split(',').find(|name| !is_host(name)) {
-        Some(name) => Err(format!("`{name}` is neither a host name nor an IP address")),
-        None => Ok(names.to_owned()),
-    }
+    names.split(',').try_for_each(driftwood_tls::check_host).map(|()| names.to_owned())
 }

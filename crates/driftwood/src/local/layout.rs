@@ -162,6 +162,7 @@ pub(super) fn command(cluster: &ClusterFile, node: &Node, dir: &Path) -> anyhow:
             command.args(cluster.shared_api().map(|address| format!("--shared-listen={address}")));
             let Shape { tls, insecure, .. } = Shape::of(cluster);
             command.args((!tls && !insecure).then_some("--own-user-only"));
+            command.args(tls.then(|| format!("--authority={}/certs", dir.display())));
             let servers = [Role::Metadata, Role::Journal, Role::Store];
             let servers = servers.into_iter().flat_map(|role| cluster.with_role(role));
             command.args(servers.map(|it| format!("--node-name={}={}", it.address(0), it.name)));

@@ -83,6 +83,12 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
             measure_status(page, &status);
             measure_nodes(page, &nodes);
             measure_last_failover(page, &events);
+            if let Ok(it) = handle.capacity().await {
+                let help = "Memory left if sleepers woke and a zone were lost.";
+                page.gauge("capacity_headroom_bytes", help, it.headroom_bytes);
+                page.gauge("capacity_usable_bytes", "What programs may fill.", it.usable_bytes);
+                page.gauge("capacity_busy_executors", "With no CPU to spare.", it.busy_executors);
+            }
         }
     }
 }

@@ -70,11 +70,16 @@ pub struct Args {
     /// The file that --secrets-key-file replaces. It is needed until `status` stops asking for it
     #[arg(long, env = "DRIFTWOOD_OLD_SECRETS_KEY_FILE", value_name = "FILE")]
     old_secrets_key_file: Option<PathBuf>,
+    /// Give certificates to executors that show a join token, from the ca.key and ca.pem in this folder
+    #[arg(long, env = "DRIFTWOOD_AUTHORITY", value_name = "DIR")]
+    // It lets machines join with no operator, but puts a key that can admit anybody on the controllers. It is
+    // for clusters that scale by themselves. See `journal/spot-machines.md`.
+    authority: Option<PathBuf>,
     /// How long an executor may be silent before its programs are failed over
     #[arg(long, env = "DRIFTWOOD_EVICT_AFTER_MS", value_name = "MS", default_value_t = millis(EVICT_AFTER))]
     #[arg(value_parser = clap::value_parser!(u64).range(millis(EVICT_AFTER_MIN)..))]
     evict_after_ms: u64,
-    /// Never move a program just to even out the load
+    /// Never move a program just to even out the load, or to save cost
     #[arg(long, env = "DRIFTWOOD_NO_REBALANCE")]
     // It spares users those moves' short stalls, but a new executor fills only slowly. It is for those who
     // place programs by hand. See `journal/controller-parts-and-one-placer.md`.
@@ -150,6 +155,13 @@ impl Args {
             &tls,
             security.node_key(),
         );
+        let router = match &self.authority {
+            Some(dir) => {
+                anyhow::ensure!(security.own_tls().is_some(), "--authority needs --certs");
+                router.layer(axum::Extension(Arc::new(driftwood_tls::Authority::read(dir)?)))
+            }
+            None => router,
+        };
         let own_router = match security.node_key() {
             Some(key) => api::with_proof(router.clone(), key, listener.port()),
             None => router.clone(),

@@ -1,5 +1,6 @@
 //! `driftwood node executor`
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::compiler::CompileLimits;
 use super::flags::{Controllers, Identity, Stores, label, public_host};
+use super::machine::{self, MachineFlags};
 use super::membership::{Joining, marks};
+use crate::discovery::Discovery;
 use crate::logging::Logging;
 use crate::metrics::Metrics;
 use crate::ports;
@@ -36,6 +39,8 @@ pub struct Args {
     stores: Stores,
     #[command(flatten)]
     compile_limits: CompileLimits,
+    #[command(flatten)]
+    machine: MachineFlags,
     /// The racks that may fail together with this one's. A standby goes to another zone, if there is one
     #[arg(long, value_parser = label)]
     zone: Option<String>,
@@ -74,12 +79,23 @@ pub struct Args {
 }
 
 impl Args {
+    /// Where its credentials are, if it has a token to get them with.
+    pub fn enrol(&self, cluster: &Discovery) -> anyhow::Result<Option<PathBuf>> {
+        let Some((token, listen)) = self.machine.join.as_ref().zip(self.listen.as_ref()) else {
+            return Ok(None);
+        };
+        let host = public_host(self.advertise.as_deref(), listen)?;
+        machine::enrol(cluster, token, host.trim_matches(['[', ']']), &self.identity.create_dir()?)
+            .map(Some)
+    }
+
     /// Runs the executor until it has been dismissed.
     pub fn run(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
         super::serve(self.serve(security, logging))
     }
 
     async fn serve(self, security: &Security, logging: Logging) -> anyhow::Result<()> {
+        let machine = self.machine.machine()?;
         let memory_limit = self.memory_mib.map(|mib| u64::from(mib) << 20);
         let platform =
             Arc::new(Linux::new(memory_limit).context("cannot start the executor's threads")?);
@@ -115,6 +131,7 @@ impl Args {
                 name: self.identity.name.clone(),
                 rack: self.identity.rack.clone(),
                 zone: self.zone.clone(),
+                machine,
                 controllers: self.controllers.controllers.clone(),
                 module_dir: Some(dir.join("modules")),
                 limits: CheckpointLimits {

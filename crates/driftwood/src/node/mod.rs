@@ -8,6 +8,7 @@ pub mod executor;
 pub mod flags;
 pub mod heap;
 mod journal;
+mod machine;
 pub mod membership;
 pub mod metadata;
 mod metadata_disks;
@@ -84,7 +85,11 @@ impl Args {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
         // Heaps and journals hold private conversations. The servers that we become inherit this.
         umask(Mode::RWXG | Mode::RWXO);
-        let security = &Security::load(cluster.certs(), self.insecure)?
+        let enrolled = match &self.launcher {
+            Launcher::Executor(args) => args.enrol(cluster)?,
+            _ => None,
+        };
+        let security = &Security::load(enrolled.as_deref().or(cluster.certs()), self.insecure)?
             .for_stores_only(self.tls_for_stores_only)
             .with_node_key(self.node_key);
         let acting_as = |role| security.check_role(role).map(|()| security);

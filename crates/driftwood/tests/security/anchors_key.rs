@@ -52,6 +52,7 @@ impl Thief {
             name,
             rack,
             zone: None,
+            machine: Default::default(),
             boot,
             role,
             formats,

@@ -29,6 +29,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
             name: "spy".into(),
             rack: "r".into(),
             zone: None,
+            machine: Default::default(),
             boot: Boot(1),
             role,
             formats,

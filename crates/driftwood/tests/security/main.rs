@@ -8,6 +8,7 @@ mod connection_floods;
 mod egress;
 mod encryption;
 mod forwarder;
+mod joining;
 mod keys;
 mod listening;
 mod neighbours;

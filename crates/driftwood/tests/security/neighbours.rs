@@ -56,6 +56,7 @@ async fn pose_as_anchor(network: &dyn Network, controller: &str) -> Option<Secre
         name: "impostor".into(),
         rack: "r".into(),
         zone: None,
+        machine: Default::default(),
         boot: Boot(rand::random()),
         role,
         formats: FormatRange::SUPPORTED,

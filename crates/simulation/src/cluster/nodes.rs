@@ -68,6 +68,7 @@ impl Cluster {
             name: host.to_string(),
             rack: rack(host),
             zone: self.zone(host),
+            machine: Default::default(),
             controllers: self.control_addresses(),
             module_dir: None,
             limits: self.limits,

@@ -25,6 +25,10 @@ pub struct Totals {
     pub stored_bytes: u64,
     /// Nothing, once it has ended.
     pub memory_limit_bytes: u64,
+    /// One, unless it has ended or is a long sleeper.
+    pub placed: u64,
+    /// Its latest checkpoint, likewise.
+    pub placed_bytes: u64,
 }
 
 /// None is all zeros.
@@ -41,6 +45,8 @@ impl TotalsByApp {
             let new = Totals {
                 stored_bytes: sum(|it| it.stored_bytes),
                 memory_limit_bytes: sum(|it| it.memory_limit_bytes),
+                placed: sum(|it| it.placed),
+                placed_bytes: sum(|it| it.placed_bytes),
             };
             self.0.extend((new != Totals::default()).then(|| (app.to_owned(), new)));
         }
@@ -57,7 +63,10 @@ impl Program {
         let latest = &history.latest.checkpoint.layers;
         let older = history.fallback.iter().flat_map(|it| &it.checkpoint.layers);
         let layers = latest.iter().chain(older.filter(|it| !latest.contains(it)));
+        let placed = u64::from(self.record.outcome.is_none() && self.record.long_sleep.is_none());
         Totals {
+            placed,
+            placed_bytes: latest.iter().fold(0, |sum, it| sum.saturating_add(it.bytes * placed)),
             stored_bytes: layers.fold(0, |sum, it| sum.saturating_add(it.bytes)),
             memory_limit_bytes: if self.record.outcome.is_none() {
                 self.spec.memory_bytes
@@ -194,6 +203,10 @@ impl Fleet {
             apps.get(app).inspect(|names| *states.entry(state).or_default() += names.len());
         }
         states
+    }
+
+    pub fn totals(&self) -> impl Iterator<Item = (&String, &Totals)> {
+        self.totals.0.iter()
     }
 
     pub fn totals_of(&self, app: &str) -> Totals {

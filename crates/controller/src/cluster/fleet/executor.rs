@@ -31,6 +31,9 @@ pub struct Executor {
     pub is_suspect: bool,
     /// An operator wants it empty.
     pub is_drained: bool,
+    /// An operator wants nothing more put on it.
+    pub is_cordoned: bool,
+    pub cost_micros: u64,
     /// It cannot reach an anchor or a store, while others can, or its disk hangs.
     pub is_cut_off: bool,
     /// The anchors that it has long been unable to reach, while some other executor can.
@@ -72,6 +75,8 @@ impl Executor {
             is_saved: false,
             is_suspect: false,
             is_drained: false,
+            is_cordoned: false,
+            cost_micros: hello.machine.cost_micros,
             is_cut_off: false,
             lacked_anchors: BTreeSet::new(),
             store: Reachability::default(),

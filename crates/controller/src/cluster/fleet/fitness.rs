@@ -7,6 +7,8 @@ use super::{Departure, Executor, is_log_moving};
 pub enum Fitness {
     Good,
     Overloaded,
+    /// It gets only programs that cannot go on where they are, and have nowhere better to go.
+    Cordoned,
     /// It can read no log, but that may pass, or be so for all.
     LacksMetadata,
     /// It has long lacked an anchor or a store that others have, or its disk hangs.
@@ -33,6 +35,7 @@ impl Executor {
             () if self.is_retiring() => Fitness::Draining,
             () if self.is_cut_off => Fitness::CutOff,
             () if self.vitals.metadata_down => Fitness::LacksMetadata,
+            () if self.is_cordoned => Fitness::Cordoned,
             () if self.is_overloaded() => Fitness::Overloaded,
             () => Fitness::Good,
         }

@@ -12,6 +12,7 @@ mod give_ups;
 mod heartbeats;
 mod indexes;
 mod packed;
+mod price;
 mod program;
 mod reachability;
 mod refusals;

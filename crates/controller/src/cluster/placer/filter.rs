@@ -15,12 +15,14 @@ impl Case<'_> {
         let is_replacing = matches!(self.duty, Duty::StandBy { replaces: Some(_) });
         let has_failed =
             || self.program.is_some_and(|of| of.has_failed_as_standby(it.boot, self.now));
+        let is_too_dear = |most| it.price() > most || it.strain.is_recent(self.now);
         Some(match () {
             () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
             () if is_standby_duty && stands_by() => Obstacle::IsStandby,
             () if is_replacing && has_failed() => Obstacle::Tried,
             () if fitness > needs.fitness => Obstacle::Unfit(fitness),
             () if needs.spare_cpu && !it.strain.has_cpu_to_spare() => Obstacle::NoCpu,
+            () if needs.price_max.is_some_and(is_too_dear) => Obstacle::TooDear,
             () if self.program.is_none() && it.vitals.is_short_of_disk => Obstacle::NoDisk,
             () if needs.cache && !it.vitals.has_cache => Obstacle::NoCache,
             () if self.lacks_anchor(it) => Obstacle::LacksAnchor,

@@ -42,7 +42,7 @@ impl<'a> Case<'a> {
         let is_fit = match standby.fitness() {
             Fitness::Good => true,
             // Only a program in need is better off on a busy executor than waiting for its checkpoint.
-            Fitness::Overloaded => {
+            Fitness::Overloaded | Fitness::Cordoned => {
                 self.needs.fitness > Fitness::Overloaded
                     && standby.vitals.memory.percent_with(0) < CRITICAL_PERCENT
             }
@@ -62,6 +62,7 @@ pub struct Score<'a> {
     lacks_module: bool,
     is_overloaded: bool,
     has_shed_lately: bool,
+    price: u64,
     memory_pressure: u64,
     load: usize,
     zone_load: usize,
@@ -80,6 +81,7 @@ impl<'a> Score<'a> {
             lacks_module: !it.modules.contains(case.module),
             is_overloaded: it.is_overloaded(),
             has_shed_lately: it.strain.is_recent(case.now),
+            price: it.asking_price(case.now),
             memory_pressure: it.memory_pressure(),
             load: it.load(),
             zone_load: case.fleet.zone_load(&it.site),

@@ -26,6 +26,7 @@ struct Drawbacks {
     /// A third rack is not worth a long wait for the copy. The standby can move there afterwards.
     is_swamped: bool,
     exposure: Exposure,
+    is_cordoned: bool,
     was_slow: bool,
 }
 
@@ -56,6 +57,7 @@ impl<'a> Case<'a> {
             let exposure = counted(Exposure::of(sites.iter().copied().chain([&it.site])));
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
+                is_cordoned: it.is_cordoned,
                 was_slow: it.strain.was_slow,
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,

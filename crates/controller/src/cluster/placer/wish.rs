@@ -48,6 +48,7 @@ pub struct Needs {
     pub anchor: Option<Boot>,
     pub room: Option<Room>,
     pub spare_cpu: bool,
+    pub price_max: Option<u64>,
     pub cache: bool,
     /// Whether to wait while the best executor is busy with other moves, rather than take the next best.
     pub may_wait: bool,
@@ -70,6 +71,7 @@ impl Needs {
             anchor: None,
             room: None,
             spare_cpu: false,
+            price_max: None,
             cache: false,
             may_wait: false,
         }

@@ -12,6 +12,7 @@ pub mod shedding;
 pub mod slowness;
 pub mod standbys;
 pub mod stranded;
+pub mod thrift;
 pub mod victims;
 pub mod wakes;
 
@@ -28,6 +29,7 @@ pub struct Policies {
     pub stranded: stranded::Stranded,
     pub wakes: wakes::Wakes,
     pub rebalancer: rebalancing::Rebalancer,
+    pub thrift: thrift::Thrift,
     pub standbys: standbys::Standbys,
 }
 
@@ -41,6 +43,7 @@ impl Policies {
             stranded: stranded::Stranded::default(),
             wakes: wakes::Wakes::default(),
             rebalancer: rebalancing::Rebalancer::new(now),
+            thrift: thrift::Thrift::default(),
             standbys: standbys::Standbys::default(),
         }
     }

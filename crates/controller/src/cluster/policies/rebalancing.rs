@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Proposal;
-use crate::cluster::fleet::{Executor, Fitness, Fleet};
+use crate::cluster::fleet::{Executor, Fitness, Fleet, Program};
 use crate::cluster::placer::{Needs, Wish};
 use crate::view::Ending;
 
@@ -29,7 +29,7 @@ impl Rebalancer {
         *self = Self::new(now);
     }
 
-    /// Pairs the fullest executors with the emptiest, and proposes one move within each pair.
+    /// Pairs the fullest executors with the emptiest of the same cost, and proposes one move within each pair.
     pub fn poll(&mut self, fleet: &Fleet, now: Duration) -> Vec<Proposal> {
         if now < self.next_at {
             return Vec::new();
@@ -38,15 +38,16 @@ impl Rebalancer {
         let mut executors = Vec::from_iter(fleet.executors().values().filter(|it| {
             // One that has had to shed load has fewer programs than others for a reason.
             let is_connected = !it.is_cut_off && it.lacked_anchors.is_empty();
-            it.is_eligible() && is_connected && !it.strain.is_recent(now)
+            it.is_eligible() && !it.is_cordoned && is_connected && !it.strain.is_recent(now)
         }));
-        executors.sort_by_key(|it| it.load());
-        let mean = executors.iter().map(|it| it.load()).sum::<usize>() / executors.len().max(1);
-        let tolerated = if self.is_active { (mean / 10).max(1) } else { (mean / 3).max(4) };
-
-        let pairs = executors.iter().rev().zip(&executors);
-        let uneven =
-            Vec::from_iter(pairs.take_while(|(from, to)| from.load() > to.load() + tolerated));
+        executors.sort_by_key(|it| (it.cost_micros, it.load()));
+        let mut uneven = Vec::new();
+        for alike in executors.chunk_by(|one, next| one.cost_micros == next.cost_micros) {
+            let mean = alike.iter().map(|it| it.load()).sum::<usize>() / alike.len();
+            let tolerated = if self.is_active { (mean / 10).max(1) } else { (mean / 3).max(4) };
+            let pairs = alike.iter().rev().zip(alike);
+            uneven.extend(pairs.take_while(|(from, to)| from.load() > to.load() + tolerated));
+        }
         self.is_active = !uneven.is_empty();
         let uneven = uneven.into_iter().filter(|(from, to)| {
             to.memory_pressure() <= from.memory_pressure() && !to.strain.is_lagging()
@@ -55,11 +56,13 @@ impl Rebalancer {
     }
 }
 
+/// An operator's own choice of executor holds for a while.
+pub fn is_free_to_move(program: &Program, now: Duration) -> bool {
+    program.may_move(now) && !program.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, now)
+}
+
 fn easiest_move(from: &Executor, to: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
-    let free = fleet.each(from.owned()).filter(|it| {
-        it.may_move(now) && !it.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, now)
-    });
-    let mut free = Vec::from_iter(free);
+    let mut free = Vec::from_iter(fleet.each(from.owned()).filter(|it| is_free_to_move(it, now)));
     free.sort_by_key(|it| (it.placement_failure.is_some(), !it.record.standbys.contains(&to.boot)));
     let needs = || Needs { only: Some(to.boot), ..Needs::at_worst(Fitness::Good) };
     Proposal::some_of(free.into_iter().map(|it| Wish::to_move(it, Ending::Rebalanced, needs())), 1)

@@ -3,7 +3,7 @@
 use crate::manifest::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unauthorized};
-use crate::view::{Grant, Refusal, Token, TokenRequest};
+use crate::view::{Grant, Refusal, Token, TokenRequest, TokenRole};
 
 /// They are one record.
 const BYTES_MAX: usize = 256 << 10;
@@ -38,6 +38,9 @@ impl Tokens {
     pub fn create(&mut self, id: String, asked: TokenRequest, now_ms: u64) -> Result<(), Refusal> {
         let TokenRequest { role, apps, name, ttl_ms } = asked;
         apps.iter().try_for_each(|app| check_name("an app", app))?;
+        if role == TokenRole::Join && !apps.is_empty() {
+            return Err(Invalid.because("an executor runs every app, so `join` takes no --app"));
+        }
         if name
             .as_ref()
             .is_some_and(|it| it.len() > NAME_BYTES_MAX || it.contains(char::is_control))

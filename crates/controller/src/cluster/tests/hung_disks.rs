@@ -102,7 +102,7 @@ fn no_file_is_discarded_on_an_answer_from_before_its_executor_got_it() {
     world.pass(secs(10));
     world.node(&holder).copies.insert(layer);
     let mut auditors = Auditors::new(&mut world);
-    world.ask(Command::Drain(holder.clone(), Drain { deadline_ms: None }));
+    world.ask(Command::Drain(holder.clone(), Drain::default()));
     auditors.pass(&mut world, secs(60), |_| (secs(5), Duration::ZERO));
     assert_ne!(standby(&world), holder);
     assert!(world.damaged.is_empty());

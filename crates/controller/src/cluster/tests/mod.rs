@@ -21,6 +21,7 @@ mod keys;
 mod laggards;
 mod leadership;
 mod long_sleep;
+mod machines;
 mod memory;
 mod moves;
 mod node;

@@ -9,7 +9,7 @@ use crate::cluster::Command;
 use crate::view::{Drain, RefusalKind};
 
 fn drain(name: &str) -> Command {
-    Command::Drain(name.into(), Drain { deadline_ms: None })
+    Command::Drain(name.into(), Drain::default())
 }
 
 /// Executors `e0`, `e1`… at these sites.

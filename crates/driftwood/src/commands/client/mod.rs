@@ -10,6 +10,7 @@ mod events;
 mod inspect;
 mod key;
 mod logs;
+mod machines;
 mod nodes;
 mod programs;
 mod ps;
@@ -65,6 +66,12 @@ pub enum Command {
     Rm(bulk::Args),
     /// List the controllers, anchors and executors
     Nodes(Format),
+    /// Show how much memory would be left if the sleepers woke and a zone were lost
+    Capacity(Format),
+    /// Keep new programs away from executors. Those that they have stay
+    Cordon(machines::Executors),
+    /// Let cordoned executors take programs again
+    Uncordon(machines::Executors),
     Drain(nodes::Drain),
     /// Let a drained node take work again
     Undrain {
@@ -126,6 +133,9 @@ impl Command {
             }
             Self::Rm(it) => it.run(bulk::Verb::Remove, client).await,
             Self::Nodes(format) => format.print(&client.nodes().await?, |it| nodes::table(it)),
+            Self::Capacity(format) => format.print(&client.capacity().await?, machines::capacity),
+            Self::Cordon(it) => it.set_cordon(client, true).await,
+            Self::Uncordon(it) => it.set_cordon(client, false).await,
             Self::Drain(args) => args.run(client).await,
             Self::Undrain { node } => Ok(client.undrain(&node).await?),
             Self::Forget { node } => Ok(client.forget(&node).await?),

@@ -24,11 +24,17 @@ pub struct Drain {
     /// How long an anchor's connections may last before it closes them [default: 30]
     #[arg(long, value_name = "SECONDS")]
     deadline: Option<u64>,
+    /// Drain an executor even if `capacity` would show no headroom without it
+    #[arg(long)]
+    force: bool,
 }
 
 impl Drain {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let drain = view::Drain { deadline_ms: self.deadline.map(|s| s.saturating_mul(1_000)) };
+        let drain = view::Drain {
+            deadline_ms: self.deadline.map(|s| s.saturating_mul(1_000)),
+            force: self.force,
+        };
         tokio::select! {
             biased;
             drained = client.drain(&self.node, &drain) => drained?,
@@ -77,19 +83,30 @@ pub fn table(nodes: &[NodeView]) -> String {
     let row = |node: &NodeView| {
         let vitals = node.vitals.as_ref();
         let zone = node.zone.as_ref().map(|zone| format!("{zone}/")).unwrap_or_default();
+        let labels = node.machine.labels.iter().map(|(key, value)| format!("{key}={value}"));
         [
             node.name.clone(),
             node.role.to_string(),
             format!("{zone}{}", or_dash(node.rack.as_ref())),
-            node.state.to_string(),
+            format!("{}{}", node.state, if node.is_cordoned { ",cordoned" } else { "" }),
             or_dash(vitals.map(|_| node.programs)),
             or_dash(vitals.map(|_| node.standby_for)),
             or_dash(vitals.map(|vitals| HumanBytes(vitals.memory.used_bytes))),
             or_dash((node.role == NodeRole::Anchor).then_some(node.connections)),
+            or_dash(labels.reduce(|all, next| format!("{all},{next}"))),
         ]
     };
-    let header =
-        ["NAME", "ROLE", "RACK", "STATE", "PROGRAMS", "STANDBY FOR", "MEMORY", "CONNECTIONS"];
+    let header = [
+        "NAME",
+        "ROLE",
+        "RACK",
+        "STATE",
+        "PROGRAMS",
+        "STANDBY FOR",
+        "MEMORY",
+        "CONNECTIONS",
+        "LABELS",
+    ];
     print::table(header, nodes.iter().map(row))
 }
 

@@ -14,8 +14,8 @@ use crate::commands::print::{self, Format, or_dash};
 pub enum Token {
     /// Make a token, and print it. It cannot be shown again
     Create {
-        /// What it may do. Each role includes those before it
-        #[arg(long, value_parser = PossibleValuesParser::new(["read", "start", "deploy", "admin"]).try_map(parse_role))]
+        /// What it may do. Each role up to `admin` includes those before it. `join` only enrols executors
+        #[arg(long, value_parser = PossibleValuesParser::new(["read", "start", "deploy", "admin", "join"]).try_map(parse_role))]
         role: TokenRole,
         /// Limit it to this app. May be repeated
         #[arg(long)]
