@@ -42,4 +42,6 @@ A cluster with one zone counts no loss. Counting its largest executor instead wo
 
 Roles are names under `.driftwood.invalid`, so a host name there would have got a controller's role for a join token. Such names are refused, and a test tries one.
 
+The first version took an executor's own `--dir` for that of a local cluster, and then ignored `DRIFTWOOD_API`. The test had passed `--api`, and the benchmark found it.
+
 Short-lived certificates would make a leaked token less costly. They need renewal without a token, and a failure to renew would stop a healthy fleet. They were not built.

@@ -100,9 +100,12 @@ impl Discovery {
 
     /// The API named by `--api`, or else that of the local cluster.
     pub fn endpoints(&self) -> anyhow::Result<Endpoints> {
-        if self.is_local() {
-            return self.local_endpoints();
-        }
+        if self.is_local() { self.local_endpoints() } else { self.named_endpoints() }
+    }
+
+    /// The API named by `--api`, whatever `--dir` is.
+    pub fn named_endpoints(&self) -> anyhow::Result<Endpoints> {
+        anyhow::ensure!(!self.api.is_empty(), "name a controller with --api or DRIFTWOOD_API");
         if let Some(api) = self.api.iter().find(|api| api.starts_with("https:"))
             && self.certs.is_none()
         {

@@ -50,14 +50,13 @@ pub fn enrol(cluster: &Discovery, token: &str, host: &str, dir: &Path) -> anyhow
     if Folder::is_in(&certs) {
         return Ok(certs);
     }
-    let endpoints = (!cluster.is_local()).then(|| cluster.endpoints()).transpose()?;
-    let is_secure = |it: &Endpoints| it.apis.iter().all(|api| api.starts_with("https://"));
-    let endpoints = endpoints.filter(is_secure).ok_or_else(|| {
-        failure(
+    let endpoints = cluster.named_endpoints().context("cannot use --join")?;
+    if !endpoints.apis.iter().all(|api| api.starts_with("https://")) {
+        return Err(failure(
             "--join needs the https:// URL of a controller's API",
             "pass --api, and with --certs a folder that holds ca.pem; a cluster without TLS needs no --join",
-        )
-    })?;
+        ));
+    }
     let client = Endpoints { token: Some(token.to_owned()), ..endpoints }.client();
     super::serve(async { Ok(client.enrol(host).await?.write(&certs)?) })
         .context("cannot get a certificate")?;

@@ -28,7 +28,8 @@ fn newcomer(cluster: &Cluster, token: &str) -> Result<Command> {
     let mut command = Command::new(DRIFTWOOD);
     command.args("node executor --name spot --listen 127.0.0.1:0 --ephemeral".split(' '));
     command.args(["--label", "pool=spot", "--cost", "0.31", "--join", token.trim()]);
-    command.args(["--api", &file.apis.join(","), "--controllers", &controllers.join(",")]);
+    command.env("DRIFTWOOD_API", file.apis.join(","));
+    command.args(["--controllers", &controllers.join(",")]);
     command.arg("--certs").arg(dir.join("public")).arg("--dir").arg(dir.join("spot"));
     for store in ["metadata", "journal", "store"] {
         command.arg(format!("--{store}=file://{}/embedded/{store}", dir.display()));
