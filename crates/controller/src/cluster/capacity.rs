@@ -17,7 +17,10 @@ impl Fleet {
         let is_staying = |it: &Executor| it.eviction.is_none() && !it.is_retiring();
         let Capacity { headroom_bytes, largest_zone_bytes, .. } =
             self.capacity_of(|it| it.name != name);
+        // As for the placer, memory of unknown size is never full.
+        let is_unknown = |it: &Executor| is_staying(it) && it.vitals.memory.capacity_bytes == 0;
         if headroom_bytes >= 0
+            || self.executors().values().any(is_unknown)
             || !self.executors().values().any(|it| it.name == name && is_staying(it))
         {
             return Ok(());
