@@ -11,7 +11,7 @@ use crate::recorder::Recorder;
 
 const TOO_OLD: &str =
     "files of a program that Driftwood 0.3.0 started; deploy its app again, and upgrade it";
-const NO_ROOM: &str = "so much: the program would outgrow its share of this executor's memory";
+const NO_ROOM: &str = "so much: the program would outgrow the memory that its executor allows it";
 
 impl Program {
     /// Carries out a request of `driftwood cp`. A write makes a record, unless it has been made before.
