@@ -46,7 +46,7 @@ At four times the rate, the same I/O thread takes 35 µs an event and not 83.
 | A slice is not ended in its first 1.5 ms | Reading. The CPU timer runs on from one slice to the next, so it cut tokens' slices in two, and the second half's output counted as urgent. | Not measured apart. |
 | Workers read the clock through the vDSO | The profile. `rustix` looks for it at the first reading, which came after the sandbox had closed. | About 2 µs, by the profile. |
 | Write-ahead logs are zeroed 4 KiB at a time | Journal nodes were charged 48 KB of writes for an event of 70 bytes. Linux had cached the log in pieces as large as the filler's writes, and each sync walked one. | The charge fell to 1.7 KB. That is accounting, and not bytes on the disk. About 2 µs, by the profile. |
-| The third bookie gets entries every 100 ms, and not 20 | Calculation: with an entry every 12 ms, it still synced for every other one. | **None seen.** Commits here probably took over 3 ms, after which all three get everything at once. An entry now has only two copies for that much longer. |
+| The third bookie gets entries every 100 ms, and not 20. **Undone.** | Calculation: with an entry every 12 ms, it still synced for every other one. | **None seen.** Commits here probably took over 3 ms, after which all three get everything at once. It left each entry with only two copies for five times as long, so the delay is 20 ms again. |
 
 ## What is left, by size
 

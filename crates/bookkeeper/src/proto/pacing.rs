@@ -1,7 +1,7 @@
 //! When an entry is sent to the bookie whose acknowledgement is not needed.
 //!
 //! A bookie's work is mostly per sync, not per byte. So two bookies get each entry at once, and the
-//! third, the *lazy replica*, gets a tenth of a second's worth at a time and syncs that much less
+//! third, the *lazy replica*, gets twenty milliseconds' worth at a time and syncs that much less
 //! often. As soon as a confirmation is overdue all three get everything, and if one of them is what
 //! held it up, that one becomes the lazy replica. Of five bookies, too, only one is lazy.
 
@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use super::quorum::Quorum;
 
-/// The longest that an entry is kept from the lazy replica. That is eight of an executor's ticks.
-const LAZY_DELAY: Duration = Duration::from_millis(100);
+/// The longest that an entry is kept from the lazy replica.
+const LAZY_DELAY: Duration = Duration::from_millis(20);
 const LAZY_BYTES: usize = 256 << 10;
 /// A confirmation that takes this long is overdue. It is what a bookie's stall costs, once.
 const OVERDUE: Duration = Duration::from_millis(3);
