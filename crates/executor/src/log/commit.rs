@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Position;
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::timeouts::{EXECUTOR_GATHERS, LOG_REFRESH};
+use driftwood_protocol::timeouts::{ANCHOR_LEAVES, EXECUTOR_GATHERS, LOG_REFRESH};
 
 use super::batch::Batch;
 use super::gate::OutputGate;
@@ -167,7 +167,8 @@ impl<O> GroupCommit<O> {
             Urgency::Whenever => now + UNHURRIED,
             Urgency::Gathered if self.ticks.is_under_way() => {
                 self.awaits_tick = true;
-                now + UNHURRIED
+                // While ticks overlap, there is no moment at which all have looked.
+                now + ANCHOR_LEAVES
             }
             // It has missed its tick, and others may have too.
             Urgency::Gathered => now + EXECUTOR_GATHERS,
@@ -271,12 +272,23 @@ mod tests {
             commit.end_tick(SPACING, &mut woken);
             assert!(woken.is_empty() && commit.deadline() == Some(EXECUTOR_GATHERS));
 
-            let late = 3 * EXECUTOR_GATHERS;
+            let late = 2 * EXECUTOR_GATHERS;
             commit.end_tick(late, &mut woken);
             assert_eq!(woken.len(), 3);
             (answered_early..3).for_each(|_| answer(&mut commit, late));
             assert_eq!(commit.poll_batch(late).map(|batch| batch.chunks()), Some(3));
         }
+    }
+
+    #[test]
+    fn an_answer_waits_only_the_executors_share_of_max_delay_for_programs_that_are_slow_to_look() {
+        let mut commit = GroupCommit::default();
+        let [tick, _slow] = [START; 2].map(|at| commit.join_tick(at, Waker::noop().clone()));
+        commit.end_tick(tick, &mut Vec::new());
+        commit.record(tick, ANYONE, 0, b"token");
+        commit.hold(tick, (), Urgency::Gathered);
+        commit.leave_tick(tick, tick);
+        assert_eq!(commit.deadline(), Some(tick + ANCHOR_LEAVES));
     }
 
     #[test]
