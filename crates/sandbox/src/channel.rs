@@ -490,6 +490,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_reply_in_the_slot_comes_before_the_news_of_its_writers_death() {
+        let (mut near, mut far, _) = with_slot();
+        assert!(reply(&mut far, "last words", false));
+        drop(far);
+        assert_eq!(next(&mut near).await.unwrap(), "last words");
+        assert!(next(&mut near).await.is_err());
+    }
+
+    #[tokio::test]
     async fn nonsense_in_the_slot_is_an_error_and_its_file_cannot_be_cut_short() {
         // A length, what it follows, and a message's own length.
         for words in [[4_081, 0, 0], [u64::MAX - 1, 0, 0], [3, 0, 0], [16, 0, 9], [16, 0, u64::MAX]]
