@@ -3,6 +3,7 @@
     python3 -m benchmarks.cost workloads/tool-loop-dense.json 100 280 [--native] [FLAG OF driftwood-lab run]...
 
 A cluster has replicated stores. Begin once first checkpoints are stored, and cover the three minutes between two.
+For 0.3.0, add `--driftwood ITS_BINARY --module ITS_HARNESS.wasm`.
 
   cpu       µs an event: all nodes, and then each part. `worker.other` is mostly captures
   wake-ups  how often each part's threads got a core, an event
@@ -62,7 +63,10 @@ def play(
                 sys.exit(log.read_text()[-SHOWN_LOG_CHARACTERS:])
             time.sleep(0.1)
         began = time.time()
-        counters = Counters(nodes(folder) or [("native", pid) for pid in children(lab.pid)])
+        natives = [("native", pid) for pid in children(lab.pid)]
+        counters = Counters(natives if arguments.native else nodes(folder))
+        if not counters.nodes:
+            sys.exit(f"no cluster is in {folder}: that lab does not know DRIFTWOOD_LAB_DIR")
         first = read_until(counters, began + arguments.from_s)
         meanwhile = subprocess.Popen(arguments.meanwhile, shell=True)
         last = read_until(counters, began + arguments.until_s)
@@ -153,7 +157,7 @@ def main() -> None:
         "--native", action="store_true", help="run the harnesses as plain processes"
     )
     parser.add_argument(
-        "--binaries", type=Path, default="target/release", help="the build of any checkout"
+        "--binaries", type=Path, default="target/release", help="a build later than 0.3.0"
     )
     parser.add_argument(
         "--dir", type=Path, default="target/lab", help="where the cluster lives, on a real disk"
