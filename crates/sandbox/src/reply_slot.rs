@@ -71,7 +71,12 @@ impl ReplySlot {
             word.store(u64::from_ne_bytes(*bytes), Relaxed);
         }
         page.follows.store(follows, Relaxed);
-        page.state.compare_exchange(OPEN, reply.len() as u64, Release, Relaxed).is_ok()
+        self.hand_over(reply.len())
+    }
+
+    /// Fails if the parent has closed the slot since `fill` saw it open, and so may never look again.
+    fn hand_over(&self, length: usize) -> bool {
+        self.page().state.compare_exchange(OPEN, length as u64, Release, Relaxed).is_ok()
     }
 
     /// Appends the reply to `into`, if there is one and it is next after `taken` of the socket's bytes.
@@ -96,5 +101,21 @@ impl ReplySlot {
         // SAFETY: the mapping is aligned and long enough, and its file cannot shrink. A page is all
         // atomics, for which any bits are valid, whoever writes them.
         unsafe { &*self.0.as_ptr().cast() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_that_was_closed_while_it_was_being_filled_refuses_the_reply() {
+        let (slot, _) = ReplySlot::new().unwrap();
+        slot.set_open(true);
+        slot.set_open(false);
+        assert!(!slot.hand_over(1));
+        let mut found = Vec::new();
+        slot.take(0, &mut found).unwrap();
+        assert!(found.is_empty());
     }
 }

@@ -164,6 +164,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_task_that_is_always_ready_does_not_keep_a_lone_thread_from_its_timers() {
+        let scheduler = Scheduler::new();
+        tokio::spawn(scheduler.clone().run_primary());
+        let (ring, mut has_rung) = oneshot::channel();
+        let (start, has_started) = oneshot::channel();
+        let busy = scheduler.spawn_owned(async move {
+            _ = start.send(());
+            while has_rung.try_recv().is_err() {
+                yield_turn().await;
+            }
+        });
+        has_started.await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        ring.send(()).unwrap();
+        busy.unwrap().await;
+    }
+
+    #[tokio::test]
     async fn stopping_drops_even_a_task_that_is_always_ready() {
         let scheduler = scheduler();
         let primary = tokio::spawn(scheduler.clone().run_primary());
