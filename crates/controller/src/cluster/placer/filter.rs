@@ -15,7 +15,10 @@ impl Case<'_> {
         let is_replacing = matches!(self.duty, Duty::StandBy { replaces: Some(_) });
         let has_failed =
             || self.program.is_some_and(|of| of.has_failed_as_standby(it.boot, self.now));
-        let is_too_dear = |most| it.price() > most || it.strain.is_recent(self.now);
+        // No saving is worth a move that another policy would undo.
+        let is_too_dear = |most| {
+            it.price() > most || it.strain.is_recent(self.now) || !it.lacked_anchors.is_empty()
+        };
         Some(match () {
             () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
             () if is_standby_duty && stands_by() => Obstacle::IsStandby,

@@ -43,7 +43,7 @@ impl<'a> Case<'a> {
             Fitness::Good => true,
             // Only a program in need is better off on a busy executor than waiting for its checkpoint.
             Fitness::Overloaded | Fitness::Cordoned => {
-                self.needs.fitness > Fitness::Overloaded
+                self.needs.fitness > Fitness::Cordoned
                     && standby.vitals.memory.percent_with(0) < CRITICAL_PERCENT
             }
             _ => false,

@@ -53,7 +53,7 @@ impl Obstacle {
             Self::Unfit(Fitness::Stuck) => "not following orders",
             Self::Unfit(Fitness::Silent) => "silent",
             Self::NoCpu => "without CPU to spare",
-            Self::TooDear => "no cheaper, or lately overloaded",
+            Self::TooDear => "no cheaper, lately overloaded, or short of an anchor",
             Self::NoDisk => "short of disk",
             Self::NoCache => "without a cache",
             Self::LacksAnchor => "unable to reach an anchor that it needs",

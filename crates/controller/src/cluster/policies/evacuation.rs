@@ -24,7 +24,7 @@ pub fn moves(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
 
 /// It waits for its standby, since any other executor would have to download its checkpoint.
 pub fn wish(program: &Program) -> Wish {
-    let needs = Needs { may_wait: true, ..Needs::at_worst(Fitness::Overloaded) };
+    let needs = Needs { may_wait: true, ..Needs::at_worst(Fitness::Cordoned) };
     Wish::to_move(program, Ending::Evacuated, needs)
 }
 
@@ -40,5 +40,5 @@ pub fn blocked_restores(source: &Executor, fleet: &Fleet, now: Duration) -> Vec<
         let is_told = program.saved.as_ref().is_some_and(|it| it.epoch == program.record.epoch);
         is_blocked && is_told && now > program.assigned_at + RESTORE_TRIED_FOR
     });
-    blocked.map(|it| Wish::new(it, Duty::Own, Needs::at_worst(Fitness::Overloaded))).collect()
+    blocked.map(|it| Wish::new(it, Duty::Own, Needs::at_worst(Fitness::Cordoned))).collect()
 }

@@ -41,6 +41,6 @@ fn wish(id: ProgramId, anchor: Boot, fleet: &Fleet, now: Duration) -> Option<Wis
     let program = fleet.program(id).filter(|it| it.may_move(now))?;
     fleet.owner_of(program).filter(|it| it.lacked_anchors.contains(&anchor) && it.is_healthy())?;
     let room = Some(Room { bytes: 0, percent: SHED_PERCENT });
-    let needs = Needs { anchor: Some(anchor), room, ..Needs::at_worst(Fitness::Overloaded) };
+    let needs = Needs { anchor: Some(anchor), room, ..Needs::at_worst(Fitness::Cordoned) };
     Some(Wish::to_move(program, Ending::Evacuated, needs))
 }

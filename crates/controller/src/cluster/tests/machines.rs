@@ -2,6 +2,7 @@ use driftwood_protocol::control::{Memory, Report};
 use driftwood_protocol::machine::Machine;
 use driftwood_protocol::usage::Share;
 
+use super::anchors::{cut_link, inquiry};
 use super::node::Node;
 use super::world::*;
 use crate::cluster::Command;
@@ -132,4 +133,70 @@ fn a_drain_leaves_room_for_sleepers_and_for_the_loss_of_a_zone_unless_it_is_forc
     world.command(Command::Drain("e3".into(), Drain { force: true, ..Drain::default() })).unwrap();
     world.command(Command::Drain("e3".into(), Drain::default())).unwrap();
     assert!(headroom(&world) < 0);
+}
+
+#[test]
+fn a_cordon_keeps_no_program_on_an_executor_that_is_cut_off_or_drained() {
+    for is_drained in [false, true] {
+        let mut world = World::with_programs(2, 2, 4);
+        world.command(Command::Cordon("e1".into())).unwrap();
+        if is_drained {
+            let forced = Drain { force: true, ..Drain::default() };
+            world.command(Command::Drain("e0".into(), forced)).unwrap();
+        } else {
+            cut_link(&mut world, "e0", "a0");
+        }
+        world.pass(secs(60));
+        assert_eq!(world.load("e1"), 4);
+    }
+}
+
+/// Only e0 reaches a1, where somebody waits for p0.
+fn wait_at_a_remote_anchor(world: &mut World, seconds: u64) {
+    let anchor = world.node("a1").hello.boot;
+    for _ in 0..seconds * 2 {
+        let program = world.incarnation("p0").program;
+        world.report("e0", Report::Inquire(anchor, vec![inquiry(program)]));
+        world.pass(ms(500));
+    }
+}
+
+fn p0_on_a_cheap_executor_that_lacks_an_anchor() -> World {
+    let mut world = World::new(0, 2);
+    for (name, cost) in [("e0", 900_000), ("e1", 300_000), ("e2", 300_000)] {
+        join(&mut world, name, name, costing(cost));
+    }
+    world.deploy("one");
+    start_all(&mut world, 0..1);
+    assert_ne!(world.owner("p0"), "e0");
+    ["e1", "e2"].iter().for_each(|executor| cut_link(&mut world, executor, "a1"));
+    world
+}
+
+#[test]
+fn a_cordon_keeps_no_program_from_the_only_executor_that_reaches_its_users() {
+    let mut world = p0_on_a_cheap_executor_that_lacks_an_anchor();
+    world.command(Command::Cordon("e0".into())).unwrap();
+    wait_at_a_remote_anchor(&mut world, 60);
+    assert_eq!(world.owner("p0"), "e0");
+}
+
+#[test]
+fn a_low_price_draws_no_program_back_to_where_its_users_cannot_reach_it() {
+    let mut world = p0_on_a_cheap_executor_that_lacks_an_anchor();
+    wait_at_a_remote_anchor(&mut world, 60);
+    assert_eq!((&*world.owner("p0"), epochs(&world, 1)), ("e0", 2));
+}
+
+#[test]
+fn the_last_executor_of_one_zone_in_two_is_drained_only_by_force() {
+    let mut world = World::new(0, 1);
+    join(&mut world, "e0", "a/r", Machine::default());
+    join(&mut world, "e1", "b/r", Machine::default());
+    world.deploy("one");
+    start_all(&mut world, 0..2);
+    let refusal = world.command(Command::Drain("e0".into(), Drain::default())).unwrap_err();
+    assert!(refusal.error.contains("a zone were lost"), "{refusal}");
+    world.command(Command::Drain("e0".into(), Drain { force: true, ..Drain::default() })).unwrap();
+    assert_eq!(world.load("e1"), 2);
 }
