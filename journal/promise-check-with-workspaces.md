@@ -27,11 +27,12 @@ All passed at the first try, and every heap was intact. Faults are as the record
 
 In two storms a program was live, on an executor that no fault had hit, and its user still waited:
 
-- **10.3 s in 203102.** Other programs woke on that executor meanwhile. The wait ended 40 ms after a neighbour was told to move, which was the first such command for some time.
+- **10.3 s in 203102.** Other programs woke on that executor meanwhile. The wait ended 40 ms after a neighbour was told to move, by the first such command in 23 s.
 - **16.1 s in 203103.** Three executors called themselves overloaded, and sampled threads of workers waited a second for each 10 ms that they ran. The wait ended 0.2 s after a round of moves began.
 
 Starvation is the likelier cause: workers run at a niceness of 10, and a capture's jobs at 15. But a lost wake-up, which a move happens to mend, would look the same, and the last check had one such stall too.
 Reading the reply slot, the ticks and the task queue showed none, and the watchdog polls a worker that owes an answer every 50 ms. The quiet storms had no such stall. 203104 was run to look for one, with no drizzle to hide it.
+The worst stall of 203110 was a backlog: that user met no gap of 3 s.
 An attempt to cause one with 24 busy loops and no faults (203107) gave only 0.75 s. The kernel shares cores by session here, so those loops starved nobody, and that run shows nothing.
 
 ## Lines and merges
