@@ -21,7 +21,19 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)
 - TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), [servers](node-http.md), and [time zones and files](typescript-time-zones-and-files.md)
 
+**Names, files and time**
+- [Names and tickets](names-and-tickets.md), and [lifetimes](lifetimes.md)
+- [The workspace](workspace.md)
+- [Alarms](alarms.md)
+
+**Operating a fleet**
+- [Measuring what users feel](what-users-feel.md)
+- [Deleting modules](deleting-modules.md)
+- [Tokens and the audit log](tokens-and-the-audit-log.md)
+- [Machines that come and go](spot-machines.md)
+
 **Connections**
+- [Witnesses of a replay](witnesses.md), [absent users](absent-users.md), and [what shows that turns do not break](unbroken-turns.md)
 - [Holding output, not input](output-gate.md)
 - [The stream between a program and an anchor](stream-protocol.md)
 - [Attaching on demand](attach-on-demand.md), which overturns attaching to every anchor
@@ -74,6 +86,7 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Drafts: keeping a standby within a second](drafts.md)
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
 - [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bug-the-store-collapsed-under-eight-moves.md)
+- [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
 - [Failing over a slow executor](slow-executors.md)
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
@@ -84,6 +97,9 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**
+- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)
+- What lost: [packing workers on a core](packing-workers-on-a-core.md), and [pacing checkpoints by the journal](pacing-by-the-journal.md)
+- [Other waits](other-waits.md), and [the benchmarks up to 0.3.0](benchmarks-up-to-0.3.0.md)
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
 - [Giving Go its branches back](go-control-flow.md)
 - [How an anchor uses threads](anchor-threading.md)
@@ -102,6 +118,8 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [A quick and steady CI](a-quick-and-steady-ci.md), and [whether any test got weaker](review-of-the-tests.md)
 - Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
   [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
-- [The promise check at format level 2](promise-check-at-level-2.md), and [with holders](promise-check-with-holders.md)
+- [The promise check at format level 2](promise-check-at-level-2.md), [with holders](promise-check-with-holders.md), [with workspaces](promise-check-with-workspaces.md), and [of 0.3.0](promise-check-of-0.3.0.md), with [that release's changes](changes-in-0.3.0.md)
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
+- Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
+- [Tests that failed now and then](tests-that-failed-now-and-then.md)
 - [Every bug found](bugs.md)

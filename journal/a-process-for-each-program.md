@@ -86,4 +86,4 @@ Gathering explains the median delay, but not the p99, which was 18 in the single
 ## Since
 
 [Twelve executors](twelve-executors.md) has the first runs on separate machines, and
-[the benchmarks](../docs/benchmarks.md#the-rebuilt-executor-before-those-fixes) have later figures for one.
+[the benchmarks](benchmarks-up-to-0.3.0.md#the-rebuilt-executor-before-those-fixes) have later figures for one.

@@ -118,7 +118,7 @@ a writer's own node is one of three, and is the one with the shortest queue. So 
 
 With writers elsewhere, as executors are, every run sent 3.1 GB for each GB, and the store grew in proportion. The writers' VMs were then as busy as the nodes',
 so this shows that nothing shared holds twelve nodes back, and not the most that one can do. More than 100% is the VMs' differing speeds. No write failed, and the slowest took 7 s.
-The store nodes took 1.9–2.4 CPU-s per GB, reads included, where the first table has 9.0 without them, on other VMs. [The benchmarks](../docs/benchmarks.md#the-checkpoint-store) have the rest.
+The store nodes took 1.9–2.4 CPU-s per GB, reads included, where the first table has 9.0 without them, on other VMs. [The benchmarks](benchmarks-up-to-0.3.0.md#the-checkpoint-store) have the rest.
 
 ## Faults
 

@@ -40,3 +40,14 @@ a second queue by the wall clock. A wake fires nothing by itself, so a leader wi
 
 Many alarms are set for the same round time, and a cluster wakes about a thousand long sleepers a second. So a program gets its executor ahead of time, by a sixteenth of its sleep and two minutes at most.
 A fixed lead would have kept every program with a near alarm out of the store.
+
+## Measured
+
+`benchmarks/alarms.py` set 100,000 alarms for one minute in 200 programs, on a replicated cluster. These are one run each, side by side on a quiet 32-core VM, with a release build of `bca94e74`.
+
+| | Lost, repeated or early | Late by, ms: median | p99 | Worst |
+|---|---|---|---|---|
+| No faults | 0 | 2 | 3 | 17 |
+| Two executors killed, and every program upgraded | 0 | 2 | 3 | 131 |
+
+Those programs were on executors. 100,000 alarms of as many long sleepers have not been tried, and would be bound by the rate of wakes.

@@ -22,7 +22,7 @@ over the index, and no other begins (`a_collector_that_outlives_a_shutdown_keeps
 to its logs. After each start it alone served every entry of a live ledger that it had acknowledged.
 
 **Cost.** No format changes. Each log is read once more after it is closed, once after each start, and once before a compaction, on the collector's thread and with no throttle. From the page cache, 32 MiB
-took 35 ms with payloads of 100 bytes, and 6 ms with 4 KiB. Under `crash-at-peak`, journal nodes [used no more CPU](../docs/benchmarks.md#what-the-fixes-of-030-cost). A start on a large, cold disk was not measured. An unsound log takes a pass over the index for its ledgers, one for each attempt to compact it, and one to delete it.
+took 35 ms with payloads of 100 bytes, and 6 ms with 4 KiB. Under `crash-at-peak`, journal nodes [used no more CPU](benchmarks-up-to-0.3.0.md#what-the-fixes-of-030-cost). A start on a large, cold disk was not measured. An unsound log takes a pass over the index for its ledgers, one for each attempt to compact it, and one to delete it.
 A pass over 2 million entries of 40,000 ledgers took about a second, and holds no lock that writes need.
 The index is reached through two of BookKeeper's private fields, and a node does not start without them.
 

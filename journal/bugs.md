@@ -293,7 +293,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
 | One chaos run in 14 [ended two programs](a-replicated-checkpoint-store.md#faults) for want of a good copy. | The lab took the last copy itself, which the logs suggested. But bugs that end the same way were in that code too: [a copy discarded for an unread repair](bug-last-copy-discarded-for-an-unread-repair.md), [a standby that deleted layers too soon](bug-standby-deletes-layers-of-a-commit-in-flight.md) and [a good copy that was never read](bug-good-copy-is-never-read.md). | All of those are fixed. After the lab's fix, 14 runs of 14 passed, two with that seed. That shows little at such a rate, and a seed does not fix the timing. The code that drops copies has since been [mutated](mutation-testing.md), which found gaps in its tests and no further bug. |
 | An executor vanished, with nothing in its log or the kernel's. | A `SIGKILL` from another test, whose dead node had had that pid. A panic, or a kill for memory, would have left a line. | Four more runs did not show it. The lab now checks a process's start time, and has a test of that. |
 | On an overloaded machine, [a healthy executor was evicted](reviewing-the-promises.md#after-drafts-and-quicker-evictions), in one run of 29. | Its heartbeat thread got no core for 250 ms, which [evicts by design](failure-detection.md#what-it-costs). | The tests of partitions were run two clusters at a time on three cores, at load averages of up to 400. No executor was evicted that a fault had not touched, so it was not reproduced. What held up that thread is not known. |
-| A [benchmark](../docs/benchmarks.md) failed the lab's checks at a load average of 320, and its report was lost. | Its executor fell silent three times, so a user may have waited for over 30 s. Under a load average of 980, another run stalled one for 29 s. The lab's own model could also [lose a last write](#a-reset-that-the-lab-made-itself) on a starved machine. | The three runs after it passed. It has not been run at that load again. A wrong answer cannot be ruled out, since which check failed is not known. |
+| A [benchmark](benchmarks-up-to-0.3.0.md) failed the lab's checks at a load average of 320, and its report was lost. | Its executor fell silent three times, so a user may have waited for over 30 s. Under a load average of 980, another run stalled one for 29 s. The lab's own model could also [lose a last write](#a-reset-that-the-lab-made-itself) on a starved machine. | The three runs after it passed. It has not been run at that load again. A wrong answer cannot be ruled out, since which check failed is not known. |
 
 ## Still open
 
@@ -311,7 +311,7 @@ Each was seen once, and its logs are gone. So none has a proved cause, and this 
   (180 to 232 MB, under a heap limit of 512), executors' (61 to 100 MB, ever more slowly, and mostly freed), metadata nodes' disks (1 to 11 MB, before their first purge) and ZooKeeper's node count (4,723 to 7,042, mostly tombstones, which are capped).
   After a burst, two executors kept about 72 threads in place of 32.
 - One effect in 9,843 reached the model twice, 50 ms apart, though no anchor died and its program did not move. It had the same key and body, so guarantee 7 held. It is not known which end broke the first connection.
-- One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](../docs/benchmarks.md#what-the-fixes-of-030-cost). The cause is not known.
+- One run in three of `crash-at-peak` at 698a91b [stalled bystanders for 5.7 s](benchmarks-up-to-0.3.0.md#what-the-fixes-of-030-cost). The cause is not known.
 - In one run of `after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for`, at a load average of over 200, a journal node logged "starting BookKeeper" and nothing more, and never opened its port.
   Whether its process had hung or been killed was not recorded, and other clusters were being killed on that machine. About 500 further starts of journal and store nodes, and 1,300 checks of an index, did not show it again.
 - After one storm at 1eb5a11, on an overloaded machine, `status` took 109 s to turn green, since two journal nodes each had two ledgers left to check. No user waited. The cause is not known.

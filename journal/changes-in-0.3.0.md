@@ -2,7 +2,7 @@
 
 The first version that later ones must continue: its programs, its metadata and its messages, at format level 1.
 See [Upgrading](../docs/upgrading.md), and the [known issues](../docs/known-issues.md). Each bug has a file in [the journal](.), and
-[the benchmarks](../docs/benchmarks.md#what-the-fixes-of-030-cost) say what the fixes cost.
+[the benchmarks](benchmarks-up-to-0.3.0.md#what-the-fixes-of-030-cost) say what the fixes cost.
 
 ## What you may have to change
 

@@ -31,7 +31,7 @@ first minute and five times in the last. Development build, embedded stores, on 
 
 Nearly all of each is replay. At 120 times a real harness's pace, the least gap between checkpoints already holds minutes of its events,
 and the two slowest suggest that checkpoints had fallen behind on that busy machine. Fetching and loading, which are what age could
-affect, took 27–88 ms when new and 28–63 ms when old. We did not record disk use in that run. [A later one](../docs/benchmarks.md#checkpoints-age-and-sleep) did.
+affect, took 27–88 ms when new and 28–63 ms when old. We did not record disk use in that run. [A later one](benchmarks-up-to-0.3.0.md#checkpoints-age-and-sleep) did.
 
 ## A wrong guess: every heap was written twice
 

@@ -2,7 +2,7 @@
 
 Python's and JavaScript's toolchains emit WASI 0.2 components, and their programs need what Go's get: replay,
 and a checkpoint in the middle of any call. Figures are from a shared 32-core VM under heavy load; the tables are
-in [docs/benchmarks.md](../docs/benchmarks.md).
+in [docs/benchmarks.md](benchmarks-up-to-0.3.0.md).
 
 ## One module, or the engine's components
 

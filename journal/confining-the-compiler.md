@@ -27,7 +27,7 @@ can spoil only the module that did it. A controller runs four at a time, and one
 | A Go module of 12 MB | 29 of 260 s | 562 of 3,371 MiB | deployed |
 | One function of 50,000 calls, 350 KB | 2 of 80 s | all 2,197 MiB | refused after 2 s |
 
-Preparing either of the first two took under 2 s and 300 MiB. The largest module in [the benchmarks](../docs/benchmarks.md) took
+Preparing either of the first two took under 2 s and 300 MiB. The largest module in [the benchmarks](benchmarks-up-to-0.3.0.md) took
 151 s, and would be allowed about 1,200. Its memory has not been measured.
 
 **Saying why it died.** Rust aborts in the same way when the heap or the stack runs out, so the parent reads the start of the process's

@@ -8,7 +8,7 @@ back. We allowed that 10% of run time, before a resume and after one.
 
 Unless marked otherwise, the figures are CPU time against the untransformed module, from
 `crates/continuation/benches` on a shared 32-core VM with a load average of 30 to 140. The last runs are in
-[docs/benchmarks.md](../docs/benchmarks.md#continuations).
+[docs/benchmarks.md](benchmarks-up-to-0.3.0.md#continuations).
 
 ## Which transform
 

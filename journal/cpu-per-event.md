@@ -1,7 +1,7 @@
 # Where an event's CPU goes, and what was tried
 
 The aim is 1.5 times what the same harness costs as native processes, with a median added delay of 3 ms.
-[docs/benchmarks.md](../docs/benchmarks.md) has the results. This is how they were reached.
+[docs/benchmarks.md](benchmarks-up-to-0.3.0.md) has the results. This is how they were reached.
 
 ## The profile
 

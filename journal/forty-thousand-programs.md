@@ -22,7 +22,7 @@ All 40,000 started in 22 s. Within seconds every executor reported the checkpoin
    executors for each of their programs at every tick.
 
 Now there is no audit without layers, an executor's checkpoints make six calls at a time, and an executor counts as cut off
-only if it has written nothing while most others report no trouble. [The second run](../docs/benchmarks.md#scale) was calm.
+only if it has written nothing while most others report no trouble. [The second run](benchmarks-up-to-0.3.0.md#scale) was calm.
 
 ## What grows with what
 

@@ -2,7 +2,7 @@
 
 [Components](components.md) made the interpreters run. This is about making code that people already write run in
 them. Figures are from a shared 32-core VM with a load average of 100 to 250; the tables are in
-[docs/benchmarks.md](../docs/benchmarks.md#three-languages-on-a-cluster).
+[docs/benchmarks.md](benchmarks-up-to-0.3.0.md#three-languages-on-a-cluster).
 
 ## When the author's code runs
 

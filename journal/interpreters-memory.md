@@ -82,4 +82,4 @@ Much of what remains is the interpreter specialising bytecode in place.
 
 `tests/languages/ageing.rs` takes each language's template through 1,800 connections and requests, and
 `fetch.rs` makes 9,000 requests, and abandons their answers in every way we know. Both compare linear memory and the host's state.
-Run once for 120,000 turns, [none of them grew](../docs/benchmarks.md#three-languages-on-a-cluster).
+Run once for 120,000 turns, [none of them grew](benchmarks-up-to-0.3.0.md#three-languages-on-a-cluster).

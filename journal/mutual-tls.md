@@ -66,7 +66,7 @@ leads to. The anchor refused all ten of the cluster's ports that we tried, eight
 About 19 µs of CPU per event, or 9%, at 12,500 events a second on a shared 32-core VM; nearly half is in
 the bookies. Alternating runs could not show that: their differences went from −37 to +39 µs as the
 neighbours came and went. Running each pair at the same time brought that to between +16 and +23.
-[docs/benchmarks.md](../docs/benchmarks.md#what-tls-costs) has every run, one very bad one included.
+[docs/benchmarks.md](benchmarks-up-to-0.3.0.md#what-tls-costs) has every run, one very bad one included.
 
 ## Do the tests bite?
 

@@ -74,3 +74,5 @@ The aim was to add at most 50 ms at p99. Against a later request's p99 it adds 2
 
 The floor is two synced writes in a row, which are the metadata commit and the journal's entry, and one start of a worker, which took 5 ms for Go. At about 6 ms a write that is 17 ms.
 Nothing has been profiled. Not measured: a release build, JWTs, Python and TypeScript, or a cluster that already has many names.
+
+With a release build of `bca94e74` on a quiet 32-core VM, and 20 new names a second, a first request took 20.7, 20.1 and 20.6 ms at p99 in three runs. A later one took 7.8, 6.8 and 7.2.

@@ -73,7 +73,7 @@ now crashes at most once for each checkpoint.
 ## Speed, and what did not help
 
 Replay runs about 100 times faster than life on an overloaded 32-core VM, from 77 to 122
-([benchmarks](../docs/benchmarks.md#one-program-without-a-cluster)). We had expected the host's boxed futures to
+([benchmarks](benchmarks-up-to-0.3.0.md#one-program-without-a-cluster)). We had expected the host's boxed futures to
 matter. In a profile the runtime, Wasmtime and the streams together had under 5% of the samples, and the guest's
 own code 61%. Engine settings made no difference that we could see through the noise. Seven simultaneous rounds,
 with the host in a debug build, in µs an event:

@@ -2,7 +2,7 @@
 
 ## The problem
 
-We had tuned failover for hours on small heaps. In the first full-size runs ([the baseline](../docs/benchmarks.md)) no fault stalled
+We had tuned failover for hours on small heaps. In the first full-size runs ([the baseline](benchmarks-up-to-0.3.0.md)) no fault stalled
 anybody for more than 2 s, yet `rack-loss` stalled all 260 users for **23 s** before its first fault. Three other workloads did the
 same for 3 to 4 s. Only the journal can stop everybody at once, and bookies were being reported as slow.
 

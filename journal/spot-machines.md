@@ -45,3 +45,8 @@ Roles are names under `.driftwood.invalid`, so a host name there would have got 
 The first version took an executor's own `--dir` for that of a local cluster, and then ignored `DRIFTWOOD_API`. The test had passed `--api`, and the benchmark found it.
 
 Short-lived certificates would make a leaked token less costly. They need renewal without a token, and a failure to renew would stop a healthy fleet. They were not built.
+
+## Measured
+
+`benchmarks/spot.py` sent SIGTERM to three of six executors while three new ones enrolled, under 120 harnesses of 20-60 MB at 200 events a second, with TLS and replicated stores.
+They had left after 13.2 s, the worst stall of the run was 591 ms, and `status` ended green. That is one run, of a release build of `bca94e74` on a quiet 32-core VM.

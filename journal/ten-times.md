@@ -63,5 +63,5 @@ but the programs were live after 1.5 s in one run, and 0.9 s in another with rea
 Read-ahead stays off. It caches whatever lies next on the disk, which could be a damaged copy that repair has replaced.
 
 Meanwhile owners began to send their standbys [drafts](drafts.md), which cut a tail to a second or two, and the store's checkpoints to a sixth.
-We did not measure the fourth change alone, and all of it together only [on one busy machine](../docs/benchmarks.md#on-separate-machines):
+We did not measure the fourth change alone, and all of it together only [on one busy machine](benchmarks-up-to-0.3.0.md#on-separate-machines):
 enough VMs were not to be had again.

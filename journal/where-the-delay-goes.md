@@ -136,7 +136,7 @@ executor is behind. Memory then levelled off at one and a half times capacity.
 
 At twice capacity it was still rising after 200 s, at 7.1 GB, and some users stalled for over 30 s. We guessed that guests which had sunk to the nice threads were
 queueing behind compression, and gave that threads of its own. **The stalls remained,** so the guess was at best part of it.
-[The benchmarks](../docs/benchmarks.md#overload) have that run.
+[The benchmarks](benchmarks-up-to-0.3.0.md#overload) have that run.
 
 That did not cure the stalls. At 2.3 times capacity the median wait was 1.5 s, and some users still waited over 30. A relayed event takes one turn
 in the crew's queue, which was a third of a second long. But the end of a turn is 50 ms of computing, and each 2 ms of that went to the back of the queue
