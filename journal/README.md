@@ -4,7 +4,7 @@ One entry for each decision: the problem, the options and their numbers, and wha
 is written when its decision is made, so its figures are of that day. Current ones are in
 [the benchmarks](../docs/benchmarks.md).
 
-The files named `bug-…` each tell of one bug: how it showed, its cause, its fix, its test and what the fix cost. Older bugs are in [one list](bugs.md).
+[Bugs](bugs/README.md) have a folder of their own.
 [What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
 
 **One program**
@@ -85,7 +85,7 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - [Restore storms](restore-storms.md)
 - [Drafts: keeping a standby within a second](drafts.md)
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
-- [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bug-the-store-collapsed-under-eight-moves.md)
+- [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bugs/the-store-collapsed-under-eight-moves.md)
 - [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
 - [Failing over a slow executor](slow-executors.md)
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
@@ -122,4 +122,4 @@ The files named `bug-…` each tell of one bug: how it showed, its cause, its fi
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
 - [Tests that failed now and then](tests-that-failed-now-and-then.md)
-- [Every bug found](bugs.md)
+- [Every bug found](bugs/README.md)

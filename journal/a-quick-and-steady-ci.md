@@ -20,7 +20,7 @@ Clippy ran first and alone, `cargo test` ran 31 binaries in turn, and the script
 None of those failures was a race with the machine, and each was mended at its cause:
 
 - The store's generation was written at the newest level that the build knew, so the test of a roll back failed. That was a bug in the product.
-- TypeScript's memory took a step, which was [another](bug-dropped-answers-delay-the-collector.md).
+- TypeScript's memory took a step, which was [another](bugs/dropped-answers-delay-the-collector.md).
 - One fixed issue's name is the end of another's. The runner matched by part of a name, so two tests ran one script into one folder.
 - A test that needs two slots had joined a group. If it is a group's next test and only one slot is free, nextest runs no more of that group, and ends with an error.
 

@@ -168,5 +168,5 @@ Each has a test in `crates/driftwood/tests/store_node`.
   three nodes, and grows with nodes times objects.
 - A file that is corrupted or deleted under a running node is replaced only by its scrub, at 8 MB/s, or at its next start.
   Reads go to the other copy meanwhile, but `status` is green.
-- The store nodes are not in the cluster's simulation. The writer, the reader and the repairer have [seeded tests of their own](bug-store-repair-stops.md), against a model of the index.
+- The store nodes are not in the cluster's simulation. The writer, the reader and the repairer have [seeded tests of their own](bugs/store-repair-stops.md), against a model of the index.
   The index's transactions are tested only with real processes.

@@ -27,6 +27,6 @@ Going through the places where a function can resume showed three cases that the
 - **A generator runs in the context of whoever calls `next`,** which LangChain relies on. A plain `yield` therefore restores nothing.
 
 A function also puts back the context that it found, when it is suspended or ends. It did not at first, and
-[one request ran in another's context](bug-typescript-request-sees-another-context.md).
+[one request ran in another's context](bugs/typescript-request-sees-another-context.md).
 
 Node.js is the oracle. `tests/languages/typescript/platform` runs on both, and the outputs must be equal.

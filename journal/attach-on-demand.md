@@ -71,7 +71,7 @@ have called its tools through a new anchor without a controller. So they travel 
 ## What was deleted
 
 The leader's list of recent endings and its repeats for 40 s, the anchors' lists of all programs, the anchor's own idea of flapping, the rule for half the links missing, and the search for a relay in turns of 3 s.
-Executors now say in each ping whether they have a leader, which ends [a known stall](bug-program-moves-to-an-executor-unknown-to-its-anchor.md). A ping no longer searches all links, and the leader's tick
+Executors now say in each ping whether they have a leader, which ends [a known stall](bugs/program-moves-to-an-executor-unknown-to-its-anchor.md). A ping no longer searches all links, and the leader's tick
 looks only at anchors that somebody complains of. The executor's flapping, the lifeline and the moves of stranded programs stay: they answer other questions.
 
 ## Measured

@@ -81,7 +81,7 @@ The simulation used to corrupt a layer and then excuse whatever became of that p
 any of this. Its executors now have disks, and it corrupts and deletes objects and files, empties the store, and
 damages layers as they are written. It never takes the last good copy, and excuses no loss.
 
-Stalls are not timed while faults keep every good copy of a damaged object out of reach. One race [remains for executors without a cache](bug-layer-went-bad-after-it-was-verified.md):
+Stalls are not timed while faults keep every good copy of a damaged object out of reach. One race [remains for executors without a cache](bugs/layer-went-bad-after-it-was-verified.md):
 the store's copy is verified, then damaged, and then the other is dropped. For those the
 simulation undoes damage in just that order of events, and chaos puts an object back if its last cached copy goes.
 
@@ -105,7 +105,7 @@ simulation lost a failed program's evidence to two bad writes in a row, and for 
 | **The owner reads each layer back, and compares it, before it reports the checkpoint** | |
 
 That costs one more download of each layer, on top of the standby's. We have not measured it. It also covers a crash just after a bad write. Layers that
-go bad *after* they were read are [left to the standby's copy](bug-layer-went-bad-after-it-was-verified.md#what-is-left). The simulation still does that, so that programs must rewrite their chains from memory,
+go bad *after* they were read are [left to the standby's copy](bugs/layer-went-bad-after-it-was-verified.md#what-is-left). The simulation still does that, so that programs must rewrite their chains from memory,
 and only there does it keep them from trapping.
 
 ## A full cache

@@ -22,7 +22,7 @@ and nothing was tuned. Each cell has every run, in order.
 benchmarks/compare.py 1 'peak: workloads/crash-at-peak.json --replicated' 'tool: workloads/tool-loop.json --replicated'    # in each checkout, in turn
 ```
 
-- **The fixes cost 20 to 28% more CPU.** The likely causes are that guests [count their steps](bug-diverged-replay-loops-for-ever.md), and that `up --replicated` now gives the stores TLS. They were not measured apart.
+- **The fixes cost 20 to 28% more CPU.** The likely causes are that guests [count their steps](bugs/diverged-replay-loops-for-ever.md), and that `up --replicated` now gives the stores TLS. They were not measured apart.
 - **At the peak, the 99th percentile of delay has about doubled,** and new heaps are stored more slowly. Before, all had their first checkpoints after 141 and 145 s. After, some had none when the 150 s were over.
 - The stall of 4.9 s was longer than any that its run counted for a fault. Its cause is not known.
 - The run that failed found the VM's disk full, and its users stalled.
@@ -63,7 +63,7 @@ the native runs. The builds are from the hours before `3eaad34`.
 | | Native | Driftwood | Aim | |
 |---|---|---|---|---|
 | `tool-loop` with its faults, µs of CPU an event | 149 | 1,139: **7.6×** | 5× | missed |
-| `dirty-heaps` with its faults. [This run failed](bugs.md#still-open). | 181 | 1,549: **8.6×** | 5.5× | missed |
+| `dirty-heaps` with its faults. [This run failed](bugs/the-first-list.md#still-open). | 181 | 1,549: **8.6×** | 5.5× | missed |
 | `one-executor`, settled | 152 | **1.08×** | 0.8× | missed |
 | A sleeping harness | | 240–330 KB | 100 KB | missed |
 

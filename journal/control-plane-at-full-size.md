@@ -52,7 +52,7 @@ Commit 997a2720, on the same kind of machine, one run each. Its host was busy: t
 | | Flags | |
 |---|---|---|
 | D | `--programs 1000000 --rest store --store files` | **Not measured.** At 950 starts a second it would not have filled in time, and was stopped. One program was given up by its executor. |
-| E | The same, with `--executors 15 --anchors 4`, so a rack is one executor | The worst stalls were 0.64, 0.68 and **9.47 s**. **1,889** starts and **1,803** wakes a second. A sleeper took 523 bytes of the leader, **288** of executors, none of anchors and 1,041 of a metadata node. At worst `status` took 13 ms, and a page of `ps` 22 ms. All of `ps` took 18 s. [Scans of the store kept failing](bug-a-large-store-was-never-scanned.md). |
+| E | The same, with `--executors 15 --anchors 4`, so a rack is one executor | The worst stalls were 0.64, 0.68 and **9.47 s**. **1,889** starts and **1,803** wakes a second. A sleeper took 523 bytes of the leader, **288** of executors, none of anchors and 1,041 of a metadata node. At worst `status` took 13 ms, and a page of `ps` 22 ms. All of `ps` took 18 s. [Scans of the store kept failing](bugs/a-large-store-was-never-scanned.md). |
 | F | `--rest store --large 10 --losses zone zone zone+metadata-leader` | A wake with 100 MB: p50 74 ms, p99 100 ms (n=50). A zone's p99 was **2.08** and 1.00 s, with **168 s** between the two reports. It was cut off before the third. |
 | G | `--losses zone zone` | The same wake from an executor: p50 9 ms, p99 15 ms (n=100). A zone's p99 was **2.50 s**. It had not settled 105 s later. |
 | H | `--executors 300 --anchors 100 --programs 10000 --rest store` | 699 starts a second. It was cut off before its first loss. |

@@ -4,7 +4,7 @@
 
 `Cluster` had 43 fields, and its methods were spread over 41 files, each of which could change everything. Nine indexes of programs were kept in step by hand, and a lookup panicked if one was not.
 Seven places chose a destination, each from its own mix of six overlapping predicates. An independent review found this by reading, and the journal has its fruits, such as
-[standbys that swap back and forth](bug-standbys-swap-back-and-forth.md). Two standbys, sleepers without an executor and warm followers would each have had to touch most of those files.
+[standbys that swap back and forth](bugs/standbys-swap-back-and-forth.md). Two standbys, sleepers without an executor and warm followers would each have had to touch most of those files.
 
 | In `controller/src/cluster`, without tests | 0.3.0 | Now |
 |---|---|---|

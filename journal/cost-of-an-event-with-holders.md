@@ -37,7 +37,7 @@ At four times the rate, the same I/O thread takes 35 µs an event and not 83.
 ## The larger changes
 
 [One I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and
-[a listing of the whole index](bug-custody-read-the-whole-index.md) were kept. [Packing workers on a core](packing-workers-on-a-core.md) was not.
+[a listing of the whole index](bugs/custody-read-the-whole-index.md) were kept. [Packing workers on a core](packing-workers-on-a-core.md) was not.
 
 ## Smaller changes
 

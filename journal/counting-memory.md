@@ -20,7 +20,7 @@ The first 65,536 table elements are free, so that an ordinary module keeps its w
 **A capture kept every copy of a page.** It makes up to thirteen passes while the guest runs, and each appended what had changed.
 Now a page has one slot, which later passes overwrite.
 The worker of a guest that keeps writing to each page of its 64 MiB peaked at 648 MiB before (one run), and a test now holds it to 192.
-With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB to 3 times plus 2 GiB. It [no longer depends on the limit](bug-lower-memory-kept-a-program-from-being-restored.md).
+With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB to 3 times plus 2 GiB. It [no longer depends on the limit](bugs/lower-memory-kept-a-program-from-being-restored.md).
 
 **A program that is too large for the machine.** These were weighed, and only the last was built:
 
@@ -33,7 +33,7 @@ With that bound, a worker's `RLIMIT_DATA` went from 8 times its limit plus 4 GiB
 | **Check each growth against the executor's room** | A guest that reserves much and touches little is counted in full. |
 
 An executor's capacity is the least of its machine's memory, its cgroups' limits and `--memory-mib`. One guest gets a quarter of it,
-because a heap that has been wholly rewritten exists [three or four times](bug-saving-a-heap-takes-too-much-memory.md) during a checkpoint. Growth beyond that stops the incarnation before the
+because a heap that has been wholly rewritten exists [three or four times](bugs/saving-a-heap-takes-too-much-memory.md) during a checkpoint. Growth beyond that stops the incarnation before the
 guest sees anything. The controller moves the program to a larger executor, or fails it with the two figures if there is none. A program
 that only cannot be *restored* waits instead: it came from a larger executor, and losing that must not make it fail.
 

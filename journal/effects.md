@@ -98,8 +98,8 @@ status tried with `Retry-After: 1` and then as we mark it:
 | Go's `net/http`, a `POST` | 1 | 1 | 1 | 1 |
 
 This table first said 1 for a cut body throughout. That holds for streams, but OpenAI's SDK for Python and Anthropic's for Python and JavaScript
-repeat a call that is not streamed. So [a guest is no longer shown half a document](bug-sdk-repeats-an-answered-call.md),
-and [a repeat after a broken answer or a timeout gets no new key](bug-sdk-call-arrives-under-several-keys.md).
+repeat a call that is not streamed. So [a guest is no longer shown half a document](bugs/sdk-repeats-an-answered-call.md),
+and [a repeat after a broken answer or a timeout gets no new key](bugs/sdk-call-arrives-under-several-keys.md).
 
 urllib3 is why `Retry-After` goes. Sockets and `wasi:http` read the same bytes, so both get this. A library that retries by
 status alone cannot be stopped, short of lying about the status.

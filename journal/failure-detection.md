@@ -27,7 +27,7 @@ A node has failed once it has shown no progress for a fixed time, while most oth
 | An executor's heartbeats | 100 ms | 250 ms | 10 s, and never while the leader hears nobody |
 | Its contact with the journal: a commit, or a connection that a quorum accepts | 850 ms | 1 s | not counted |
 | Its commits | | 5 s | counted by the share of other logs that are quick |
-| An anchor's reports | | 31 s, if no executor has reached it for as long | [not counted](bug-living-anchors-declared-dead.md) |
+| An anchor's reports | | 31 s, if no executor has reached it for as long | [not counted](bugs/living-anchors-declared-dead.md) |
 
 A connection that drops without a goodbye is a verdict at once, or for an anchor a reason to probe its port.
 Anchors get the most time because their verdict alone closes connections. We once gave 1.5 s to an anchor whose

@@ -4,7 +4,7 @@
 
 ## The problem
 
-With three copies, one node down and another just restarted [block a seal](bug-a-seal-waits-for-a-dead-journal-node.md). A review reckoned that with 30 journal nodes in that state, 13 to 33% of
+With three copies, one node down and another just restarted [block a seal](bugs/a-seal-waits-for-a-dead-journal-node.md). A review reckoned that with 30 journal nodes in that state, 13 to 33% of
 rack losses would block some log. And copies knew racks, but not zones.
 
 ## The choice

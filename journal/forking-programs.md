@@ -29,7 +29,7 @@ The last wait is often too late. A program may spoil its state, make a call, and
 a turn that was acknowledged. So the executor tries the last waits in turn, as forks with no network, and takes the latest that comes to rest. A failure that takes more than a second of waiting to show is missed, and that fork fails too.
 
 A trial also has no egress rules. At first it had, and under load a test's fork kept its parent's spoilt state. We take it that the guest had been interrupted between the fatal input and
-its call, which looks like a wait. The fork then made the call afresh, waited for an answer that a trial never gets, and so seemed to have come to rest. Between turns it [has them again](bug-rescue-went-back-too-far.md).
+its call, which looks like a wait. The fork then made the call afresh, waited for an answer that a trial never gets, and so seemed to have come to rest. Between turns it [has them again](bugs/rescue-went-back-too-far.md).
 
 ## Measured
 

@@ -16,7 +16,7 @@ of its APIs 240,000 times each, and the doubtful ones 1,600,000 times, and watch
 | `new URL`, without and with a base | 58, 159 | a library's |
 | `new Request` | 145 | ours |
 | `new AbortController` | 113 | ours |
-| `new FormData` | 48, and all of each `File` | [ours](bug-typescript-blobs-end-the-program.md) |
+| `new FormData` | 48, and all of each `File` | [ours](bugs/typescript-blobs-end-the-program.md) |
 | A rejection that nobody handles | 428 | **still leaks** |
 | Timers, events, streams, `Headers`, `Response`, `Blob`, text, crypto | 0 | |
 

@@ -28,10 +28,10 @@ until it is stopped.
 
 ## Why a failover still begins it again
 
-Modules of level 2 [no longer do](bug-failover-repeats-a-long-computation.md). The rest of this entry is from before that, when two fixes had been worked out on paper.
+Modules of level 2 [no longer do](bugs/failover-repeats-a-long-computation.md). The rest of this entry is from before that, when two fixes had been worked out on paper.
 
 **Save the guest at a loop.** Each loop would test a flag that the host sets when a capture has waited for a second, and unwind through an import that is no host call.
-That is sound: such a checkpoint lies between two calls, as records that arrive meanwhile do already, and the [count of steps](bug-diverged-replay-loops-for-ever.md) shows if it resumes wrongly.
+That is sound: such a checkpoint lies between two calls, as records that arrive meanwhile do already, and the [count of steps](bugs/diverged-replay-loops-for-ever.md) shows if it resumes wrongly.
 But every loop becomes a site, so every function with a loop, and all its callers, needs a resume copy, with its loops peeled. Modules near the transform's limits on size would be
 refused, and every interpreter would compile for longer. The policy would also have to capture a program that has written no chunk. It is the right fix, and too large a change to the
 transform to make just before a release.

@@ -17,4 +17,4 @@ nodes:
 | **Both ends prove a shared key when they connect** | Chosen. One round trip for each connection, and nothing for each byte. Other users cannot read or alter loopback traffic, so it needs no encryption. |
 
 That closes every port of a cluster with embedded stores. It does not close BookKeeper's and ZooKeeper's, which cannot be taught
-our handshake, so [those use mutual TLS](bug-a-local-user-took-over-a-replicated-cluster.md).
+our handshake, so [those use mutual TLS](bugs/a-local-user-took-over-a-replicated-cluster.md).

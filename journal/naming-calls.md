@@ -4,11 +4,11 @@
 
 ## The problem
 
-OpenAI's and Anthropic's SDKs repeat a call after their own timeout. 0.3.0 matched such a repeat with [the latest try of the same content](bug-sdk-call-arrives-under-several-keys.md),
+OpenAI's and Anthropic's SDKs repeat a call after their own timeout. 0.3.0 matched such a repeat with [the latest try of the same content](bugs/sdk-call-arrives-under-several-keys.md),
 among a program's last 512. An independent review made 100 goroutines call a server while five slow calls timed out, under `retry = "never"` and with no fault. Each of the five
 arrived under three keys: calls that succeeded had pushed its try out of the table, and a repeat that matched nothing was taken for a new effect.
 
-Two earlier fixes had added ranks, dates and back-off estimates, and ended in [a proof that no fix exists](bug-sdk-repeat-follows-a-cancelled-call.md#what-is-left-and-why-no-fix-is-possible):
+Two earlier fixes had added ranks, dates and back-off estimates, and ended in [a proof that no fix exists](bugs/sdk-repeat-follows-a-cancelled-call.md#what-is-left-and-why-no-fix-is-possible):
 two programs can make the same host calls and need different answers. The proof was right, and its premise was not. `driftwood build` makes the guest, so the two programs need not make the same host calls.
 
 ## The rule

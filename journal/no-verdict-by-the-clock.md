@@ -22,7 +22,7 @@ No factor is safe: a recording reads memory at gigabytes a second, and a replay 
 | **Never give up on a replay** | The endless loop needs an operator. |
 
 At first only the last was built: a divergence needs a bug of ours or a faulty processor, while a slow disk is an ordinary day.
-But that broke the promise that a divergence is stopped, so [we now pay for the count](bug-diverged-replay-loops-for-ever.md).
+But that broke the promise that a divergence is stopped, so [we now pay for the count](bugs/diverged-replay-loops-for-ever.md).
 
 What the limit also did was to free the thread, which a replay held until it ended. Now:
 
@@ -38,7 +38,7 @@ We read every use of a duration of minutes or more, and every path to `failed`, 
 
 | Clock | Finding |
 |---|---|
-| Five executors give a program up, each within 60 s of the last, and it is `failed` | A verdict: slower failures were retried for ever. We first counted from the program's last checkpoint instead. But every reason to give a program up is a machine's, so [now no count fails it](bugs.md#found-by-damaging-the-checkpoint-store). |
+| Five executors give a program up, each within 60 s of the last, and it is `failed` | A verdict: slower failures were retried for ever. We first counted from the program's last checkpoint instead. But every reason to give a program up is a machine's, so [now no count fails it](bugs/the-first-list.md#found-by-damaging-the-checkpoint-store). |
 | A guest that computes for ten minutes is `failed` | [Gone already](long-computations.md). |
 | A silent node is evicted; a move's round takes over 60 s | They start a seal or drop a replica, which are safe at any time. |
 | A log that nobody claims for two minutes is deleted | Its boot is first saved as over, so it can never be given a program. |

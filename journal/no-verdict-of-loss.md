@@ -3,7 +3,7 @@
 **The problem.** A program whose layers nobody could find was ended as `diverged`. But a disk that is not mounted, a URL that leads to the wrong bucket and an
 executor that is down all look like a loss. Three reviews in a row found a way to have a sound program ended, and each fix added a step: a witness object in the store,
 a round that began again when the witness was first seen, and a second look by the leader through a pinned directory
-([the history](bug-program-given-up-as-its-store-was-mounted-again.md)). A bucket cannot be pinned, so one case stayed open.
+([the history](bugs/program-given-up-as-its-store-was-mounted-again.md)). A bucket cannot be pinned, so one case stayed open.
 
 | Option | |
 |---|---|

@@ -76,12 +76,12 @@ allowed any read to fail, so it took reading the caller to see it. Now only the 
 ## Limits
 
 - **Sealing can have to wait.** If one bookie of an open ledger has restarted and another is down,
-  [the end is truly unknown](bug-a-seal-waits-for-a-dead-journal-node.md), and the seal waits for the one that is down. A live writer leaves such a
+  [the end is truly unknown](bugs/a-seal-waits-for-a-dead-journal-node.md), and the seal waits for the one that is down. A live writer leaves such a
   ledger within about a second, so this takes a dead executor and two bookie faults together, or a
   power cut after which a bookie stays dead. Starting a node at that address with an empty disk ends
   the wait, and is safe if the other two disks are current.
-- Two disks that are changed or emptied [make a seal wait](bug-unmounted-journal-disks-set-programs-back.md). Two that go back to a copy from the same boot before repair has run between them can lose entries, as with any two-of-three
+- Two disks that are changed or emptied [make a seal wait](bugs/unmounted-journal-disks-set-programs-back.md). Two that go back to a copy from the same boot before repair has run between them can lose entries, as with any two-of-three
   quorum.
-- A copy is checked when its bookie restarts and whenever it is read, and [by a scrub](bug-bad-journal-copy-went-unnoticed.md).
+- A copy is checked when its bookie restarts and whenever it is read, and [by a scrub](bugs/bad-journal-copy-went-unnoticed.md).
 - A replacement machine must not take over an address while the old process still runs. On one
   machine the port ensures that.

@@ -30,7 +30,7 @@ two things.
    left behind comes in later, by the first rule.
 
 The second rule needs no word from the third node, which may be running, waiting or absent. It also
-covers [a first start](bug-a-new-cluster-was-made-over-an-old-one.md), where all disks are empty and ids break the tie, so there is no bootstrap
+covers [a first start](bugs/a-new-cluster-was-made-over-an-old-one.md), where all disks are empty and ids break the tie, so there is no bootstrap
 flag to leave on by mistake. Three empty nodes were all serving after 1.7 and 2.0 s (two runs, on a
 shared 32-core VM).
 
@@ -66,5 +66,5 @@ cut leaves only torn ones. The launcher sets those aside, and lets the log stand
 - Exactly three nodes, and one bad disk at a time.
 - A virtual machine restored together with its memory never restarts, so nothing here notices.
 - The witness is evidence against accidents, not against root. Before Linux 6.8 it misses a volume
-  rolled back and mounted again with no reboot, but the server's [note of what it synced](bug-one-bad-block-on-a-metadata-node-lost-programs.md)
+  rolled back and mounted again with no reboot, but the server's [note of what it synced](bugs/one-bad-block-on-a-metadata-node-lost-programs.md)
   then shows the loss.

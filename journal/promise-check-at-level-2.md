@@ -89,7 +89,7 @@ The failover of a long computation, a known issue of 0.3.0, is among those that 
 
 | Script | What showed | Why |
 |---|---|---|
-| A power cut needs every node | Nothing ran with two of three metadata or journal nodes | [A known issue](bug-a-power-cut-needs-every-node.md) |
+| A power cut needs every node | Nothing ran with two of three metadata or journal nodes | [A known issue](bugs/a-power-cut-needs-every-node.md) |
 | NumPy's integers wrap | No verdict | The sum raises `OverflowError`, as in 0.3.0 |
 | Failover to an executor without metadata | Not green within 120 s of the start, before any fault | Starved: the journal nodes took over a minute to take writes |
 | A metadata node without large packets | The same | Probably starved: `status` called a metadata node down. Its log was not read |

@@ -26,7 +26,7 @@ Every node was a process of its own, on one shared and often overloaded machine.
   Whether a known issue shows depends on timing and size, so none is closed by having held.
   At 9fc98d0, 56 of those for bugs ran again, the fifteen among them, and all held. The two for known issues were not run.
   The experiments for 1c, 3c, 7d, 13a to 13c, 15b, 17c, 27 and 30 to 37 were written anew for that commit, and held there and at aa3461f.
-  At fc73ed3, two new ones broke 24: [a silent name server](bug-silent-name-server-stalled-the-metadata-nodes.md) and [an unusual name for 127.0.0.1](bug-reverse-name-was-expected-in-certificates.md). Both held at d19fcb8.
+  At fc73ed3, two new ones broke 24: [a silent name server](bugs/silent-name-server-stalled-the-metadata-nodes.md) and [an unusual name for 127.0.0.1](bugs/reverse-name-was-expected-in-certificates.md). Both held at d19fcb8.
 
 | Commit | Storms | On replicated stores | Failed | Faults | Moves | Outputs | Effects | Worst stall |
 |---|---|---|---|---|---|---|---|---|
@@ -62,7 +62,7 @@ The check of fb9074d was broken off, with no breach, when the simulation found t
 
 - **Three: a deadlock** of the store nodes, when every program was restored at once. 70d9e36 fixed it.
 - **One: a reset request** (8b), by an anchor that had been paused for 12 s. e1a1bc1 fixed it. The experiment that reset 50 connections of 50 at caca8b9 resets none at f83cabe.
-- **One: a refused `start`** (26), [while the last executor was joining again](bug-start-fails-while-the-last-executor-rejoins.md). That is fixed.
+- **One: a refused `start`** (26), [while the last executor was joining again](bugs/start-fails-while-the-last-executor-rejoins.md). That is fixed.
 - **Two: overload** (8a), which is a known issue. They ran in the same minute on the same 14 cores, beside other clusters, at a load average of 250 to 540. Five waits lasted from 31 to 38 s.
   None of those programs was moved or hit by a fault during its wait, and no executor was evicted. Every executor reported itself overloaded, and in one storm the median time to load a program was 563 ms in place of 10 to 26.
   The waits were for whole requests or retried effects: no streamed message took over 27 s. That the guests waited for a core is inferred. Forty busy loops on a small cluster's two cores made a stall of only 6 s.
@@ -80,19 +80,19 @@ The check of 9fc98d0 was a partial one: two storms and the experiments above.
 Of those, 53 held, and three gave no verdict because their Python guests could not be built without a network. The other experiments, the two for known issues among them, and `chaos` were not repeated,
 so the table of promises is still that of the whole check. In one storm, `status` took 109 s to turn green: it said that two journal nodes had two ledgers left to check. No user waited for that, and the cause was not found.
 A review of 1eb5a11 broke 8a in a test of one executor: if an anchor is cut off for 10 to 16 s and then has only short links, an effect leaves it after 31 to 37 s. That is 3.5 s later than before that commit.
-[It has been fixed](bug-effect-left-an-anchor-too-soon.md), by the only change to the product since 1eb5a11. No storm or experiment has run on that change.
+[It has been fixed](bugs/effect-left-an-anchor-too-soon.md), by the only change to the product since 1eb5a11. No storm or experiment has run on that change.
 
 **The simulation** played 84,150 new seeds from a53e680 on. Of those, 13,600 were on builds with changes to audits that were later undone, 6,600 at d19fcb8, 2,000 at aa3461f, 1,500 at 1eb5a11 and 3,500 on the last change. Seven failed, the last of them at aa3461f. Shortly before, two had failed in a run whose record was lost, so it is not known whether they were of these kinds.
 
 | Seed | What happened | |
 |---|---|---|
-| 30011281 | [A program was lost](bug-layer-went-bad-after-it-was-verified.md), when a drain, a corrupt layer and a power cut came together. | Fixed where its owner's cache has room |
-| 30034131 | [A standby made a wrong copy of a layer.](bug-standby-makes-a-wrong-copy-of-a-base.md) | Fixed |
-| 30017895 | [A paused anchor failed a dial.](bug-paused-anchor-fails-its-dials.md) | Fixed |
-| 30033822 | [A user waited for a one-way partition to end.](bug-unheard-anchor-draws-every-program.md) | Fixed |
-| 30049689 | [A repair waited for a disk that hung.](bug-audit-waits-for-a-hung-disk.md) | Fixed at the third attempt; audits that only verify still wait |
-| 43010248 | [A program stayed out of its anchor's reach.](bug-program-moves-out-of-its-anchors-reach.md) | Fixed, unless the anchor has lost the leader too |
-| 49001646 | [An effect was sent again too soon,](bug-effect-left-an-anchor-too-soon.md) with its key. Guarantee 7 allows that, but the simulation's stricter rule does not. | Fixed |
+| 30011281 | [A program was lost](bugs/layer-went-bad-after-it-was-verified.md), when a drain, a corrupt layer and a power cut came together. | Fixed where its owner's cache has room |
+| 30034131 | [A standby made a wrong copy of a layer.](bugs/standby-makes-a-wrong-copy-of-a-base.md) | Fixed |
+| 30017895 | [A paused anchor failed a dial.](bugs/paused-anchor-fails-its-dials.md) | Fixed |
+| 30033822 | [A user waited for a one-way partition to end.](bugs/unheard-anchor-draws-every-program.md) | Fixed |
+| 30049689 | [A repair waited for a disk that hung.](bugs/audit-waits-for-a-hung-disk.md) | Fixed at the third attempt; audits that only verify still wait |
+| 43010248 | [A program stayed out of its anchor's reach.](bugs/program-moves-out-of-its-anchors-reach.md) | Fixed, unless the anchor has lost the leader too |
+| 49001646 | [An effect was sent again too soon,](bugs/effect-left-an-anchor-too-soon.md) with its key. Guarantee 7 allows that, but the simulation's stricter rule does not. | Fixed |
 
 Random faults found few of the known bugs, so **"held" means only that they found none.** A promise with a link in the last column is
 broken: each link is the test of a [known issue](../docs/known-issues.md). Storms cut no network, fill no disk, skew no clock and run no hostile guest.
@@ -130,7 +130,7 @@ broken: each link is the test of a [known issue](../docs/known-issues.md). Storm
 | 10b | A node with an old or empty disk catches up before it votes or answers. | Confirmed output, programs or secrets vanish after a disk was put back. | Held at aa3461f |  |
 | 10c | No good copy is dropped while the others are unsound or missing. | A program is lost though one copy was good when the last fault began. | Held at d19fcb8: one store node was damaged at a time |  |
 | 10d | Lost redundancy is reported, and restored with no operator. | `status` is green during the loss, or never again after it. | Held at aa3461f | [1](../crates/executor/src/audit.rs) [2](../crates/executor/src/layers.rs) [3](../crates/driftwood/tests/journal_nodes/java.rs) |
-| 11a | Recovery time, memory and disk use do not grow with age. | Any of them rises under steady load. | Recovery time held for 40 minutes at fc73ed3. [Some nodes' memory still rose](bugs.md#still-open), so the rest is not shown |  |
+| 11a | Recovery time, memory and disk use do not grow with age. | Any of them rises under steady load. | Recovery time held for 40 minutes at fc73ed3. [Some nodes' memory still rose](bugs/the-first-list.md#still-open), so the rest is not shown |  |
 | 11b | Removing a program deletes its data. | Its files or objects remain. | Held at d19fcb8, for files on executors and store nodes |  |
 | 12a | Monotonic time never goes back. Timers fire once, and never early. | Clock readings fall, or a timer is early, doubled or lost. | Held at aa3461f |  |
 | 12b | No two programs or incarnations draw the same entropy. | Two equal draws. | Held at aa3461f |  |

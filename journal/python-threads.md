@@ -28,5 +28,5 @@ a call on a socket goes straight to the host.
 - CPython 3.14.0 takes every thread to be on the main stack, so deep recursion in one ran on into the heap. We set its private limits, which are found by their values.
 - That showed an older bug. 100,000 opening brackets given to `json.loads` ended any program, because [our limit on frames](stack-depth.md) came before
   Python's 1 MiB of C stack. With 512 KiB it still did, and with 384 KiB it did in one module of two. The limit became 256 KiB, where 1 MiB allowed
-  2,147 recursive calls of `__getattr__`. Calls from Python to Python take no C stack. That was [not enough](bug-python-deep-nesting-ends-the-program.md), and it is now 768 KiB.
+  2,147 recursive calls of `__getattr__`. Calls from Python to Python take no C stack. That was [not enough](bugs/python-deep-nesting-ends-the-program.md), and it is now 768 KiB.
 - The threaded server of `websockets` wakes itself through `socketpair`, whose fallback listens. Pairs are now buffers that the scheduler polls.

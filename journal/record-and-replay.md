@@ -42,7 +42,7 @@ seeded with the previous chunk's, so one that is damaged, missing, repeated or a
 One that spins is harder, because an honest guest may compute for minutes. Fuel would be exact, but an earlier
 prototype measured it at 1.11 to 1.50 times the run time. So at first a chunk said how many time slices the guest had used,
 and replay allowed 16 times that and 2,000 more. That revoked faithful replays, and [is gone](no-verdict-by-the-clock.md).
-The module now [counts its own steps](bug-diverged-replay-loops-for-ever.md), and a chunk says how many it took.
+The module now [counts its own steps](bugs/diverged-replay-loops-for-ever.md), and a chunk says how many it took.
 
 ## What differs between machines
 

@@ -1,6 +1,6 @@
 # Repair by a new checkpoint
 
-2027-01-08. This replaces most of [the audit](auditing-the-store.md), and ends [its wait for a hung disk](bug-audit-waits-for-a-hung-disk.md).
+2027-01-08. This replaces most of [the audit](auditing-the-store.md), and ends [its wait for a hung disk](bugs/audit-waits-for-a-hung-disk.md).
 
 ## The problem
 

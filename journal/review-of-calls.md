@@ -2,8 +2,8 @@
 
 2027-01-08
 
-It covers [named calls](naming-calls.md), [the 424 and MCP](bug-libraries-repeat-a-call-in-doubt.md), [calls to children](bug-child-runs-a-call-twice.md) and
-[tagged keys](bug-restored-backup-reuses-keys.md). Five things broke. Three lay on the seam with 0.3.0, which had been tried only with programs at rest.
+It covers [named calls](naming-calls.md), [the 424 and MCP](bugs/libraries-repeat-a-call-in-doubt.md), [calls to children](bugs/child-runs-a-call-twice.md) and
+[tagged keys](bugs/restored-backup-reuses-keys.md). Five things broke. Three lay on the seam with 0.3.0, which had been tried only with programs at rest.
 
 ## The experiment that found most
 

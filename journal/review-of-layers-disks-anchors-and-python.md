@@ -1,7 +1,7 @@
 # An independent review of layers, full disks, anchors and Python
 
 2027-01-08. It read [level 2's layers and cipher](layer-format-2.md), who gives way on a shared disk, the anchor's [ALPN](alpn-for-raw-tls.md),
-[pongs](bug-peers-gave-up-in-a-stall-or-a-drain.md) and [cookies](bug-anchor-changed-what-cookies-and-redirects-mean.md), and Python's [TLS](python-asks-for-tls.md)
+[pongs](bugs/peers-gave-up-in-a-stall-or-a-drain.md) and [cookies](bugs/anchor-changed-what-cookies-and-redirects-mean.md), and Python's [TLS](python-asks-for-tls.md)
 and [time zones](python-time-zones.md).
 
 ## What broke

@@ -1,6 +1,6 @@
 # An independent review of paging
 
-2027-01-08. It covered [paged restores](paging-in.md) and [the new transfers](bug-the-store-collapsed-under-eight-moves.md). Nothing was timed.
+2027-01-08. It covered [paged restores](paging-in.md) and [the new transfers](bugs/the-store-collapsed-under-eight-moves.md). Nothing was timed.
 
 ## What broke
 

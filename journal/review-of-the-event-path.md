@@ -1,7 +1,7 @@
 # An independent review of the event's path
 
 It covers [the shared page](answers-in-shared-memory.md), [the one I/O thread](one-io-thread.md), [gathering only in company](gathering-only-in-company.md) and
-[the generations' new directory](bug-custody-read-the-whole-index.md). It found no wrong answer, lost message or hang. Most of it was reading, and no mass failover was timed.
+[the generations' new directory](bugs/custody-read-the-whole-index.md). It found no wrong answer, lost message or hang. Most of it was reading, and no mass failover was timed.
 
 ## What was changed
 

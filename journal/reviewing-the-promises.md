@@ -2,7 +2,7 @@
 
 Tests written beside the code share its blind spots. So somebody who had written none of it listed what is
 promised, which became [docs/guarantees.md](../docs/guarantees.md), and tried to break each item from outside.
-What that found is in [bugs.md](bugs.md).
+What that found is in [bugs.md](bugs/the-first-list.md).
 
 ## The checker came first
 
@@ -55,7 +55,7 @@ prepare, since a replica cannot gain on a program that never waits.
 ## The repeat
 
 A second independent review ran the same chaos at ce418a1: 1,222 faults on four clusters. Three kept every promise and passed the audit.
-**The fourth lost data,** through [a deposed ZooKeeper leader](bugs.md#found-by-the-last-review).
+**The fourth lost data,** through [a deposed ZooKeeper leader](bugs/the-first-list.md#found-by-the-last-review).
 
 After the fix, at 654160e, a third review ran that seed and two others again: 925 faults, no promise broken, and a worst stall of 8.4 s.
 
@@ -80,7 +80,7 @@ The simulation played 10,000 new seeds at each of the three commits, and none fa
 
 **No promise was broken.** There were three findings:
 
-- One cluster of the first row failed, and the record showed that [the checker was wrong](bugs.md#found-by-the-review-after-drafts): the answer that broke off
+- One cluster of the first row failed, and the record showed that [the checker was wrong](bugs/the-first-list.md#found-by-the-review-after-drafts): the answer that broke off
   had been going through an anchor that was killed. Both checkers now excuse that case, and only for the anchor that the user had just left.
 - The simulation's two failing seeds were its guest's doing.
 - One healthy executor was evicted, a quarter of a second after another, when the load average was over 120. It was back in 0.1 s, and no user of that cluster

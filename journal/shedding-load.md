@@ -33,7 +33,7 @@ Memory is tested on real processes, under `--memory-mib`. The rules for CPU are 
 
 `benchmarks/surge.py 30-31 22-29 20 300 SECONDS` puts twice what they can carry on two executors that share two cores, so there is nowhere to move
 anything. Other work used the same cores, at load averages of 100 to 160. Starts were refused within seconds. In two runs, of 45 and 60 s, the worst wait was 22 s.
-In a third an executor was evicted as the surge ended, and users waited for over 30 s. Its logs were not kept, so [that is open](bugs.md#still-open).
+In a third an executor was evicted as the surge ended, and users waited for over 30 s. Its logs were not kept, so [that is open](bugs/the-first-list.md#still-open).
 
 ## What it cannot do
 

@@ -91,7 +91,7 @@ journal and then kills it. In storms of that, 2 seeds of 200 notice.
 
 ## What it found
 
-Fifteen bugs, and [three more](bugs.md#found-once-the-checks-excused-less) once its checks excused less. The fifteen are listed in [bugs.md](bugs.md). One fired timers early, two broke connections, one leaked, and the
+Fifteen bugs, and [three more](bugs/the-first-list.md#found-once-the-checks-excused-less) once its checks excused less. The fifteen are listed in [bugs.md](bugs/the-first-list.md). One fired timers early, two broke connections, one leaked, and the
 rest cost time or gave a wrong message. No seed has shown a fork, a gap, a duplicate or a changed effect.
 
 The first long run had 59,500 seeds: ten processes got no further in 18
@@ -106,7 +106,7 @@ so its user waited for the partition to heal. Half of all sieges now stop a prog
 and an anchor together.
 
 The third played 48,000 new seeds, or 287 simulated hours, with the faults that had been left out. It ran in six batches
-on a shared 32-core VM while the code changed. The first 29,000 [found three bugs](bugs.md). The last 19,000 came after those
+on a shared 32-core VM while the code changed. The first 29,000 [found three bugs](bugs/the-first-list.md). The last 19,000 came after those
 were fixed, and one of them fails: see below.
 
 With [narrower excuses](excuses.md), 6,800 seeds found three bugs. After those were fixed, 10,000 new seeds ran while the code changed, and
@@ -120,7 +120,7 @@ server that cannot be taken from it: a raw connection, an answer that has begun,
 The check for stalls excuses these. Carrying links through a third node would close the gap.
 
 **A bookie that restarts while another is down** is not believed about the ledgers that were open, so sealing one of those [waits for the other
-to return](bug-a-seal-waits-for-a-dead-journal-node.md). The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
+to return](bugs/a-seal-waits-for-a-dead-journal-node.md). The check counts that as a time without a quorum, and [the guarantees](../docs/guarantees.md) list it as a limit.
 `expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_has_restarted` plays it without that excuse.
 
 ## Two seeds for which the guest was to blame

@@ -36,4 +36,4 @@ Using the operator's timeout needs no new setting, and keeps patient clusters ca
 A new leader forgets the names. An executor that is merely crowded out by its own guests, or by neighbours of lower priority than its heartbeat, is not slow by this rule, so shedding stays.
 Races stay too: they are for one restore that hangs, on a machine that may be fast.
 
-The same figure cured [the eviction of overloaded executors](bug-overloaded-executor-is-evicted.md). The stalls are in [the rig's results](the-worst-stall.md).
+The same figure cured [the eviction of overloaded executors](bugs/overloaded-executor-is-evicted.md). The stalls are in [the rig's results](the-worst-stall.md).

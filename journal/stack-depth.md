@@ -48,7 +48,7 @@ It is now 256 MiB of address space, or 64 bytes for each value, of which the wid
 a machine that forbids overcommit counts it all.
 
 We cannot prove that this is enough, because Cranelift promises nothing about its frames, and a contrived function can keep more
-values alive than it has locals. Such a guest [traps](bug-native-stack-overflow-is-retried-for-ever.md) when the native stack runs out,
+values alive than it has locals. Such a guest [traps](bugs/native-stack-overflow-is-retried-for-ever.md) when the native stack runs out,
 though not at the same call everywhere.
 
 ## Other hidden inputs

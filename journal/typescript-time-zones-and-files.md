@@ -32,7 +32,7 @@ Reading the package showed that its `rm` and `rename` act on what a symbolic lin
 
 ## What the module pays
 
-For a program that only serves, with [the new cryptography](bug-typescript-signature-ends-the-program.md) and [`node:http`](node-http.md) as well:
+For a program that only serves, with [the new cryptography](bugs/typescript-signature-ends-the-program.md) and [`node:http`](node-http.md) as well:
 
 | | 0.3.0 | With all of these |
 |---|---|---|

@@ -7,7 +7,7 @@ adds a row here. Paths are under `crates/`.
 ## The controller
 
 All of these rest on the leader's records, so they share three conditions. The stores are those of the controller's own
-[cluster](bug-a-new-cluster-was-made-over-an-old-one.md). The records [add up to the checksum](bug-data-was-deleted-on-one-servers-word.md) in the
+[cluster](bugs/a-new-cluster-was-made-over-an-old-one.md). The records [add up to the checksum](bugs/data-was-deleted-on-one-servers-word.md) in the
 lease, or it does not lead. And housekeeping stops while any record is unreadable, or the metadata store is out.
 
 | What goes | Where | The evidence |
@@ -18,9 +18,9 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | Finished ledgers of a log | `Job::Trim` | They overlap no span of any record, saved or about to be, and lie below a saved watermark. |
 | A whole log, and what a zombie adds to it | `Job::DeleteLog`, `SweepLog`, `ForgetLog` | The end of its boot is saved, no span names it, and it is sealed. A log with no boot is first given two minutes to get one. |
 | Machine code | `Job::DeleteMachineCode` | Nothing has used the module for 15 minutes. It can be compiled again; the module is never deleted. |
-| A program's record | `cluster/saving.rs` | A command, which [carries the program's id](bug-one-stop-ended-two-programs.md). |
+| A program's record | `cluster/saving.rs` | A command, which [carries the program's id](bugs/one-stop-ended-two-programs.md). |
 | The record of its URL's credential | `cluster/access.rs` | The program's record has been deleted. |
-| A span in a record | `cluster/give_ups.rs` | Its owner [says that it wrote nothing](bug-growing-record-deposes-every-leader.md), or the sealed range has been read and is empty. |
+| A span in a record | `cluster/give_ups.rs` | Its owner [says that it wrote nothing](bugs/growing-record-deposes-every-leader.md), or the sealed range has been read and is empty. |
 | A boot's record | `forget_old_boots` | It ended 15 minutes ago or is beyond the newest 2,000, and its log is gone. |
 | A data key | `cluster/keys.rs` | An operator retires it, and a census of both stores finds nothing that needs it. |
 
@@ -28,9 +28,9 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bug-last-copy-discarded-for-an-unread-repair.md) [and kept](bug-layer-went-bad-after-it-was-verified.md) by its owner or standby, and the program runs or has ended, or once it has been removed. |
-| Cached layers that newer ones replace | `Pins::prune` | They are older than those that the leader names, [a commit in flight included](bug-standby-deletes-layers-of-a-commit-in-flight.md). A standby has first verified the new ones. |
-| A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bug-unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
+| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bugs/last-copy-discarded-for-an-unread-repair.md) [and kept](bugs/layer-went-bad-after-it-was-verified.md) by its owner or standby, and the program runs or has ended, or once it has been removed. |
+| Cached layers that newer ones replace | `Pins::prune` | They are older than those that the leader names, [a commit in flight included](bugs/standby-deletes-layers-of-a-commit-in-flight.md). A standby has first verified the new ones. |
+| A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bugs/unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
 | Cached modules and machine code | `Pins::keep_modules`, `modules.rs` | The leader's list lacks them. The store keeps the module. |
 | Drafts | `drafts/store.rs` | Age. The journal has the same changes. |
 | A ledger that never joined its chain | `journal/src/writer/linker.rs` | Its own writer has found the log sealed without it. |
@@ -43,10 +43,10 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 | A store ledger's file | `bookkeeper/src/named/garbage.rs` | The same. The tombstone is made with the deletion, or by a writer that gives up. |
 | Either, with no tombstone | the same two | It has been unmentioned for six hours, and then a follower and the leader both lack it. |
 | The ledger that a name meant | `named/index.rs` | Every copy of its replacement is synced, and one transaction swaps them. |
-| A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bug-good-copy-is-never-read.md). |
-| A journal node's disk with a damaged index | nowhere | It is [set aside](bug-journal-node-with-a-damaged-index-stayed-down.md), for an operator to delete. |
-| A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bug-journal-node-that-could-not-flush-stayed-green.md). |
-| Its entry logs | BookKeeper's compaction | The entries of live ledgers are synced in another. A bad copy [does not take a good one's place](bug-repaired-journal-entry-went-bad-again.md), and a damaged log [is emptied by the index](bug-a-damaged-size-costs-the-rest-of-an-entry-log.md). |
+| A copy that repair has moved elsewhere | nowhere | It stays until its ledger is deleted, and may [yet save the object](bugs/good-copy-is-never-read.md). |
+| A journal node's disk with a damaged index | nowhere | It is [set aside](bugs/journal-node-with-a-damaged-index-stayed-down.md), for an operator to delete. |
+| A journal node's write-ahead log | BookKeeper | Its entries are flushed. A node whose flush fails [exits](bugs/journal-node-that-could-not-flush-stayed-green.md). |
+| Its entry logs | BookKeeper's compaction | The entries of live ledgers are synced in another. A bad copy [does not take a good one's place](bugs/repaired-journal-entry-went-bad-again.md), and a damaged log [is emptied by the index](bugs/a-damaged-size-costs-the-rest-of-an-entry-log.md). |
 | A store node's write-ahead log | `driftwood/src/node/bookie/disk.rs` | It holds no entries, and the disk is not a journal node's. |
 | Tombstones | `bookkeeper/src/zookeeper.rs`, `named/garbage.rs` | Many newer ones. A node that has missed one waits its six hours. |
 
@@ -56,9 +56,9 @@ Each collection also checks that the metadata nodes are still those of the disk'
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bug-one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
+| A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bugs/one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
 | ZooKeeper's older logs and snapshots | ZooKeeper | There are three newer snapshots. |
-| Its newest writes, and snapshots that hold them | `deps/zookeeper/CheckedFiles.java` | The elected leader lacks them, so [they were never committed](bug-metadata-node-keeps-a-write-that-was-dropped.md). |
+| Its newest writes, and snapshots that hold them | `deps/zookeeper/CheckedFiles.java` | The elected leader lacks them, so [they were never committed](bugs/metadata-node-keeps-a-write-that-was-dropped.md). |
 | The end of a follower's log | ZooKeeper | The leader of a later epoch lacks it, so it was never committed. |
 | The embedded store's older commits and snapshots | `metadata/src/files` | A newer snapshot is synced. |
 | Files that were never finished | `numbered_dir.rs`, `checkpoint/src/files.rs` | They never had a name that a reader looks for. |

@@ -22,7 +22,7 @@ These were compared by reasoning. Only the last two were built.
 | **The anchors that the replay names** | Free, and needs no leader. It misses an anchor all of whose streams were lost. |
 
 Each covers the other's gap. An anchor tells the leader at an incarnation's first frame, so its word is on the way before that executor can die. The list is part of the `Assign`: sent behind it, it
-would race a quick restore. A new leader gets 256 ids a round from each anchor, because [whole lists once held up its first verdict](bug-new-leader-reads-every-anchors-list.md). An anchor without a leader has executors relay its word.
+would race a quick restore. A new leader gets 256 ids a round from each anchor, because [whole lists once held up its first verdict](bugs/new-leader-reads-every-anchors-list.md). An anchor without a leader has executors relay its word.
 
 Two smaller holes went with it. A sleeper that was taken over attached to its witnesses, but a wake did not wait for those that had yet to answer. Now it does, and until then the sleeper is not put in the store.
 

@@ -69,7 +69,7 @@ each 16 KiB. Reading ahead within a file was not tried.
 boot, and changed nothing: only a write had ever marked a copy as verified, so each restore and each wake had been paying this again. Chains over 128 MiB are now verified at boot and marked. **That did not cure it.** On a quiet machine, with `bca94e74` and 3 s to settle before each kill,
 the last ten failovers stalled for 564 to 660 ms. So even a time suggests that all 2 GiB are still read, but it was not traced.
 
-The test of SQLite passed with 100 faults: 40 kills, half with the disk, 40 upgrades and 20 moves. It first found [an old bug](bug-python-wrote-at-the-wrong-place.md).
+The test of SQLite passed with 100 faults: 40 kills, half with the disk, 40 upgrades and 20 moves. It first found [an old bug](bugs/python-wrote-at-the-wrong-place.md).
 
 ## Upgrades
 

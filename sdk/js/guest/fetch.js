@@ -52,7 +52,7 @@ function redirected({ method, url: from, headers: original, body }, status, url)
 class Answer {
   /**
    * The answers that have been full, by handle. They are held weakly, since whatever outlives a collection keeps its
-   * whole page and puts off the next: see journal/bug-dropped-answers-delay-the-collector.md.
+   * whole page and puts off the next: see journal/bugs/dropped-answers-delay-the-collector.md.
    */
   static #waiting = new Map();
 

@@ -31,7 +31,7 @@ pub struct Args {
     /// Run the replicated stores without TLS. Any user of this machine can then read and change all
     #[arg(long, conflicts_with = "tls")]
     // It saves the stores' TLS, about 12 µs an event, so it is for a machine with no other user.
-    // See `journal/bug-a-local-user-took-over-a-replicated-cluster.md`.
+    // See `journal/bugs/a-local-user-took-over-a-replicated-cluster.md`.
     insecure: bool,
     /// How many executors [default: 3]
     #[arg(long, value_name = "N", value_parser = count())]

@@ -47,7 +47,7 @@ pub struct Args {
     /// Take the token only from this user's and root's processes. The API must be on a loopback address
     #[arg(long)]
     // It makes a stolen token useless to the machine's other users, but shuts out remote clients too. `up` turns
-    // it on. See `journal/bug-a-local-user-got-the-token-from-a-stopped-cluster.md`.
+    // it on. See `journal/bugs/a-local-user-got-the-token-from-a-stopped-cluster.md`.
     own_user_only: bool,
     /// Where executors, anchors and other controllers connect
     #[arg(long, value_name = "HOST:PORT")]
@@ -87,7 +87,7 @@ pub struct Args {
     /// Lead even if records are missing from the metadata; what only they named is then deleted
     #[arg(long, env = "DRIFTWOOD_TRUST_METADATA")]
     // It gets a cluster going again once records are known to be lost for good, and is for that one start.
-    // See `journal/bug-data-was-deleted-on-one-servers-word.md`.
+    // See `journal/bugs/data-was-deleted-on-one-servers-word.md`.
     trust_metadata: bool,
 }
 

@@ -80,7 +80,7 @@ pub struct Args {
     /// Speak for this node's earlier disks; if two were lost, programs can go back in time
     #[arg(long, env = "DRIFTWOOD_TRUST_JOURNAL_DISK")]
     // It lets logs be sealed again once too many disks are gone for good, and is for that one start.
-    // See `journal/bug-unmounted-journal-disks-set-programs-back.md`.
+    // See `journal/bugs/unmounted-journal-disks-set-programs-back.md`.
     trust_disk: bool,
 }
 

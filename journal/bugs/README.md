@@ -1,0 +1,240 @@
+# Bugs
+
+Each file tells of one bug: how it showed, its cause, its fix, its test and what the fix cost. The oldest share [one list](the-first-list.md).
+Those that are still open are the [known issues](../../docs/known-issues.md).
+
+## Anchors and connections
+
+- [A retry with no copy left made users wait](a-retry-with-no-copy-left-users-waiting.md)
+- [The anchor changed what cookies and redirects mean](anchor-changed-what-cookies-and-redirects-mean.md)
+- [A guest that spoke HTTP/1.0 found chunk sizes in the body](chunk-sizes-in-an-http-1-0-body.md)
+- [After two replacements at once, `cluster.json` named a process that had ended](cluster-json-names-a-replaced-anchor.md)
+- [An anchor that was cut off said that it was healthy](cut-off-anchor-says-ok.md)
+- [One program's users filled an anchor's memory](departed-users-fill-an-anchor.md)
+- [A firewall passed for an anchor's death](firewall-passes-for-an-anchors-death.md)
+- [A link that kept breaking stalled users under a green status](flapping-link-stalls-users.md)
+- [A flood of 1xx heads froze an anchor](interim-heads-freeze-an-anchor.md)
+- [A few users could prevent an anchor's replacement](large-buffers-prevent-a-replacement.md)
+- [Living anchors were declared dead, and reset their users](living-anchors-declared-dead.md)
+- [Long trailers could hang a reader whose anchor was short of memory](long-trailers-hang-a-reader.md)
+- [A path that lost large packets stalled users for as long as it lasted](lost-large-packets-stall-users.md)
+- [A new leader failed nobody over until it had read every anchor's list of all programs](new-leader-reads-every-anchors-list.md)
+- [A program had no URL while its anchor was being replaced](no-url-while-an-anchor-is-replaced.md)
+- [One badly connected anchor drew every program to one executor](one-anchor-draws-every-program.md)
+- [One app could use up an anchor's descriptors](one-app-uses-up-an-anchors-descriptors.md)
+- [One program used up an anchor's ports to a server](one-program-uses-up-the-ports.md)
+- [An anchor that had been paused refused a connection to a sound server](paused-anchor-fails-its-dials.md)
+- [An anchor that was paused for over 10 s reset the connections that it had just accepted](paused-anchor-resets-new-connections.md)
+- [Peers gave up in a stall or a drain](peers-gave-up-in-a-stall-or-a-drain.md)
+- [Peers could keep an anchor's thread, its log or its idle connections to themselves](peers-keep-an-anchors-thread.md)
+- [A ping behind a large message got no pong](ping-behind-a-large-message.md)
+- [A program that had moved out of its anchor's reach was not brought back](program-moves-out-of-its-anchors-reach.md)
+- [A program that had moved to an executor which its anchor had never heard of was not brought back](program-moves-to-an-executor-unknown-to-its-anchor.md)
+- [Redials of the metadata store used up a machine's local ports](redials-use-up-the-local-ports.md)
+- [`up --replace` gave the wrong reason for failing](replace-gives-the-wrong-reason.md)
+- [A program that fell asleep as its anchor died never heard of it](sleeper-misses-its-anchors-death.md)
+- [A turn failed with an anchor that had none of the program's users](turn-fails-with-an-anchor-without-users.md)
+- [A turn that is tied to a silent anchor waits about 35 s (open)](turn-waits-for-a-silent-anchor.md)
+- [An anchor that the leader did not hear either still drew every program](unheard-anchor-draws-every-program.md)
+- [An anchor that the leader did not hear told nobody else, because its bad links looked open](unheard-anchor-trusts-links-that-never-work.md)
+- [Users were closed for a divergence that was never saved](users-closed-for-an-unsaved-divergence.md)
+- [Three troubles that neither `status` nor a gauge showed](users-wait-and-nothing-says-so.md)
+
+## Calls, effects and children
+
+- [The first request to a journal or store node failed after a long partition had ended](a-request-failed-after-a-long-partition.md)
+- [A store that said no was called down, or not noticed](a-store-that-says-no-was-called-down.md)
+- [A child ran its parent's call twice](child-runs-a-call-twice.md)
+- [A deposed leader answered from its memory](deposed-leader-answers-from-memory.md)
+- [An early answer cut an upload short](early-answer-cuts-an-upload.md)
+- [An effect to 127.0.0.1 followed the rule for `localhost`](effect-gets-the-rule-of-localhost.md)
+- [An effect left an anchor too soon, or too late](effect-left-an-anchor-too-soon.md)
+- [Effects stayed on an anchor whose links all kept breaking](effects-stay-on-an-anchor-whose-links-keep-breaking.md)
+- [An executor's last file of a layer was discarded on an old answer](last-file-discarded-on-an-old-answer.md)
+- [A late copy of a `DELETE` destroyed the new child of that name](late-delete-removes-a-new-child.md)
+- [A late `PUT` revived a removed child, and a late `DELETE` could still destroy one](late-put-revives-a-removed-child.md)
+- [Libraries repeated a call that was in doubt, and we repeated MCP's](libraries-repeat-a-call-in-doubt.md)
+- [A program whose journal had lost a whole request went on silently](lost-request-gets-no-verdict.md)
+- [A replacement could not be called off, and its command could hang or lose the anchor](replace-cannot-be-called-off.md)
+- [An answer that a reset had cut looked whole](reset-answer-looks-whole.md)
+- [A restored backup gave new effects old keys](restored-backup-reuses-keys.md)
+- [One SDK call arrived under several keys](sdk-call-arrives-under-several-keys.md)
+- [An SDK's repeat was matched with a call that had been cancelled long before](sdk-repeat-follows-a-cancelled-call.md)
+- [An SDK repeated an answered call when its anchor died](sdk-repeats-an-answered-call.md)
+- [One host's silent name server stopped every program's effects](silent-name-server-stops-every-effect.md)
+- [Users could take the descriptors that their program's effects needed](users-take-the-descriptors-that-effects-need.md)
+
+## Checkpoints and their stores
+
+- [A large store was never scanned](a-large-store-was-never-scanned.md)
+- [A repair waited without end for an executor whose disk hung](audit-waits-for-a-hung-disk.md)
+- [Both copies of an object stayed in one rack, under a green status](both-copies-in-one-rack.md)
+- [Checkpoints were saved in the mount point of the store's disk](checkpoints-were-saved-in-a-mount-point.md)
+- [Data was deleted because one metadata server did not mention it](data-was-deleted-on-one-servers-word.md)
+- [A store node with a dead disk passed for a healthy one](dead-store-disk-stays-green.md)
+- [The embedded stores stepped back if a power cut also damaged their end](embedded-stores-stepped-back-after-a-power-cut.md)
+- [The embedded stores took damage for their end](embedded-stores-took-damage-for-their-end.md)
+- [The owner of a failed program deleted the last copy of its fallback](failed-programs-fallback-is-dropped.md)
+- [A failover while the checkpoint store was out replayed the whole outage](failover-replays-a-store-outage.md)
+- [A frozen repairer stopped a store node's scrub, under a green status](frozen-repairer-stopped-the-scrub.md)
+- [A standby kept programs that it had no room for](full-standby-keeps-its-programs.md)
+- [Programs were given up while a running store node had every layer](good-copy-is-never-read.md)
+- [`status` was green after the store had found an object with no copy left](green-with-a-lost-object.md)
+- [An upload that hangs holds up other huge layers](hung-upload-holds-up-huge-layers.md)
+- [An interrupted upload stayed in the embedded store for ever](interrupted-upload-outlives-rm.md)
+- [Verifying a large draft held up a standby's other tasks](large-draft-holds-up-a-standbys-tasks.md)
+- [A program that rewrote a large heap could be saved, but not restored](large-heap-cannot-be-restored.md)
+- [The last good copy went for a repair that nobody had read back](last-copy-discarded-for-an-unread-repair.md)
+- [A layer that went bad just after it was verified had no other copy](layer-went-bad-after-it-was-verified.md)
+- [A restore read from its lender one small unit at a time](lender-read-a-unit-at-a-time.md)
+- [A restore of over a minute could never win its race](long-restore-never-won-its-race.md)
+- [A lower `memory` kept programs from being restored](lower-memory-kept-a-program-from-being-restored.md)
+- [A fallback that was needed was dropped before every disk had been searched](needed-fallback-dropped-before-every-disk-was-searched.md)
+- [A program was given up just as its store was mounted again](program-given-up-as-its-store-was-mounted-again.md)
+- [A program was given up while nobody could read its layers](program-given-up-while-the-store-was-unreadable.md)
+- [A program waited for a fallback that it did not need](program-waits-for-a-damaged-fallback.md)
+- [A draft that a standby refused was never sent again](refused-draft-is-never-sent-again.md)
+- [A restore waited for an unavailable fallback, though its latest checkpoint was back](restore-waits-for-an-unavailable-fallback.md)
+- [A slow audit's answer cleared damage that had come after it](stale-audit-clears-renewed-damage.md)
+- [A restore or a wake that made no progress was waited for without end](stalled-restore-is-never-taken-back.md)
+- [A standby deleted layers that a commit in flight named](standby-deletes-layers-of-a-commit-in-flight.md)
+- [A standby made a wrong copy of a new base layer](standby-makes-a-wrong-copy-of-a-base.md)
+- [A standby waited for twice the room that a new base needed](standby-waits-for-twice-the-room.md)
+- [Two programs changed their standby back and forth for ever](standbys-swap-back-and-forth.md)
+- [A rack's loss deadlocked the store nodes, and a frozen executor held up their readers](store-nodes-deadlock.md)
+- [The store's repair stopped, and objects kept one copy](store-repair-stops.md)
+- [The store collapsed under eight moves](the-store-collapsed-under-eight-moves.md)
+- [A layer that stayed unavailable kept other layers from being repaired](unavailable-layer-kept-others-from-repair.md)
+- [A checkpoint store that was not mounted made sleepers `diverged`](unmounted-store-made-sleepers-diverged.md)
+- [An executor that ran out of descriptors deleted the last good copy of a program](unreadable-cached-copy-is-deleted.md)
+- [A layer that the store could never read was not written again](unreadable-layer-is-never-written-again.md)
+- [One unreadable layer stopped the scrub of every program](unreadable-layer-stopped-the-scrub.md)
+
+## Executors and controllers
+
+- [A new cluster was made over an old one, and destroyed it](a-new-cluster-was-made-over-an-old-one.md)
+- [After a power cut, two of three journal or metadata nodes are not enough](a-power-cut-needs-every-node.md)
+- [Sleepers that came from the store piled up in memory, and a wake waited behind them all](adopted-sleepers-pile-up-in-memory.md)
+- [Users waited on a busy executor while another was idle, under a green status](busy-executor-beside-an-idle-one.md)
+- [The leader read the store's whole index twice in three seconds](custody-read-the-whole-index.md)
+- [A replay that diverged into an endless loop was never revoked](diverged-replay-loops-for-ever.md)
+- [A sleeper that had diverged got no verdict, or went on silently](diverged-sleeper-gets-no-verdict.md)
+- [An executor did not work as its systemd unit runs it](executor-fails-as-the-unit-runs-it.md)
+- [A failover began a long computation again](failover-repeats-a-long-computation.md)
+- [A failover beside a downloader took gigabytes on the survivor](failover-takes-gigabytes.md)
+- [One program's record grew until no controller could lead](growing-record-deposes-every-leader.md)
+- [A killed `up` left nodes that `down` could not find](killed-up-leaves-nodes-that-down-cannot-find.md)
+- [A guest that only trapped had executors evicted, or was retried for ever](long-backtrace-evicts-executors.md)
+- [A long command failed when it lost its second leader](long-command-failed-at-its-second-leader.md)
+- [A guest that overflowed the native stack was retried for ever](native-stack-overflow-is-retried-for-ever.md)
+- [One `stop` ended two programs](one-stop-ended-two-programs.md)
+- [An overloaded executor was evicted for not reaching a journal that was there](overloaded-executor-is-evicted.md)
+- [A panic in one program's task hung it, under a green status](panic-hangs-one-program.md)
+- [A program bounced on an executor that was cut off, or stayed `moving` for ever](program-bounces-on-a-cut-off-executor.md)
+- [Saving a heap took more memory than a guest's room allows for](saving-a-heap-takes-too-much-memory.md)
+- [A silent executor was waited for while the only other was shutting down](silent-executor-kept-beside-a-leaving-one.md)
+- [`start` failed at once while the last executor was joining again](start-fails-while-the-last-executor-rejoins.md)
+- [An executor that stopped following orders kept its programs, under a green status](stuck-executor-keeps-its-programs.md)
+
+## The journal
+
+- [A damaged size cost a journal node the rest of an entry log](a-damaged-size-costs-the-rest-of-an-entry-log.md)
+- [A journal node exited whenever one damaged entry was read](a-damaged-size-kept-killing-a-journal-node.md)
+- [A writer that lost a journal node told nobody, and a seal waited for a node that had nothing](a-lost-journal-node-went-unrecorded.md)
+- [While one journal node is down, a restart of a second can stall a failover](a-seal-waits-for-a-dead-journal-node.md)
+- [A failover stalled on a journal node that had rebooted long before](a-spare-ledger-missed-a-reboot.md)
+- [One bad bit at the start of an embedded ledger stranded all of an executor's programs](bad-first-entry-stranded-an-embedded-log.md)
+- [A bad copy of a journal entry went unnoticed until it was needed](bad-journal-copy-went-unnoticed.md)
+- [Every journal and store node exited after an outage of the metadata and an election](bookies-exited-after-an-election.md)
+- [A journal node lost its copy of an entry if its disk failed once during a compaction](compaction-lost-a-sound-journal-entry.md)
+- [Copies of checkpoints filled the journal's disk](copies-filled-the-journals-disk.md)
+- [The embedded journal was written to its mount point](embedded-journal-was-written-to-its-mount-point.md)
+- [A journal node that could neither flush nor read its entries stayed green](journal-node-that-could-not-flush-stayed-green.md)
+- [A journal node with a damaged index stayed down](journal-node-with-a-damaged-index-stayed-down.md)
+- [One bad block kept a log from ever being sealed](one-bad-block-blocked-a-seal.md)
+- [A journal entry that repair had replaced went bad again](repaired-journal-entry-went-bad-again.md)
+- [Two copies of a journal ledger stayed in one rack, under a green status](two-journal-copies-in-one-rack.md)
+- [Journal nodes that came up without their disks set programs back](unmounted-journal-disks-set-programs-back.md)
+
+## Metadata nodes
+
+- [One mistyped `--metadata` silently set running programs back](a-mistyped-metadata-flag-reset-programs.md)
+- [A controller that refuses the embedded metadata of 0.2.0 adds a file to it](a-refusal-added-a-file-to-old-metadata.md)
+- [Both metadata followers could exit after an election](both-metadata-followers-exit-after-an-election.md)
+- [A metadata node that was killed as it caught up took its disk for damaged](killed-metadata-node-is-called-damaged.md)
+- [A metadata node that was killed as it caught up never started again](killed-metadata-node-never-starts-again.md)
+- [Metadata nodes found no leader after a partition had healed, or kept one that could commit nothing](metadata-elections-used-old-connections.md)
+- [A metadata node joined another cluster that it met after its start](metadata-node-joined-another-cluster.md)
+- [A metadata node served a write that the other two had dropped](metadata-node-keeps-a-write-that-was-dropped.md)
+- [A metadata node that was killed as it started waited for both other nodes](metadata-node-killed-as-it-starts-waits-for-both-peers.md)
+- [A metadata node that was killed as it became the leader lost its snapshot](new-metadata-leader-overwrites-its-only-snapshot.md)
+- [A metadata node in an election was called the leader](node-in-an-election-is-called-leader.md)
+- [One bad block on one metadata node lost 28 of 30 programs](one-bad-block-on-a-metadata-node-lost-programs.md)
+- [A silent name server stalled the metadata nodes](silent-name-server-stalled-the-metadata-nodes.md)
+- [With two metadata disks empty, `status` gave advice that could not help](two-empty-metadata-disks-wait-unexplained.md)
+
+## Python, TypeScript and Go
+
+- [Dropped answers delayed JavaScript's collector](dropped-answers-delay-the-collector.md)
+- [A Go program that dialled `127.0.0.1` logged that no rule allows `localhost`](go-logs-a-refusal-of-localhost.md)
+- [`numpy.append` ended a Python program for good](numpy-append-ends-the-program.md)
+- [`build` shipped a local Python library as it was before an edit](python-build-keeps-an-old-library.md)
+- [20,000 nested `map`s ended a Python program](python-chain-of-iterators-ends-the-program.md)
+- [Deep nesting, or freeing a long chain, ended a Python program for good](python-deep-nesting-ends-the-program.md)
+- [Python silently differed from CPython in small ways](python-differs-in-small-ways.md)
+- [Python has the words of a 32-bit machine (a limit)](python-has-32-bit-words.md)
+- [NumPy's default integer has 32 bits (a limit)](python-numpy-integers-wrap.md)
+- [Python programs drew the same numbers from SQLite, and from libraries that read the clock](python-programs-share-random-numbers.md)
+- [Python sent other bytes than it was given](python-sent-other-bytes.md)
+- [Python's thread pools lost updates, mixed users up, and trapped on a lock](python-thread-pools-lose-updates.md)
+- [A Python program's upgrade succeeded without its state](python-upgrade-lost-the-state.md)
+- [Python wrote to the wrong place in a file](python-wrote-at-the-wrong-place.md)
+- [An abort was lost after a collection](typescript-abort-is-lost.md)
+- [Blobs, uploads and gzip ended a TypeScript program](typescript-blobs-end-the-program.md)
+- [A TypeScript script that crashed had ended well](typescript-crash-ends-well.md)
+- [A TypeScript program trapped at 2 GiB, within its limit](typescript-dies-past-2-gib.md)
+- [TypeScript silently differed from Node.js in small ways](typescript-differs-in-small-ways.md)
+- [`fetch` sent "[object Object]" for a stream](typescript-fetch-sends-object-object.md)
+- [A fetched body was garbled or refused](typescript-fetched-body-is-garbled.md)
+- [TypeScript's modules gave wrong bytes](typescript-modules-corrupt-data.md)
+- [One TypeScript request ran in another's AsyncLocalStorage](typescript-request-sees-another-context.md)
+- [Work on a shared object ran in the first request's AsyncLocalStorage](typescript-shared-object-keeps-a-context.md)
+- [One check of a signature ended a TypeScript program](typescript-signature-ends-the-program.md)
+- [Stubs passed checks for features](typescript-stubs-pass-for-features.md)
+- [TypeScript's timers fired out of order](typescript-timers-out-of-order.md)
+
+## Security
+
+- [Another user of the machine got a stopped cluster's token](a-local-user-got-the-token-from-a-stopped-cluster.md)
+- [Any user of the machine could take over `up --replicated`](a-local-user-took-over-a-replicated-cluster.md)
+- [A program could drive the operator's terminal](a-program-drove-the-operators-terminal.md)
+- [One greeting kept every controller from leading](an-anchors-greeting-deposed-every-leader.md)
+- [An anchor's key could harm other nodes](an-anchors-key-harmed-other-nodes.md)
+- [A bare CR smuggled a request that carried the rule's secret](bare-cr-smuggles-a-request.md)
+- [Commands trusted files that another user had planted](commands-trusted-planted-files.md)
+- [`deploy` handed a guest the cluster's token](deploy-handed-a-guest-the-clusters-token.md)
+- [A fork sent the cluster's secret in place of its parent's own](fork-sent-the-clusters-secret.md)
+- [A metadata node went on showing its old certificate](metadata-node-keeps-its-old-certificate.md)
+- [Metadata nodes did not check the name in a peer's certificate](metadata-nodes-check-no-peers-name.md)
+- [Journal and store nodes expected an address's reverse name in its certificate](reverse-name-was-expected-in-certificates.md)
+- [A caller with no certificate could kill every journal node](stranger-kills-journal-nodes.md)
+- [A caller with no certificate could stop the metadata store for good](stranger-stops-metadata-elections.md)
+- [A local cluster refused its owner's token on a socket that was bound to a device](token-refused-on-a-socket-bound-to-a-device.md)
+- [A user read and replaced a program's state](user-read-and-replaced-a-programs-state.md)
+
+## Tests and builds
+
+- [The ageing test took wider dates for a leak](ageing-test-counts-wider-dates-as-growth.md)
+- [Go builds that started together could fail with "text file busy"](go-builds-fail-with-text-file-busy.md)
+- [A replicated cluster did not start without a UTF-8 locale, if its folder's name was not ASCII](servers-need-a-utf8-locale.md)
+- [A test failed while copying a metadata node's disk](test-copies-a-disk-that-is-changing.md)
+- [A test of the store's claim failed on a busy machine](test-took-a-witness-for-a-claim.md)
+- [Tests that mount disks took other tests' ports](tests-that-mount-took-other-tests-ports.md)
+- [Two tests drew the same loopback network](two-tests-draw-the-same-network.md)
+
+## Upgrades and forks
+
+- [A fork of a program that was being removed had no past](fork-of-a-removed-program-had-no-past.md)
+- [New code that answered early got only part of the state](new-code-got-part-of-the-state.md)
+- [A rescue silently made a fork without the state](rescue-went-back-too-far.md)
+- [An upgrade dropped messages that a slow user had not read](upgrade-dropped-a-slow-users-messages.md)
