@@ -178,7 +178,7 @@ async fn edit_or_deploy(
         && let Some(edits) = built.edits_since(earlier)
         && edits.iter().map(|(path, edit)| path.len() + edit.len()).sum::<usize>() <= EDIT_BYTES_MAX
         // Somebody else may have deployed the app since.
-        && client.apps().await?.contains(app)
+        && client.apps().await?.iter().any(|it| (&it.module, &it.name) == (&app.module, &app.name))
     {
         return Ok((app.name.clone(), edits));
     }
