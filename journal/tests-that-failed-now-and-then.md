@@ -43,4 +43,4 @@ It now gets 30 s, and the answer after the fault is checked, which it was not.
 ## A random test against the kernel
 
 The workspace's comparison with Linux failed once in a full run, for `rename("c/a/", "c")` where `c/a` is a link. That is wrong twice: for its slash, and because the target holds the source.
-We answer `ENOTDIR`, as we remember older kernels to, and Linux 7.3 answers `ENOTEMPTY`. The test now accepts that one pair, which an independent review checked.
+We answer `ENOTDIR`, which from memory is what older kernels do, and Linux 7.3 answers `ENOTEMPTY`. The test now accepts that one pair, which an independent review checked.
