@@ -234,6 +234,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Upgrades and forks
 
+- [An upgrade read the program's files again at each try, and never finished](upgrade-read-its-files-again-for-ever.md)
 - [A fork of a program that was being removed had no past](fork-of-a-removed-program-had-no-past.md)
 - [New code that answered early got only part of the state](new-code-got-part-of-the-state.md)
 - [A rescue silently made a fork without the state](rescue-went-back-too-far.md)

@@ -294,6 +294,16 @@ impl Holders {
         }
     }
 
+    /// For opening the layers of a program that is live here. Those that have been read need not be read again.
+    pub async fn reopening<T>(&self, program: ProgramId, open: impl Future<Output = T>) -> T {
+        let unread = || self.look(program, |held| held.unread.clone());
+        let (before, opened) = (unread(), open.await);
+        for layer in unread().into_iter().filter(|it| !before.contains(it)) {
+            self.set_unread(program, layer, false);
+        }
+        opened
+    }
+
     /// A checkpoint displaces the fallback, so it must not build on `layers` whose pages nobody has read.
     pub(super) async fn read_unread(
         &self,

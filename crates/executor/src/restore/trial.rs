@@ -62,8 +62,8 @@ impl Restorer {
     ) -> Box<Candidate> {
         let Start { spec, inheritance, layers, within } = start;
         let checkpoint = Checkpoint { layers, chunks: 0 };
-        let opened =
-            in_time(within, async { Ok(self.open(&spec, &checkpoint, None).await??) }).await;
+        let open = in_time(within, async { Ok(self.open(&spec, &checkpoint, None).await??) });
+        let opened = self.holders.reopening(spec.id, open).await;
         let top = opened.as_ref().ok().and_then(|replica| replica.chain.layers.last());
         let files = (inheritance.files.clone(), top.and_then(|top| top.id_of(FILES_MEMORY)));
         if let Some(mut earlier) = earlier.filter(|it| it.files == files && opened.is_ok()) {

@@ -128,6 +128,18 @@ async fn a_bad_page_is_not_built_on_after_its_download_was_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn starting_new_code_neither_adds_to_what_must_be_read_nor_excuses_any() {
+    let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
+    damage_a_late_page(&cluster, &owner).await;
+    heir.holders.own(owner.id, &owner.history);
+    drop(heir.holders.reopening(PROGRAM, from_store(&heir, &owner)).await.unwrap());
+    assert!(heir.holders.look(PROGRAM, |held| held.unread.clone()).is_empty());
+    drop(from_store(&heir, &owner).await.unwrap());
+    drop(heir.holders.reopening(PROGRAM, from_store(&heir, &owner)).await.unwrap());
+    assert_builds_nothing(&heir, &mut owner).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bad_page_is_not_built_on_after_a_lender_broke_off() {
     let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
     damage_a_late_page(&cluster, &owner).await;
