@@ -44,3 +44,8 @@ It now gets 30 s, and the answer after the fault is checked, which it was not.
 
 The workspace's comparison with Linux failed once in a full run, for `rename("c/a/", "c")` where `c/a` is a link. That is wrong twice: for its slash, and because the target holds the source.
 We answer `ENOTDIR`, which from memory is what older kernels do, and Linux 7.3 answers `ENOTEMPTY`. The test now accepts that one pair, which an independent review checked.
+
+## `dev` deployed edits that it should have passed on
+
+Its tests for Python and TypeScript failed together, because `dev` compared the app's whole view, which had gained counts of programs. With that fixed, Python's failed again, for a second reason.
+Six builds of one Python project gave two different modules. A correction to the C library knew one function as both `lseek` and `__lseek`, and took whichever a hash map gave first. It now has one name, and the choice does not depend on the map.

@@ -105,8 +105,8 @@ fn with_prologue(library: &Library<'_>, index: usize, text: &str) -> Result<Func
                 *local_index += shift
             }
             Operator::Call { function_index } => {
-                let mut names = ours.functions.iter().filter(|(_, it)| *it == function_index);
-                let found = names.find_map(|(name, _)| library.functions.get(name));
+                let names = ours.functions.iter().filter(|(_, it)| *it == function_index);
+                let found = names.filter_map(|(name, _)| library.functions.get(name)).min();
                 *function_index = *found.context("a function of the C library is missing")?;
             }
             _ => {}
