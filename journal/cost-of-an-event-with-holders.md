@@ -8,7 +8,7 @@ The aim was 2.5 times the CPU of native processes on `tool-loop-dense`, from 4.3
 **Every figure is one run,** at a reduced size, and windows of one setting differed by up to a tenth. The windows began after first checkpoints were stored and ended before the next, so they leave out the store's share.
 Java was still compiling in them, for 5 to 13 µs an event.
 
-There are no figures from a quiet machine, none at full size, and none against 0.3.0. The one attempt ended while its 399 programs were being started, and the error was cut off.
+Only [the last section](#against-030) has figures from a quiet machine, or against 0.3.0. A first attempt at those ended while its 399 programs were being started, and the error was cut off.
 The lab retried a start only if *one* executor was overloaded, which is the likely cause and has been corrected.
 
 | µs an event | `tool-loop-dense`, 200 programs of 4-8 MB: 344cd7b9 | After | `crash-at-peak`, 100 programs of 4-8 MB: 344cd7b9 | After |
@@ -56,3 +56,26 @@ At four times the rate, the same I/O thread takes 35 µs an event and not 83.
 - **Output waits for every program's records,** and so forces an entry even if its own cause is on its way already. Holding it only for its own would save about two entries a turn. That changes the gate, for 2%. Not built.
 - **Guests' timers** wake a worker and the I/O thread apart from the ticks. Rounding them up to a tick might save 8 µs. Not built.
 - **Anchors are woken for each token.** `SO_RCVLOWAT` would let them read at the tick instead, but the end of an answer would then wait too. Not built.
+
+## Against 0.3.0
+
+**The reduced runs above flatter it.** Afterwards `a806958` and `b27bbb92` took turns, three times each, on a quiet 32-core EPYC. `tool-loop-dense` had all 399 programs, with heaps of half the size so that they fitted the disk.
+The window was from 60 to 165 s. That is less than the new design's three minutes between checkpoints, so its store may be understated. Native ran once, and took 160 µs.
+
+| µs an event | `a806958` | `b27bbb92` |
+|---|---|---|
+| **All** | 647, 683, 705 | 771, 710, 714 |
+| Guests | 228, 247, 256 | 257, 250, 246 |
+| The rest of the workers | 56, 62, 64 | 66, 60, 61 |
+| Executors' I/O threads | 95, 104, 108 | 81, 76, 77 |
+| Their general threads | 64, 49, 49 | 122, 97, 98 |
+| Their background threads | 17, 18, 18 | 49, 46, 45 |
+| Journal nodes | 78, 85, 91 | 97, 86, 92 |
+| Anchors | 42, 45, 47 | 48, 47, 46 |
+| Metadata nodes | 27, 29, 29 | 17, 16, 16 |
+| Store nodes | 27, 29, 29 | 16, 16, 15 |
+
+So an event costs **4.5% more than in 0.3.0,** where the aim was half. I/O threads, metadata and store saved 53 µs, and executors' other threads took 77 more.
+That is probably feeding and merging for two standbys, but it was not profiled. Memory is the same, and the disks wrote 22.2 KB an event against 21.5.
+
+The p99 of added delay over a whole run was 64, 54 and 49 ms, against 69, 72 and 68. A lone stream's median was 3.1, 2.2 and 2.2 ms, against 11.2, 10.8 and 10.7.
