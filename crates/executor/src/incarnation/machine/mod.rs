@@ -198,7 +198,7 @@ impl Incarnation {
             Input::Secured(sleeper) => self.handle_secured(now, sleeper),
             Input::ReadBack(top, is_sound) => self.handle_read_back(now, top, is_sound),
             Input::ConsoleSaved => self.flush(),
-            Input::Successor(outcome) => self.handle_successor(outcome),
+            Input::Successor(outcome) => self.handle_successor(now, outcome),
         }
     }
 
@@ -324,7 +324,7 @@ impl Incarnation {
                 self.lost_layer = self.lost_layer.max(Some(layer));
                 self.keeping(|it, _| it.handle_loss(layer));
             }
-            Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, now.saturating_add(wait)),
+            Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, wait),
             Mail::Release => self.end(now, End::Released),
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),

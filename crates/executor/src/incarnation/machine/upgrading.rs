@@ -38,7 +38,8 @@ const FROZEN_STEP_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Upgrade {
     spec: Arc<Spec>,
-    give_up_at: Duration,
+    /// How long the old code is asked for its state, however long the steps before that have taken.
+    wait: Duration,
     step: Step,
     /// The new code's monotonic clock goes on from the old one's.
     clock: ClockReading,
@@ -92,11 +93,11 @@ impl Upgrade {
 }
 
 impl Incarnation {
-    pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, give_up_at: Duration) {
+    pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, wait: Duration) {
         if self.upgrade.is_none() {
             self.upgrade = Some(Box::new(Upgrade {
                 spec,
-                give_up_at,
+                wait,
                 step: Step::Due,
                 clock: ClockReading::default(),
                 is_frozen: false,
@@ -173,7 +174,11 @@ impl Incarnation {
         }
     }
 
-    pub(super) fn handle_successor(&mut self, outcome: Result<Position, NotUpgraded>) {
+    pub(super) fn handle_successor(
+        &mut self,
+        now: Duration,
+        outcome: Result<Position, NotUpgraded>,
+    ) {
         let upgrade = match (&self.state, &mut self.upgrade) {
             (State::Ending(_, ending::Step::JournalingSuccessor), _) => return self.flush(),
             (State::Live(_), Some(upgrade)) => upgrade,
@@ -196,7 +201,7 @@ impl Incarnation {
             (Step::Starting { .. }, false, started @ Ok(_))
             | (Step::Starting { has_files: true }, false, started @ Err(NotUpgraded::Refused(_))) =>
             {
-                let until = upgrade.give_up_at;
+                let until = now.saturating_add(upgrade.wait);
                 (upgrade.false_start, upgrade.step) = (started.err(), Step::Asking);
                 self.command(Command::HandOver(until));
             }
