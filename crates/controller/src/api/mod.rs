@@ -15,6 +15,7 @@ mod logs;
 mod machines;
 mod proof;
 mod replay;
+mod revisions;
 mod routes;
 mod server;
 mod status;

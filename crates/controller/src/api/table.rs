@@ -4,7 +4,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{MethodRouter, delete, get, post, put};
 
 use super::guard::Reach::{self, Apps, Cluster, Conversation};
-use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, machines, replay, routes, teams};
+use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, machines, replay, revisions, routes, teams};
 use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
 /// The path, the method and its handler, the least role, the reach, and the query's parameters.
@@ -28,6 +28,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/apps", get(routes::apps), Read, Apps, &[]),
         ("/v1/apps", upload, Deploy, Apps, &[]),
         ("/v1/apps/{name}", delete(routes::remove_app), Deploy, Apps, &[]),
+        ("/v1/apps/{name}/revisions", get(revisions::list), Read, Apps, &[]),
         ("/v1/programs", post(routes::start), Start, Apps, &[]),
         ("/v1/programs/{name}", get(routes::inspect), Read, Apps, ID),
         ("/v1/programs/{name}", delete(routes::remove), Start, Apps, ID),

@@ -1,10 +1,10 @@
-//! The apps as they were last deployed, and the modules that they and programs use.
+//! The apps' revisions, and the modules that they and programs use.
 
 use std::collections::BTreeMap;
 
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 
-use crate::records::{App, to_json};
+use crate::records::{App, Revisions, to_json};
 use crate::view::RefusalKind::{Invalid, NotFound};
 use crate::view::{Refusal, Start};
 
@@ -12,21 +12,21 @@ const SPEC_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Apps {
+    revisions: BTreeMap<String, Revisions>,
+    /// The current one of each.
     deployed: BTreeMap<String, App>,
-    /// How many apps and programs use each module. None has no user.
+    /// How many current revisions and programs use each module. One has no user only while it is `kept`.
     modules: BTreeMap<ModuleHash, usize>,
+    /// How many revisions name each module.
+    kept: BTreeMap<ModuleHash, usize>,
 }
 
 impl Apps {
     /// A follower has read this.
-    pub fn handle_stored(&mut self, name: &str, app: Option<App>) {
-        if let Some(old) = self.deployed.remove(name) {
-            self.remove_user(&old.module);
-        }
-        if let Some(app) = app {
-            self.add_user(&app.module);
-            crate::metrics::begin_at_zero(name);
-            self.deployed.insert(name.to_owned(), app);
+    pub fn handle_stored(&mut self, name: &str, revisions: Option<Revisions>) {
+        revisions.iter().for_each(|it| _ = self.add_user(&it.current().app.module));
+        if let Some(old) = self.replace(name, revisions) {
+            self.remove_user(&old.current().app.module);
         }
     }
 
@@ -34,20 +34,42 @@ impl Apps {
         &self.deployed
     }
 
+    /// All that the store must have, with how many users each has.
     pub fn modules(&self) -> &BTreeMap<ModuleHash, usize> {
         &self.modules
     }
 
-    /// Returns the deployment that it replaces. The caller adds a user to the one module, and takes one from the other.
-    pub fn deploy(&mut self, app: App) -> Option<App> {
-        crate::metrics::begin_at_zero(&app.manifest.name);
-        self.deployed.insert(app.manifest.name.clone(), app)
-    }
-
-    pub fn remove(&mut self, name: &str) -> Result<App, Refusal> {
-        self.deployed.remove(name).ok_or_else(|| {
+    pub fn revisions(&self, name: &str) -> Result<&Revisions, Refusal> {
+        self.revisions.get(name).ok_or_else(|| {
             NotFound.because(format!("there is no app `{name}`")).help("see `driftwood apps`")
         })
+    }
+
+    pub fn revision_of(&self, spec: &Spec) -> Option<u64> {
+        Some(self.revisions.get(&spec.app)?.of(spec)?.number)
+    }
+
+    /// Returns what the app had. The caller adds a user to the one current module, and takes one from the other.
+    pub fn replace(&mut self, name: &str, new: Option<Revisions>) -> Option<Revisions> {
+        let old = self.revisions.remove(name);
+        self.deployed.remove(name);
+        if let Some(new) = new {
+            crate::metrics::begin_at_zero(name);
+            for module in new.modules() {
+                *self.kept.entry(module.clone()).or_default() += 1;
+                self.modules.entry(module.clone()).or_default();
+            }
+            self.deployed.insert(name.to_owned(), new.current().app.clone());
+            self.revisions.insert(name.to_owned(), new);
+        }
+        for module in old.iter().flat_map(Revisions::modules) {
+            match self.kept.get_mut(module) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = self.kept.remove(module),
+            }
+            self.forget_if_unneeded(module);
+        }
+        old
     }
 
     /// Returns whether that is its first.
@@ -59,7 +81,20 @@ impl Apps {
     pub fn remove_user(&mut self, module: &ModuleHash) -> bool {
         let Some(users) = self.modules.get_mut(module) else { return false };
         *users -= 1;
-        *users == 0 && self.modules.remove(module).is_some()
+        let was_last = *users == 0;
+        self.forget_if_unneeded(module);
+        was_last
+    }
+
+    fn forget_if_unneeded(&mut self, module: &ModuleHash) {
+        if self.is_only_kept(module) && !self.kept.contains_key(module) {
+            self.modules.remove(module);
+        }
+    }
+
+    /// Whether nothing would run it but after a rollback.
+    pub fn is_only_kept(&self, module: &ModuleHash) -> bool {
+        self.modules.get(module) == Some(&0)
     }
 
     /// What a program would be, had it been started from its app's latest deployment.

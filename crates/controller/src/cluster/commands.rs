@@ -8,7 +8,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::audit::Subject;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
 use driftwood_protocol::copy::Encoded;
@@ -26,8 +25,6 @@ use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
 use crate::view::{Quota, Release, StreamView, TokenRequest, Upgrade};
 
-/// The caller deploys again, which gives the module a new name.
-const COLLECTED_MEANWHILE: &str = "unused modules may have been deleted during the deploy";
 const REQUEST_BYTES_MAX: usize = 100;
 const UPGRADE_WAIT: Duration = Duration::from_secs(120);
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
@@ -291,59 +288,6 @@ impl Cluster {
             self.send_anchor_settings();
         }
         Goal::Saved(Key::Secrets)
-    }
-
-    fn reserve(&mut self, module: ModuleHash, edition: Edition) -> Result<Goal, Refusal> {
-        if edition != self.settings.record().edition {
-            return Err(Pending.because(COLLECTED_MEANWHILE));
-        }
-        self.unused_modules.reserve(module, self.now);
-        Ok(Goal::Confirmed)
-    }
-
-    fn remove_app(&mut self, name: String) -> Result<Goal, Refusal> {
-        if let count @ 1.. = self.fleet.states_of(&name).values().sum::<usize>() {
-            let help = format!("run `driftwood stop --app {name}` and `driftwood rm --app {name}`");
-            return Err(Conflict
-                .because(format!("`{name}` still has programs: {count}"))
-                .help(help));
-        }
-        let App { manifest, module } = self.apps.remove(&name)?;
-        self.revoke_unused_tickets(&name);
-        self.release_module(&module, Key::App(name.clone()));
-        self.unsaved.urgently(Key::App(name.clone()));
-        self.record_event(name.clone(), "was removed, as an app");
-        self.send_anchor_settings();
-        let has_changed = self.secrets.bind(&crate::Manifest { egress: Vec::new(), ..manifest })?;
-        self.save_secrets(has_changed);
-        Ok(Goal::Deployed(name))
-    }
-
-    fn deploy(&mut self, app: App) -> Result<Goal, Refusal> {
-        if !self.may_use_module(&app.module) {
-            return Err(Pending.because(COLLECTED_MEANWHILE));
-        }
-        self.unused_modules.handle_deployed(&app.module);
-        let has_changed = self.secrets.bind(&app.manifest)?;
-        self.save_secrets(has_changed);
-        let (name, module) = (app.manifest.name.clone(), app.module.clone());
-        if self.apps.deployed().get(&name) != Some(&app) {
-            self.use_module(&module);
-            let (logins, lifetimes) = (self.logins(), self.idle_lifetimes_ms());
-            if let Some(old) = self.apps.deploy(app) {
-                self.release_module(&old.module, Key::App(name.clone()));
-            }
-            if logins != self.logins() {
-                self.send_anchor_settings();
-            }
-            if lifetimes != self.idle_lifetimes_ms() {
-                self.send_cluster_info();
-            }
-            self.unsaved.urgently(Key::App(name.clone()));
-            self.record_event(name.clone(), format!("was deployed as module {:.12}", module.0));
-        }
-        self.audit.reconsider(Subject::Module(module), self.now);
-        Ok(Goal::Deployed(name))
     }
 
     pub(super) fn start(&mut self, mut start: Start) -> Result<ProgramId, Refusal> {

@@ -239,7 +239,9 @@ impl Cluster {
 
     fn module_list(&self) -> Vec<Order> {
         let modules = self.apps.modules().keys();
-        let modules = Vec::from_iter(modules.map(|it| (it.clone(), self.idle_modules.use_of(it))));
+        let modules = Vec::from_iter(
+            modules.map(|it| (it.clone(), self.idle_modules.use_of(it, &self.apps))),
+        );
         Page::split(&modules, LIST_ITEMS_MAX).map(Order::Modules).collect()
     }
 

@@ -1,4 +1,4 @@
-//! The modules that only long sleepers use, which executors need not keep.
+//! The modules that only long sleepers and past revisions use, which executors need not keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,8 +30,12 @@ impl IdleModules {
         Self { lingering: BTreeMap::new(), store_only: idle(fleet, apps).cloned().collect() }
     }
 
-    pub fn use_of(&self, module: &ModuleHash) -> ModuleUse {
-        if self.store_only.contains(module) { ModuleUse::StoreOnly } else { ModuleUse::Loaded }
+    pub fn use_of(&self, module: &ModuleHash, apps: &Apps) -> ModuleUse {
+        if self.store_only.contains(module) || apps.is_only_kept(module) {
+            ModuleUse::StoreOnly
+        } else {
+            ModuleUse::Loaded
+        }
     }
 
     /// It is about to be run, or has lost its last user. Returns whether executors must be told.

@@ -23,6 +23,7 @@ mod children;
 mod commands;
 mod controllers;
 mod copies;
+mod deploying;
 mod door;
 mod events;
 mod executors;

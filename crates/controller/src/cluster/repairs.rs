@@ -63,6 +63,13 @@ impl Cluster {
             findings.rewritten.iter().for_each(|(old, base)| self.adopt_rewrite(id, old, *base));
         }
         self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
+        if let Subject::Module(module) = &findings.subject
+            && self.apps.is_only_kept(module)
+            && self.audit.has_searched_in_vain(&findings.subject, &self.audit_facts())
+        {
+            self.forget_revisions_of(module);
+            self.audit.reconsider(findings.subject.clone(), self.now);
+        }
     }
 
     /// The old layers are deleted like any others, once no saved record names them. So is a base that came too late.

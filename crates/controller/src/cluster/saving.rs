@@ -9,9 +9,7 @@ use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
-use crate::records::{
-    AppRecord, BootRecord, Key, ProgramRecord, Write, encode, encode_compactly, spec_path,
-};
+use crate::records::{BootRecord, Key, ProgramRecord, Write, encode, encode_compactly, spec_path};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Unavailable;
 
@@ -95,8 +93,7 @@ impl Cluster {
             Key::NextId => (Some(encode(format, &self.fleet.next_id())), Copy::Unneeded),
             Key::Settings => (Some(encode(format, self.settings.record())), Copy::Format(format)),
             Key::App(name) => {
-                let record = self.apps.deployed().get(name).cloned().map(AppRecord::from);
-                (record.map(|it| self.leader.encrypt(&it)), Copy::Unneeded)
+                (self.apps.revisions(name).ok().map(|it| self.leader.encrypt(it)), Copy::Unneeded)
             }
             &Key::Reservation(name) => {
                 (self.door.reservations.get(name).map(|it| encode(format, it)), Copy::Unneeded)

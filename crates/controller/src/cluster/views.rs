@@ -176,6 +176,7 @@ impl Cluster {
             name: program.spec.name.clone(),
             id: program.spec.id,
             app: program.spec.app.clone(),
+            revision: self.apps.revision_of(&program.spec),
             labels: saved.labels.clone(),
             state: self.state(program),
             held: saved.hold.is_held(),
@@ -235,6 +236,7 @@ impl Cluster {
         apps.map(|(name, app)| AppView {
             name: name.clone(),
             module: app.module.clone(),
+            revision: self.apps.revisions(name).map_or(0, |it| it.current().number),
             programs: self.fleet.states_of(name),
             usage: self.fleet.usage_of_app(name),
         })

@@ -273,7 +273,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::records::{App, AppRecord, decode, encode};
+    use crate::records::{App, decode, encode};
 
     fn parse(rest: &str) -> Result<Manifest, Refusal> {
         format!("name = 'chat'\nmodule = 'chat.wasm'\n{rest}").parse()
@@ -281,8 +281,8 @@ mod tests {
 
     fn stored(manifest: &Manifest) -> Result<Manifest, String> {
         let app = App { manifest: manifest.clone(), module: Default::default() };
-        let value = encode(FormatLevel::NEWEST, &AppRecord::from(app));
-        decode::<AppRecord>(&value).map(|record| App::from(record).manifest)
+        let value = encode(FormatLevel::NEWEST, &app);
+        decode::<App>(&value).map(|app| app.manifest)
     }
 
     #[test]

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use driftwood_protocol::naming::JwtAuth;
-use driftwood_protocol::{EgressRule, FileLimits, JournalMode, ModuleHash};
+use driftwood_protocol::{EgressRule, FileLimits, JournalMode, ModuleHash, Spec};
 use serde::{Deserialize, Serialize};
 
 use crate::Manifest;
 use crate::manifest::{Create, Ingress, Lifetime};
 
 /// What new programs are started from.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "AppRecord", into = "AppRecord")]
 pub struct App {
     /// As deployed.
     pub manifest: Manifest,
@@ -22,8 +23,24 @@ pub struct App {
     pub module: ModuleHash,
 }
 
+impl App {
+    /// Whether an upgrade to this would leave `spec` as it is. It runs for each line of `ps`, and so copies nothing.
+    pub(crate) fn specifies(&self, spec: &Spec) -> bool {
+        let ours = &self.manifest;
+        let is_the_apps = |(name, _): &(&String, &String)| !spec.own_env.contains(*name);
+        self.module == spec.module
+            && spec.edits.is_empty()
+            && ours.args == spec.args
+            && ours.env.iter().filter(is_the_apps).eq(spec.env.iter().filter(is_the_apps))
+            && (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)
+            && (ours.journal, ours.max_delay_ms) == (spec.journal, spec.max_delay_ms)
+            && ours.ingress.resume_ms == spec.resume_ms
+            && ours.egress == spec.egress
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-pub struct AppRecord {
+struct AppRecord {
     name: String,
     module: ModuleHash,
     module_path: PathBuf,

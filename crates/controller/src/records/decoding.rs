@@ -5,7 +5,7 @@ use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, AppRecord, BootRecord, Key, NameDigest, ProgramRecord, Reservation, Secrets, Settings,
+    App, BootRecord, Key, NameDigest, ProgramRecord, Reservation, Revisions, Secrets, Settings,
     decode, decrypt, split_level,
 };
 use crate::Vault;
@@ -28,7 +28,7 @@ pub enum Record {
     NextId(Option<ProgramId>),
     Settings(Option<Settings>),
     Boot(Boot, Option<BootRecord>),
-    App(String, Option<App>),
+    App(String, Option<Revisions>),
     Reservation(NameDigest, Option<Reservation>),
     Access(ProgramId, Option<Access>),
     Program(ProgramId, Option<Box<(Spec, ProgramRecord)>>),
@@ -76,10 +76,14 @@ impl Stored<'_> {
     }
 }
 
-fn app(value: &[u8], vault: &Vault) -> Result<App, String> {
-    let mut app = App::from(decrypt::<AppRecord>(value, vault)?);
+/// Level 1 kept only the last deployment.
+fn app(value: &[u8], vault: &Vault) -> Result<Revisions, String> {
+    if split_level(value)?.0 > FormatLevel::V1 {
+        return decrypt(value, vault);
+    }
+    let mut app: App = decrypt(value, vault)?;
     migrate_rules(&mut app.manifest.egress, value)?;
-    Ok(app)
+    Ok(Revisions::first(app, None))
 }
 
 fn program(

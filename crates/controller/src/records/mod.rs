@@ -9,7 +9,7 @@
 //!   cluster/tokens      the Tokens, encrypted
 //!   calls/PAGE          entries of the audit log, encrypted
 //!   boots/BOOT          BootRecord
-//!   apps/NAME           AppRecord, encrypted
+//!   apps/NAME           Revisions, encrypted
 //!   reserved/DIGEST     Reservation
 //!   specs/ID            Spec, encrypted; written and deleted in the same commit as
 //!   programs/ID         ProgramRecord, which is small because it changes with every checkpoint
@@ -28,6 +28,7 @@ mod decoding;
 mod family;
 mod long_sleep;
 mod reservation;
+mod revisions;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,12 +44,13 @@ use driftwood_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::app::{App, AppRecord};
+pub use self::app::App;
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::LongSleep;
 pub use self::reservation::{NameDigest, Reservation};
+pub use self::revisions::Revisions;
 pub use self::value::{
     decode, decrypt, encode, encode_compactly, encrypt, encrypt_compactly, split_level, to_json,
 };
@@ -321,7 +323,8 @@ mod tests {
         check_json::<Vec<crate::view::AuditEntry>>("calls");
         check_json::<Settings>("settings");
         check_json::<BootRecord>("boot");
-        check_json::<AppRecord>("app");
+        check_json::<App>("app");
+        check_json::<Revisions>("revisions");
         check_json::<Reservation>("reservation");
         check_json::<Spec>("spec");
         check_json::<ProgramRecord>("program");

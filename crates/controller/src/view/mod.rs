@@ -126,10 +126,30 @@ pub struct AppView {
     pub name: String,
     /// The code that new programs get.
     pub module: ModuleHash,
+    /// The number of its current revision.
+    #[serde(default)]
+    pub revision: u64,
     /// How many of its programs are in each state.
     pub programs: BTreeMap<ProgramState, usize>,
     /// What they take together.
     pub usage: Usage,
+}
+
+/// One line of `history`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevisionView {
+    /// Its number. Each deploy that changes anything takes the next.
+    pub revision: u64,
+    /// Its code.
+    pub module: ModuleHash,
+    /// When it was deployed, unless that was under 0.3.0.
+    pub deployed_at_ms: Option<u64>,
+    /// The parts of the manifest in which it differs from the line before.
+    pub changes: Vec<String>,
+    /// Whether new programs and upgrades get it.
+    pub current: bool,
+    /// Whether a rollback that names no revision goes to it.
+    pub rollback_target: bool,
 }
 
 /// What a program takes, or several together.

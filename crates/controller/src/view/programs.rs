@@ -19,6 +19,9 @@ pub struct ProgramView {
     pub id: ProgramId,
     /// The app that it was started from.
     pub app: String,
+    /// Which of the app's revisions it runs, unless that is no longer kept.
+    #[serde(default)]
+    pub revision: Option<u64>,
     /// What it can be found by.
     #[serde(default)]
     pub labels: super::Labels,

@@ -24,6 +24,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("GET /v1/quotas", Read, true),
     ("GET /v1/events", Read, false),
     ("GET /v1/programs/p", Read, false),
+    ("GET /v1/apps/chat/revisions", Read, false),
     (r#"POST /v1/programs {"app":"chat","name":"p"}"#, Starter, false),
     ("POST /v1/programs/p/stop", Starter, false),
     ("POST /v1/programs/p/retry", Starter, false),

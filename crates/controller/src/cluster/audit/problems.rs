@@ -82,9 +82,14 @@ impl Audit {
     /// Whether each of its checkpoints is damaged, and all who may have had a copy have looked in vain.
     pub fn has_lost(&self, program: &Program, facts: &Facts) -> bool {
         let (id, mut lineages) = (program.id(), program.record.history.lineages());
-        let subject = Subject::Program(id);
-        self.cases.get(&subject).is_some_and(|case| case.is_lost(&subject, facts))
+        self.has_searched_in_vain(&Subject::Program(id), facts)
             && lineages.all(|it| self.is_damaged(id, &it.checkpoint))
+    }
+
+    /// Whether it has damage, and all who may have had a copy have looked.
+    pub fn has_searched_in_vain(&self, subject: &Subject, facts: &Facts) -> bool {
+        let case = self.cases.get(subject).filter(|it| it.damage().next().is_some());
+        case.is_some_and(|it| it.is_lost(subject, facts))
     }
 
     /// The executors that have not said what their disks hold, above all those that are down. Any of

@@ -26,6 +26,7 @@ mod memory;
 mod moves;
 mod node;
 mod placer;
+mod revisions;
 mod secrets;
 mod shedding;
 mod sizes;

@@ -3,7 +3,7 @@ use driftwood_protocol::control::{LIST_ITEMS_MAX, Order};
 
 use super::world::*;
 use crate::cluster::Command;
-use crate::records::{AppRecord, Key, encrypt};
+use crate::records::{Key, encrypt};
 use crate::view::{RefusalKind, Start};
 
 const MANY: usize = 2 * LIST_ITEMS_MAX + 1;
@@ -13,7 +13,12 @@ fn any_number_of_modules_reaches_an_executor_in_pages_and_a_deploy_still_ends() 
     let mut world = World::new(1, 1);
     for index in 0..MANY {
         let Command::Deploy(app) = deployment(&index.to_string()) else { unreachable!() };
-        let record = encrypt(FormatLevel::NEWEST, &AppRecord::from(app), &world.vault, [0; 12]);
+        let record = encrypt(
+            FormatLevel::NEWEST,
+            &crate::records::Revisions::first(app, Some(world.cluster.now_ms())),
+            &world.vault,
+            [0; 12],
+        );
         world.metadata.insert(Key::App(index.to_string()).path(), record);
     }
     world.elect();

@@ -41,6 +41,13 @@ pub enum Command {
     /// Manage an app
     #[command(subcommand)]
     App(apps::Command),
+    /// List an app's last ten revisions
+    History {
+        /// The app
+        app: String,
+        #[command(flatten)]
+        format: Format,
+    },
     Dev(dev::Args),
     Start(programs::Start),
     Ps(ps::Args),
@@ -113,6 +120,9 @@ impl Command {
             Self::Deploy { manifest, format } => deploy::run(client, &manifest, format).await,
             Self::Apps(format) => format.print(&client.apps().await?, |it| apps::table(it)),
             Self::App(command) => command.run(client).await,
+            Self::History { app, format } => {
+                format.print(&client.revisions(&app).await?, |it| apps::history(it))
+            }
             Self::Dev(args) => args.run(client).await,
             Self::Start(args) => args.run(client).await,
             Self::Ps(args) => args.run(client).await,

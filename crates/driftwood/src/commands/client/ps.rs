@@ -8,7 +8,7 @@ use super::selector::Selector;
 use crate::commands::print::{Columns, Format, emit, or_dash};
 use crate::terminal::escape_json;
 
-const HEADER: [&str; 5] = ["NAME", "APP", "STATE", "EXECUTOR", "EPOCH"];
+const HEADER: [&str; 6] = ["NAME", "APP", "STATE", "EXECUTOR", "EPOCH", "REVISION"];
 
 /// List the programs, by name
 #[derive(Debug, clap::Args)]
@@ -67,8 +67,15 @@ fn json(page: &[ProgramView], is_first: bool) -> serde_json::Result<String> {
     Ok(before.to_owned() + &escape_json(&items.join(",")))
 }
 
-fn row(program: &ProgramView) -> [String; 5] {
-    let ProgramView { name, app, state, held, executor, epoch, .. } = program;
+fn row(program: &ProgramView) -> [String; 6] {
+    let ProgramView { name, app, state, held, executor, epoch, revision, .. } = program;
     let state = if *held { format!("{state},held") } else { state.to_string() };
-    [name.clone(), app.clone(), state, or_dash(executor.as_ref()), epoch.to_string()]
+    [
+        name.clone(),
+        app.clone(),
+        state,
+        or_dash(executor.as_ref()),
+        epoch.to_string(),
+        or_dash(*revision),
+    ]
 }
