@@ -45,7 +45,7 @@ with Cluster("--executors", "2", "--anchors", "1") as c:
         with other_work(4):
             time.sleep(80)
             assert is_answer(get(url + "/ping", timeout=10))
-            c.kill(c.programs()["p"]["executor"])
+            c.kill(c.owner("p"))
             request = Request(url + "/ping", timeout=120)
             request.join(35)
         # That is long enough to tell. The rest of the replay has the core to itself.

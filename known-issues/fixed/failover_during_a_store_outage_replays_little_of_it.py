@@ -31,7 +31,7 @@ with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": 
     try:
         time.sleep(80)
         assert is_answer(get(url + "/ping", timeout=30))
-        c.kill(c.programs()["p"]["executor"])
+        c.kill(c.owner("p"))
         request = Request(url + "/ping", timeout=150)
         request.join()
         recovery = c.inspect("p")["recovery"]

@@ -14,7 +14,7 @@ from support.verdict import held
 prepare_network()
 flags = ["--env", "PROMPT=" + "x" * 2000]
 with Hosts(replicated=False) as hosts, Users(hosts, flags=flags) as users:
-    leader, owner = hosts.leader(), hosts.inspect("p0")["executor"]
+    leader, owner = hosts.leader(), hosts.owner("p0")
     hosts.cut(leader, "e", only="meta length > 1400")
     hosts.stop(owner)
     users.expect_service("after the kill")

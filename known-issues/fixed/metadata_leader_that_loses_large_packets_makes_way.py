@@ -12,7 +12,7 @@ from support.verdict import held
 
 prepare_network()
 with Hosts() as hosts, Users(hosts, programs=9) as users:
-    owner = hosts.inspect("p0")["executor"]
+    owner = hosts.owner("p0")
     hosts.cut(hosts.metadata_leader(), only="meta length > 1400")
     hosts.stop(owner)
     users.expect_service("after the kill")

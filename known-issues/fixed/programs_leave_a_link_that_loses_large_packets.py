@@ -13,6 +13,6 @@ from support.verdict import held
 prepare_network()
 with Hosts(replicated=False) as hosts, Users(hosts, padding=2000) as users:
     user = users.all[0]
-    hosts.cut(hosts.inspect(user.program)["executor"], user.anchor, only="meta length > 1400")
+    hosts.cut(hosts.owner(user.program), user.anchor, only="meta length > 1400")
     users.expect_service("without large packets")
 held(f"the longest stall was {users.worst()} s")

@@ -17,7 +17,7 @@ prepare_network()
 with Hosts() as hosts, Users(hosts) as users:
     rack = hosts.pick(rack_of(hosts.leader()))
     small_side = [name for name in rack if name not in hosts.pick("a")]
-    hosts.cli("migrate", "p0", "--to", next(name for name in rack if name in hosts.pick("e")))
+    hosts.migrate("p0", next(name for name in rack if name in hosts.pick("e")))
     hosts.cut(small_side)
     users.expect_service("with the leader's rack cut off")
     hosts.heal()

@@ -7,12 +7,12 @@ import shutil
 import signal
 import subprocess
 import time
-import urllib.request
 
 import psutil
 
 from .paths import BIN, WORK
-from .web import get
+from .verdict import unsure
+from .waiting import PATIENCE_S, until
 
 
 class Cluster:
@@ -71,9 +71,21 @@ class Cluster:
 
     # Programs
 
+    def start_when_there_is_room(self, app, name, *flags):
+        """On a busy machine, executors call themselves overloaded now and then, and refuse."""
+
+        def start():
+            try:
+                return self.json("start", app, "--name", name, *flags)
+            except RuntimeError as refusal:
+                if "overloaded" not in str(refusal):
+                    raise
+
+        return until(start, PATIENCE_S, 1) or unsure(f"no executor had room for {name}")
+
     def start_program(self, app, name):
         """Returns its URL."""
-        return _http_url(self.json("start", app, "--name", name), 0)
+        return _http_url(self.start_when_there_is_room(app, name), 0)
 
     def inspect(self, name):
         return self.json("inspect", name)
@@ -81,12 +93,23 @@ class Cluster:
     def url(self, name, anchor=0):
         return _http_url(self.inspect(name), anchor)
 
-    def programs(self):
-        """By name. It asks the API, which is quicker than starting `driftwood ps`."""
-        info = self.info()
-        headers = {"Authorization": "Bearer " + info["token"]}
-        listed = get(urllib.request.Request(info["api"] + "/v1/programs", headers=headers))
-        return {program["name"]: program for program in json.loads(listed)}
+    def owner(self, name):
+        """Waits while the program is between executors."""
+
+        def executor():
+            return next(it["executor"] for it in self.json("ps") if it["name"] == name)
+
+        return until(executor, PATIENCE_S) or unsure(f"{name} stayed on no executor")
+
+    def migrate(self, name, executor):
+        """A busy machine may have had that executor evicted, or the move called off."""
+
+        def is_there():
+            self.cli("migrate", name, "--to", executor, check=False)
+            return self.owner(name) == executor
+
+        if not until(is_there, PATIENCE_S, 1):
+            unsure(f"{name} did not move to {executor}")
 
     def states(self):
         return {program["name"]: program["state"] for program in self.json("ps")}

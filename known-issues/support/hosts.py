@@ -114,7 +114,7 @@ class Hosts(Cluster):
         background(self._supervise)
         executors = len(self.pick("e"))
         if not until(
-            lambda: self.is_green() and self.status()["executors_up"] == executors, 120, 1
+            lambda: self.is_green() and self.status().get("executors_up") == executors, 120, 1
         ):
             unsure(f"the cluster did not come up: {self.problems()}")
         return self
@@ -160,10 +160,14 @@ class Hosts(Cluster):
                         del self.processes[name]
                         due[name] = time.time() + 1
                     if name not in self.processes and time.time() >= due.get(name, 0):
-                        with open(f"{self.dir}/logs/{name}.log", "a") as log:
-                            self.processes[name] = subprocess.Popen(
-                                self._command(name), env=self.env, stdout=log, stderr=log
-                            )
+                        self.processes[name] = self._spawn(name)
+
+    def _spawn(self, name):
+        """Linux shares the cores out among sessions, and a machine would have a share of its own."""
+        with open(f"{self.dir}/logs/{name}.log", "a") as log:
+            return subprocess.Popen(
+                self._command(name), env=self.env, stdout=log, stderr=log, start_new_session=True
+            )
 
     def start(self, who):
         with self.lock:
@@ -233,7 +237,7 @@ class Hosts(Cluster):
             broken(f"the cluster did not recover: {self.problems()}")
 
     def leader(self):
-        return until(lambda: self.status().get("leader"), 30)
+        return until(lambda: self.status().get("leader"), 30) or unsure("no controller leads")
 
     def metadata_mode(self, name):
         """ZooKeeper's mode, "down", or "other" for a leader and for a node in an election."""

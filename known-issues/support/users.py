@@ -17,10 +17,9 @@ import websockets
 from .guests import guest
 from .hosts import OUTSIDE
 from .verdict import broken, say, unsure
-from .waiting import until
+from .waiting import PATIENCE_S, until
 
 UNANSWERED_MAX = 30
-PATIENCE_S = 120
 
 
 class User:
@@ -155,7 +154,7 @@ class Users:
         manifest = f'[env]\nTOOL = "{tool}/"\n[[egress]]\nto = "{tool}"'
         self.hosts.deploy("chain", guest("chain"), manifest)
         for n in range(self.count):
-            self._start(f"p{n}")
+            self.hosts.start_when_there_is_room("chain", f"p{n}", *self.flags)
             self.add(f"p{n}", self.anchors[n % len(self.anchors)])
         if not self.settle(90):
             unsure(f"the load did not get going: {self.hosts.problems()}")
@@ -169,15 +168,6 @@ class Users:
         self.server.shutdown()
         self.server.server_close()
         time.sleep(0.3)
-
-    def _start(self, program):
-        """On a busy machine, executors call themselves overloaded now and then, and refuse."""
-
-        def is_taken():
-            said = self.hosts.cli("start", "chain", "--name", program, *self.flags, check=False)
-            return "overloaded" not in said
-
-        until(is_taken, 60, 1)
 
     def add(self, program, anchor):
         self.all.append(User(self, program, anchor))

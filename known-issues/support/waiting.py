@@ -4,6 +4,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+# Long enough for anything that a healthy cluster does on a busy machine.
+PATIENCE_S = 120
+
 
 def until(condition, seconds, step=0.2):
     """The condition's first true value, or None after `seconds`."""
