@@ -35,10 +35,12 @@ check:
 	$(together) lint test-build nextest
 	$(nextest) --profile check
 
-# All that can fail the build.
+# All that can fail the build. What the build wrote is flushed first, or nodes' own syncs would wait behind it.
 test:
 	$(together) lint test-build test-deps
-	$(MAKE) --no-print-directory --jobs --keep-going doc-tests .deps/jars/classes.jsa queue
+	sync --file-system .
+	$(together) doc-tests .deps/jars/classes.jsa
+	$(MAKE) --no-print-directory queue
 
 # What is too slow for that, or differs from run to run.
 nightly:
