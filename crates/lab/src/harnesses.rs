@@ -44,15 +44,11 @@ impl Launch<'_> {
     /// Starts them from an app that has been deployed.
     pub fn on_cluster(&self, client: &Client, options: &Options) -> Result<Vec<Urls>> {
         let harnesses: Vec<_> = (0..self.workload.programs).collect();
+        // Building many heaps at once can overload a small cluster for a while.
+        let client = client.clone().with_limit(HEAP_LIMIT);
         wait::for_all(&harnesses, STARTS_AT_ONCE, |&harness| {
             let name = program_name(&options.app, harness);
-            // Building many heaps at once can overload a small cluster for a moment.
-            let start = || match client.start(&options.app, &name, &self.env(harness)) {
-                Err(refusal) if refusal.to_string().contains("overloaded") => Ok(None),
-                outcome => outcome.map(Some),
-            };
-            let what = "an executor that is not overloaded";
-            let mut urls = wait::for_value(what, HEAP_LIMIT, start)?.urls;
+            let mut urls = client.start(&options.app, &name, &self.env(harness))?.urls;
             if let Some(only) = &options.anchor {
                 urls.retain(|anchor, _| anchor == only);
                 anyhow::ensure!(!urls.is_empty(), "the cluster has no anchor named {only}");

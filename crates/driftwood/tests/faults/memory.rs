@@ -205,12 +205,7 @@ fn heaps_that_wait_for_the_store_keep_no_other_from_being_captured() -> Result<(
     // No layer can be written under a file.
     fs::write(cluster.dir().join("embedded/store/programs"), "")?;
     for index in 0..5 {
-        wait::until("an executor that is not overloaded", || {
-            match cluster.start("noise", &format!("p{index}"), &[]) {
-                Err(refusal) if refusal.to_string().contains("is overloaded") => Ok(false),
-                outcome => outcome.map(|_| true),
-            }
-        })?;
+        cluster.start("noise", &format!("p{index}"), &[])?;
     }
     wait::until("five heaps to be on its disk", || {
         let files = fs::read_dir(cluster.node("executor-0")?.dir.join("cache"))?.flatten();

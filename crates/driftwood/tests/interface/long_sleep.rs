@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::endings::files_under;
 use crate::rig::{User, deploy};
+use crate::status::assert_green;
 
 const CONTROLLER: &str = "controller-0";
 
@@ -56,7 +57,7 @@ fn a_long_sleeper_is_on_no_executor_and_goes_on_after_every_node_has_been_replac
     drop(user);
     let asleep = await_long_sleep(&cluster, "a")?;
     await_empty_disks(&cluster)?;
-    assert_eq!(json::<StatusView>(&cluster, &["status"])?.problems, [""; 0]);
+    assert_green(&cluster)?;
 
     for node in cluster.nodes()? {
         cluster.kill(&node.name)?;

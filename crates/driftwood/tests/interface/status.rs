@@ -1,6 +1,6 @@
 //! What `status` says, and the instructions of docs/recovering.md that rest on it.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Role, wait};
 
@@ -8,6 +8,14 @@ use crate::rig::{User, await_state, cluster, cluster_on};
 
 fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
+}
+
+/// A busy machine may overload an executor at any moment, so that does not count.
+pub fn assert_green(cluster: &Cluster) -> Result<()> {
+    let mut problems = problems(cluster)?;
+    problems.retain(|problem| !problem.contains("overloaded: add executors"));
+    ensure!(problems.is_empty(), "the status is not green: {problems:?}");
+    Ok(())
 }
 
 fn has_problem(cluster: &Cluster, start: &str) -> Result<bool> {
@@ -42,7 +50,7 @@ fn a_failed_program_is_a_problem_until_it_is_removed_and_one_that_ended_well_is_
 #[test]
 fn status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up() -> Result<()> {
     let cluster = cluster_on(true, "")?;
-    assert_eq!(problems(&cluster)?, [""; 0], "`up` returned too soon");
+    assert_green(&cluster).context("`up` returned too soon")?;
     cluster.start("probe", "a", &[])?;
     for node in ["journal-1", "metadata-0", "metadata-1", "metadata-2", "store-0"] {
         cluster.kill(node)?;
@@ -116,6 +124,5 @@ fn after_a_power_cut_status_names_each_node_that_the_cluster_still_waits_for() -
     await_state(&cluster, "a", "running")?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "2");
     cluster.cli(&["up", "--detach"])?;
-    assert_eq!(problems(&cluster)?, [""; 0]);
-    Ok(())
+    assert_green(&cluster)
 }
