@@ -190,7 +190,7 @@ The journal has [the profile](cpu-per-event.md), [the delay stage by stage](wher
 
 ### Delay against load
 
-![Added delay against load](../docs/delay-against-load.svg)
+![Added delay against load](delay-against-load.svg)
 
 The EPYC at `3af26d5`, with 8, 133, 266 and 532 harnesses (`--programs`). The first and third points are single runs of 6 s with 2 MB heaps.
 The last is on sixteen cores, and did not keep up: 92,500 events a second with a p99 of 1,245 ms (1,638). A lock that was
@@ -233,7 +233,7 @@ Restate 1.8.1 with four partitions and its TypeScript SDK in four processes, on 
 tries to record a 200-byte step every 5 ms, for 5 s after a warm-up.
 
 ```sh
-cd benchmarks/restate && npm install --ignore-scripts
+git checkout a806958 && cd benchmarks/restate && npm install --ignore-scripts
 unshare -rn sh -c 'ip link set lo up && node run.js 24-31 200 5'    # no network, so it cannot look for releases
 ```
 
@@ -288,7 +288,7 @@ standbys their layers at its cap, but doubling the cap did not help. The busiest
 Before [drafts](drafts.md), killing five of 30 stalled users for 3.3 s, and silencing four of 12 onto 16 busy cores for 6.1 s. With heaps of 50–150 MB
 and the store's link capped at 1 Gbit/s, killing an executor with 15 harnesses stalled them for 153 ms, and for 9.7 s with standbys switched off.
 
-![Delay and throughput, second by second, while five of 32 executors are killed](../docs/delay-through-a-failure.svg)
+![Delay and throughput, second by second, while five of 32 executors are killed](delay-through-a-failure.svg)
 
 That is the first row. `benchmarks/timeline.py TITLE REPORT.json...` draws it from the labs' reports.
 
