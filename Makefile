@@ -1,5 +1,5 @@
 .PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts mutants nextest nightly packages postgres python-extensions queue s3 soak sqlite-faults test test-build test-deps
+.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue s3 soak sqlite-faults test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -45,7 +45,7 @@ test:
 # What is too slow for that, or differs from run to run.
 nightly:
 	$(together) test-build test-deps
-	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds sqlite-faults soak mutants
+	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds model sqlite-faults soak mutants
 
 together = $(MAKE) --no-print-directory --jobs --output-sync=target
 nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
@@ -134,6 +134,10 @@ known-issues: deps .deps/known-issues/.complete
 fresh-seeds:
 	cargo run --locked --package driftwood-simulation -- $$(date +%s)0000 10000
 
+# The whole model of attaching, of which `make test` checks a part.
+model:
+	$(nextest) --run-ignored only --filterset 'package(driftwood-anchor)'
+
 sqlite-faults:
 	DRIFTWOOD_SQLITE_FAULTS=100 $(MAKE) queue ONLY=sqlite::
 
@@ -162,7 +166,8 @@ nextest: .deps/nextest/$(NEXTEST_VERSION)
 # Rewrites the stored programs and layouts that tests hold this build to. Read "Stored and wire
 # formats" in CONTRIBUTING.md first.
 fixtures:
-	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption --test image fixture
+	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption \
+		--test image --test messages --test run --test runtime -- fixture at_level_2
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:
@@ -213,13 +218,13 @@ browser: .deps/browser/.complete
 	cd $(@D) && TMPDIR=$$PWD node -e 'require("@sparticuz/chromium").executablePath()'
 	touch $@
 
-# What the tests of database drivers connect to. The package's script makes its libraries' links.
 # Checks the alert rules, and plays their tests.
 alerts:
 	$(call need,promtool,Prometheus)
 	promtool check rules deploy/alerts.yml
 	promtool test rules deploy/alerts.test.yml
 
+# What the tests of database drivers connect to. The package's script makes its libraries' links.
 postgres: .deps/postgres/.complete
 
 .deps/postgres/.complete: $(wildcard deps/postgres/*)
