@@ -22,7 +22,7 @@ const READ_BYTES: usize = 32 << 10;
 /// TLS if there are credentials, and otherwise plain TCP.
 pub fn transport(tls: Option<&Credentials>) -> Arc<dyn Transport> {
     match tls {
-        Some(tls) => Arc::new(StartTls(tls.connector().clone())),
+        Some(tls) => Arc::new(StartTls(tls.to_bookies())),
         None => Arc::new(Tcp),
     }
 }

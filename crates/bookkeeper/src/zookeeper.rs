@@ -81,7 +81,7 @@ impl ZooKeeper {
     /// Speaks TLS, if given credentials.
     #[must_use]
     pub fn with_tls(self, tls: Option<&Credentials>) -> Self {
-        Self { session: self.session.with_tls(tls.map(|tls| tls.connector().clone())), ..self }
+        Self { session: self.session.with_tls(tls.map(Credentials::to_metadata_nodes)), ..self }
     }
 
     /// The `metadataServiceUri` by which bookies and Java clients find this catalog.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use driftwood_controller::api::Client;
 use driftwood_net::SharedKey;
-use driftwood_tls::Connector;
+use driftwood_tls::{Connector, Role};
 
 use crate::cluster_file::ClusterFile;
 use crate::local;
@@ -127,5 +127,5 @@ impl Discovery {
 }
 
 fn trust(certs: Option<&Path>) -> anyhow::Result<Connector> {
-    Ok(certs.map(Connector::trusting).transpose()?.unwrap_or_default())
+    Ok(certs.map(|dir| Connector::trusting(dir, Role::Controller.into())).transpose()?.unwrap_or_default())
 }

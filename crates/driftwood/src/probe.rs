@@ -10,10 +10,10 @@ use tokio::time::timeout;
 const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ANSWER_BYTES: u64 = 4 << 20;
 
-/// What the server at `address` answers to `question`, if it does so promptly.
+/// What the metadata node at `address` answers to `question`, if it does so promptly.
 pub async fn ask(network: &dyn Network, address: &str, question: &str) -> Option<String> {
     let exchange = async {
-        let mut socket = network.connect(address).await?;
+        let mut socket = network.connect_to(driftwood_tls::Role::Metadata, address).await?;
         socket.writer.write_all(question.as_bytes()).await?;
         let mut answer = String::new();
         socket.reader.take(MAX_ANSWER_BYTES).read_to_string(&mut answer).await?;

@@ -95,7 +95,7 @@ impl Lifeline {
     }
 
     async fn dial_once(&self) -> io::Result<Connection> {
-        let socket = self.network.connect(&self.address).await?;
+        let socket = self.network.connect_to(driftwood_tls::Role::Anchor, &self.address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
         outbound.send(&ToAnchor::Lifeline(self.anchor)).await?;

@@ -170,7 +170,7 @@ impl Dialler {
     /// A paused anchor still accepts connections, so a link counts only once it has answered. Both
     /// ends pad their first message, so it has then carried large packets each way.
     async fn dial(&self) -> io::Result<(Inbound, Outbound)> {
-        let socket = self.network.connect(&self.address).await?;
+        let socket = self.network.connect_to(driftwood_tls::Role::Anchor, &self.address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
         let Self { executor, anchor, .. } = *self;

@@ -107,7 +107,7 @@ impl Caller<'_> {
         in_use: oneshot::Sender<Infallible>,
     ) -> io::Result<Answer> {
         let greet = async {
-            let socket = self.network.connect(address).await?;
+            let socket = self.network.connect_to(driftwood_tls::Role::Controller, address).await?;
             let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
             let (mut inbound, mut outbound) =
                 handshake(socket, Encoding::Json, self.hello.formats).await?;

@@ -6,7 +6,7 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use driftwood_tls::{Certificate, Roles};
+use driftwood_tls::{Certificate, Role, Roles};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,6 +22,13 @@ const BACKLOG: i32 = 4096;
 pub trait Network: Send + Sync + 'static {
     /// Dials `host:port`. It may hang, so callers bring a timeout.
     async fn connect(&self, address: &str) -> io::Result<Socket>;
+
+    /// The same, but it fails if whoever answers may not act as `role`.
+    async fn connect_to(&self, role: Role, address: &str) -> io::Result<Socket> {
+        let socket = self.connect(address).await?;
+        socket.roles.check_server(role.into()).map_err(io::Error::other)?;
+        Ok(socket)
+    }
 
     /// Listens on `host:port`.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
@@ -67,9 +74,9 @@ pub struct Socket {
     pub reader: Box<dyn AsyncRead + Send + Unpin>,
     /// Bytes to the peer.
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
-    /// What the peer may act as. Only a listener under TLS narrows this down.
+    /// What the peer may act as. Only TLS narrows this down.
     pub roles: Roles,
-    /// What the peer has shown to such a listener.
+    /// What the peer has shown to a listener under TLS.
     pub certificate: Option<Certificate>,
     /// Only on networks that can tell.
     pub send_queue: Option<Arc<dyn SendQueue>>,

@@ -21,7 +21,9 @@ impl Network for MutualTls {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let Socket { reader, writer, peer, .. } = buffered(Tcp.connect(address).await?);
         let stream = self.0.connector().secure(address, join(reader, writer)).await?;
-        Ok(Socket { peer, ..Socket::new(stream) })
+        let shown = Certificate::of_peer(stream.get_ref().1);
+        let roles = shown.as_ref().map_or(Roles::NONE, Certificate::roles);
+        Ok(Socket { roles, peer, ..Socket::new(stream) })
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

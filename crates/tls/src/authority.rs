@@ -15,6 +15,7 @@ use rcgen::{
 };
 use rustls::pki_types::UnixTime;
 
+use crate::certificate::{enrolled_name, host_name};
 use crate::handshake::{read_certificates, read_roots};
 use crate::members::verify;
 use crate::{AUTHORITY_FILE, Error, IDENTITY_FILE, Role, Roles, file_error};
@@ -99,8 +100,14 @@ impl Authority {
         self.folder(names, roles)?.write(dir)
     }
 
-    /// The same, to be written on another machine.
-    pub fn folder(&self, names: &[&str], roles: Roles) -> Result<Folder, Error> {
+    /// The same for an executor that says that it is `host`, to be written there. Nobody has checked
+    /// that, so only other nodes take the certificate for that host's, and only for an executor's.
+    pub fn enrol(&self, host: &str) -> Result<Folder, Error> {
+        let host = host_name(&format!("{host}:0")).map_err(file_error(&self.dir))?;
+        self.folder(&[&enrolled_name(&host)], Role::Executor.into())
+    }
+
+    fn folder(&self, names: &[&str], roles: Roles) -> Result<Folder, Error> {
         let make = || -> Result<String, rcgen::Error> {
             let (key, issuer) = (KeyPair::generate()?, Issuer::new(self.params()?, &self.key));
             Ok(key.serialize_pem() + &member(names, roles)?.signed_by(&key, &issuer)?.pem())
@@ -126,7 +133,7 @@ impl Authority {
         let roots = read_roots(&self.dir.join(AUTHORITY_FILE))?;
         let is_revoked = |machine: &PathBuf| {
             !read_certificates(&machine.join(IDENTITY_FILE))
-                .is_ok_and(|chain| verify(&chain[0], &roots, UnixTime::now()).is_ok())
+                .is_ok_and(|chain| verify(&chain[0], &[], &roots, UnixTime::now()).is_ok())
         };
         Ok(self.machines()?.into_iter().filter(is_revoked).collect())
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use crate::handshake::{Identity, read_certificates, read_roots};
 use crate::members::MemberVerifier;
 use crate::{
-    AUTHORITY_FILE, Acceptor, Certificate, Connector, Error, IDENTITY_FILE, Roles, file_error,
+    AUTHORITY_FILE, Acceptor, Certificate, Connector, Error, IDENTITY_FILE, Role, Roles, file_error,
 };
 
 /// A key, a certificate for it, and the authority by which to judge others. Cheap to clone.
@@ -20,6 +20,9 @@ pub struct Credentials {
     /// The host that every later certificate must be for too.
     host: Arc<OnceLock<String>>,
     connector: Connector,
+    to_controllers: Connector,
+    to_metadata_nodes: Connector,
+    to_bookies: Connector,
     members: Acceptor,
     anyone: Acceptor,
 }
@@ -35,6 +38,7 @@ impl Credentials {
             let verifier = MemberVerifier::new(roots.clone(), admits_anonymous);
             verifier.map(|it| Acceptor::new(it, &identity)).map_err(file_error(&authority_file))
         };
+        let connector = |servers| Connector::new(roots.clone(), servers, Some(&identity));
         let read = |file: &Path| fs::read(file).map_err(file_error(file));
         Ok(Self {
             pem: Arc::new([read(&authority_file)?, read(&file)?]),
@@ -42,7 +46,10 @@ impl Credentials {
             host: Arc::default(),
             members: acceptor(false)?,
             anyone: acceptor(true)?,
-            connector: Connector::new(roots, Some(&identity)),
+            connector: connector(Roles::ALL),
+            to_controllers: connector(Role::Controller.into()),
+            to_metadata_nodes: connector(Role::Metadata.into()),
+            to_bookies: connector(Roles::from_iter([Role::Journal, Role::Store])),
             dir,
         })
     }
@@ -53,6 +60,9 @@ impl Credentials {
         let newer = Self::load(&self.dir)?;
         self.host.get().map_or(Ok(()), |host| newer.insist_on_host(host))?;
         self.connector.replace_with(&newer.connector);
+        self.to_controllers.replace_with(&newer.to_controllers);
+        self.to_metadata_nodes.replace_with(&newer.to_metadata_nodes);
+        self.to_bookies.replace_with(&newer.to_bookies);
         self.members.replace_with(&newer.members);
         self.anyone.replace_with(&newer.anyone);
         Ok(())
@@ -75,9 +85,24 @@ impl Credentials {
         self.certificate.roles()
     }
 
-    /// Dials members, as a member.
+    /// Dials members of any role, as a member.
     pub fn connector(&self) -> &Connector {
         &self.connector
+    }
+
+    /// Dials only controllers.
+    pub fn to_controllers(&self) -> Connector {
+        self.to_controllers.clone()
+    }
+
+    /// Dials only metadata nodes.
+    pub fn to_metadata_nodes(&self) -> Connector {
+        self.to_metadata_nodes.clone()
+    }
+
+    /// Dials only journal nodes and store nodes.
+    pub fn to_bookies(&self) -> Connector {
+        self.to_bookies.clone()
     }
 
     /// Admits members and nobody else.
@@ -128,7 +153,7 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
-    use crate::{Authority, Role};
+    use crate::Authority;
 
     fn member(authority: &Path, name: &str) -> Credentials {
         Authority::open(authority)
@@ -159,7 +184,7 @@ mod tests {
         assert!(!can_connect(impostor.connector(), "a:1", a.for_members()).await);
         assert!(!can_connect(impostor.connector(), "a:1", a.for_anyone()).await);
 
-        let operator = Connector::trusting(ours.path()).unwrap();
+        let operator = Connector::trusting(ours.path(), Role::Controller.into()).unwrap();
         assert!(!can_connect(&operator, "a:1", a.for_members()).await);
         assert!(can_connect(&operator, "a:1", a.for_anyone()).await);
     }
@@ -184,6 +209,31 @@ mod tests {
         for roles in [Role::Anchor.into(), both, Roles::ALL] {
             assert_eq!(roles_seen(ours.path(), roles).await, Some(roles));
             assert_eq!(roles_seen(theirs.path(), roles).await, None);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_enrolled_executor_passes_for_its_host_only_as_an_executor() {
+        for (host, address) in [("C1", "c1:1"), ("10.0.0.2", "10.0.0.2:1"), ("0::1", "[::1]:1")] {
+            let dir = tempfile::tempdir().unwrap();
+            let (node, folder) = (member(dir.path(), "a"), dir.path().join("enrolled"));
+            Authority::read(dir.path()).unwrap().enrol(host).unwrap().write(&folder).unwrap();
+            let enrolled = Credentials::load(&folder).unwrap();
+            enrolled.insist_on_host(host).unwrap();
+            assert!(can_connect(node.connector(), address, enrolled.for_members()).await);
+            assert!(!can_connect(node.connector(), "c2:1", enrolled.for_members()).await);
+
+            let operator = Connector::trusting(dir.path(), Role::Controller.into()).unwrap();
+            let browser = rustls::ClientConfig::builder_with_provider(crate::handshake::provider())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(read_roots(&node.authority_file()).unwrap())
+                .with_no_client_auth();
+            let of_nodes = [node.to_controllers(), node.to_metadata_nodes(), node.to_bookies()];
+            for client in of_nodes.into_iter().chain([operator, Connector::of(browser)]) {
+                assert!(can_connect(&client, "a:1", node.for_anyone()).await);
+                assert!(!can_connect(&client, address, enrolled.for_anyone()).await);
+            }
         }
     }
 

@@ -16,7 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::certificate::host_name;
-use crate::{AUTHORITY_FILE, Certificate, Error, file_error};
+use crate::servers::ServerVerifier;
+use crate::{AUTHORITY_FILE, Certificate, Error, Roles, file_error};
 
 /// The end that dials. The default trusts nobody.
 #[derive(Clone, Debug)]
@@ -24,21 +25,26 @@ pub struct Connector(Arc<RwLock<Arc<ClientConfig>>>);
 
 impl Default for Connector {
     fn default() -> Self {
-        Self::new(Arc::new(RootCertStore::empty()), None)
+        Self::new(Arc::new(RootCertStore::empty()), Roles::NONE, None)
     }
 }
 
 impl Connector {
-    /// Trusts the authority whose certificate is in `dir`, and shows no certificate itself.
-    pub fn trusting(dir: &Path) -> Result<Self, Error> {
-        Ok(Self::new(read_roots(&dir.join(AUTHORITY_FILE))?, None))
+    /// Dials `servers` of the authority whose certificate is in `dir`, and shows no certificate itself.
+    pub fn trusting(dir: &Path, servers: Roles) -> Result<Self, Error> {
+        Ok(Self::new(read_roots(&dir.join(AUTHORITY_FILE))?, servers, None))
     }
 
-    pub(crate) fn new(roots: Arc<RootCertStore>, identity: Option<&Identity>) -> Self {
+    pub(crate) fn new(
+        roots: Arc<RootCertStore>,
+        servers: Roles,
+        identity: Option<&Identity>,
+    ) -> Self {
         let config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports TLS 1.3")
-            .with_root_certificates(roots);
+            .dangerous()
+            .with_custom_certificate_verifier(ServerVerifier::new(roots, servers));
         Self::of(match identity {
             Some(identity) => config.with_client_cert_resolver(identity.0.clone()),
             None => config.with_no_client_auth(),
@@ -107,8 +113,7 @@ impl Acceptor {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let stream = TlsAcceptor::from(self.config()).accept(stream).await?;
-        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let certificate = shown.map(|it| Certificate(Arc::new(it.clone())));
+        let certificate = Certificate::of_peer(stream.get_ref().1);
         Ok((stream, certificate))
     }
 }

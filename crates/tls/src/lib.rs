@@ -17,6 +17,7 @@ mod handshake;
 mod members;
 mod portable;
 mod role;
+mod servers;
 
 use std::path::{Path, PathBuf};
 

@@ -37,12 +37,13 @@ impl MemberVerifier {
 /// Whether one of `roots` signed a member's certificate, which is always good for serving.
 pub(crate) fn verify(
     certificate: &CertificateDer<'_>,
+    intermediates: &[CertificateDer<'_>],
     roots: &RootCertStore,
     now: UnixTime,
 ) -> Result<(), Error> {
     let certificate = ParsedCertificate::try_from(certificate)?;
     let algorithms = provider().signature_verification_algorithms.all;
-    verify_server_cert_signed_by_trust_anchor(&certificate, roots, &[], now, algorithms)
+    verify_server_cert_signed_by_trust_anchor(&certificate, roots, intermediates, now, algorithms)
 }
 
 impl ClientCertVerifier for MemberVerifier {
@@ -53,7 +54,8 @@ impl ClientCertVerifier for MemberVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         if Roles::of(certificate) == Role::Anchor.into() {
-            return verify(certificate, &self.roots, now).map(|()| ClientCertVerified::assertion());
+            return verify(certificate, &[], &self.roots, now)
+                .map(|()| ClientCertVerified::assertion());
         }
         self.usual.verify_client_cert(certificate, intermediates, now)
     }

@@ -85,6 +85,14 @@ impl Roles {
         self.0 & Self::from(role).0 != 0
     }
 
+    /// Fails unless a server with these roles has one that its caller `expected`.
+    pub fn check_server(self, expected: Self) -> Result<(), String> {
+        if self.0 & expected.0 == 0 {
+            return Err(format!("the server's certificate is for {self}, and not for {expected}"));
+        }
+        Ok(())
+    }
+
     pub(crate) fn iter(self) -> impl Iterator<Item = Role> {
         Role::ALL.into_iter().filter(move |role| self.contains(*role))
     }

@@ -6,7 +6,7 @@ use axum::extract::Path;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use driftwood_protocol::naming::escape;
-use driftwood_tls::{Authority, Folder, Role, check_host};
+use driftwood_tls::{Authority, Folder, check_host};
 use http::Method;
 
 use super::routes::{Done, Reply};
@@ -39,8 +39,7 @@ pub async fn enrol(
             .help("start every controller with --authority")
     })?;
     api.handle.command(Command::Enrol).await?;
-    let folder = authority.folder(&[&host], Role::Executor.into());
-    folder.map(Json).map_err(|error| Conflict.because(error.to_string()))
+    authority.enrol(&host).map(Json).map_err(|error| Conflict.because(error.to_string()))
 }
 
 impl Client {

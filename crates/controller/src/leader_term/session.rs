@@ -36,7 +36,7 @@ fn role(greeting: &Greeting) -> Option<driftwood_tls::Role> {
 /// Tells the controller at `address` of some of the cluster's own ports. Fails unless it leads.
 pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) -> io::Result<()> {
     let exchange = async {
-        let socket = network.connect(address).await?;
+        let socket = network.connect_to(driftwood_tls::Role::Controller, address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
         outbound.send(&Greeting::Ports(ports.to_vec())).await?;

@@ -81,7 +81,7 @@ pub async fn is_refused(network: Arc<dyn Network>, address: String) -> bool {
 pub async fn depose(network: Arc<dyn Network>, address: String, cluster: ClusterId, term: Term) {
     loop {
         let tell = async {
-            let socket = network.connect(&address).await?;
+            let socket = network.connect_to(driftwood_tls::Role::Controller, &address).await?;
             // One that hangs up does not lead any more.
             let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await;
             let Ok((_, mut outbound)) = greeted else { return Ok(()) };

@@ -66,7 +66,8 @@ impl Args {
         }
         eprintln!(
             "Copy each folder to its machine, and name it there with --certs or DRIFTWOOD_CERTS.\n\
-             Operators need only ca.pem. Keep ca.key off the cluster: it can admit anybody."
+             Operators need only ca.pem. ca.key can admit anybody: give it to no machine, except to \
+             controllers that enrol executors with --authority."
         );
         Ok(())
     }

@@ -101,7 +101,7 @@ impl<'a> Snapshot<'a> {
         let mode =
             async |node: &'a Node| (&*node.name, metadata::mode(network, &node.address(0)).await);
         let modes = join_all(running(cluster, Role::Metadata).map(mode)).await;
-        let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
+        let tls = security.tls().map(|tls| tls.to_controllers()).unwrap_or_default();
         let members = async |node: &Node| {
             probe::is_open(&node.address(0)).await.then_some(())?;
             let api = format!("{}://{}", security.http_scheme(), node.address(0));

@@ -145,7 +145,7 @@ impl Args {
         let names = self.node_names.iter().cloned().collect();
         let store_nodes = StoreNodes::new(&self.stores, &stores, names, security);
         self.metrics.serve(security, (controller.handle(), store_nodes.clone())).await?;
-        let tls = security.tls().map(|tls| tls.connector().clone()).unwrap_or_default();
+        let tls = security.tls().map(|tls| tls.to_controllers()).unwrap_or_default();
         let router = api::router(
             controller.handle(),
             stores.clone(),

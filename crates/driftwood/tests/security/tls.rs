@@ -50,7 +50,7 @@ fn every_port_refuses_plaintext_and_certificates_from_another_authority() -> Res
     // It believes the cluster, so that any refusal is the cluster's.
     std::fs::copy(member.authority_file(), forged.join("ca.pem"))?;
     let impostor = Credentials::load(&forged)?;
-    let anonymous = Connector::trusting(&forged)?;
+    let anonymous = Connector::trusting(&forged, Roles::ALL)?;
 
     block_on(async {
         let mut tried = 0;
@@ -119,7 +119,7 @@ fn a_websocket_over_tls_outlives_a_move_and_its_executor() -> Result<()> {
     let address = url.strip_prefix("wss://").and_then(|rest| rest.split('/').next());
     let stream = std::net::TcpStream::connect(address.context("it is not wss://")?)?;
     stream.set_read_timeout(Some(wait::TIMEOUT))?;
-    let user = Connector::trusting(member.dir())?.config();
+    let user = Connector::trusting(member.dir(), Roles::ALL)?.config();
     let stream = StreamOwned::new(ClientConnection::new(user, "127.0.0.1".try_into()?)?, stream);
     let upgrade = ClientRequestBuilder::new(url.parse()?).with_sub_protocol("obey");
     let (mut socket, _) = tungstenite::client(upgrade, stream)?;

@@ -198,7 +198,7 @@ pub async fn dial(
     address: &str,
     call: Call,
 ) -> io::Result<(Inbound, Outbound)> {
-    let socket = network.connect(address).await?;
+    let socket = network.connect_to(driftwood_tls::Role::Executor, address).await?;
     let (mut inbound, mut outbound) =
         handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
     let theirs: ClusterId = inbound.recv().await?;

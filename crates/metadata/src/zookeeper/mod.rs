@@ -40,7 +40,7 @@ impl ZooKeeper {
     /// Speaks TLS, if given credentials.
     #[must_use]
     pub fn with_tls(self, tls: Option<&Credentials>) -> Self {
-        Self { session: self.session.with_tls(tls.map(|tls| tls.connector().clone())) }
+        Self { session: self.session.with_tls(tls.map(Credentials::to_metadata_nodes)) }
     }
 
     /// Keeps every client in this process, of this crate or another, away from ensembles in which

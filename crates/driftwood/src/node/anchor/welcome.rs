@@ -56,7 +56,7 @@ async fn call_all(
 
 async fn call(network: &dyn Network, address: &str, cluster: Option<ClusterId>) -> io::Result<()> {
     let call = async {
-        let socket = network.connect(address).await?;
+        let socket = network.connect_to(driftwood_tls::Role::Controller, address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
         let Some(ours) = cluster else { return Ok(()) };
