@@ -82,6 +82,21 @@ Fewer requests for each generation would have saved half at most. The longer per
 And a snapshot of whole disks is level with the store for 30 s, in which it could have taken custody from a living original. So a controller raises no generation until it has run for 27 s,
 and the original gets there first whenever it did before. Such a snapshot does run programs meanwhile. It still wins if the original's controllers all restart in that half minute.
 
+### Marks
+
+An independent review found that price too high: take a snapshot, stop the original within 30 s, and the snapshot gets custody. So the 30 s now hold only for looking. Every 3 s between two raises the leader
+*marks* the store: it notes one more generation and puts it, and neither lists nor confirms. A snapshot falls behind in 3 s on every store, and both the wait of 27 s and the watch of 37 s are gone.
+
+| Option | Requests a minute, by arithmetic | |
+|---|---|---|
+| Raise every 3 s again | 120 | |
+| Raise as the controller stops | 12 | Does nothing for a crash. |
+| Raise soon after each stored checkpoint | 12 to 120 | Sixty busy programs make that every 3 s. |
+| **Marks** | 30 | Chosen. The 18 more puts are about $4 a month for a cluster of any size, and go in the raise's one deletion. |
+
+A mark has no tag, so the next raise takes a new number. Had that raise confirmed the last mark, a copy on other disks that knew the mark would have found no rival and its own confirmed generation deleted,
+which is how a store that was copied too looks.
+
 ## How it is tested
 
 Real processes play the drill beside a living original, a paused one and a dead one, and with copies of ZooKeeper's disks. That last test found that the check did nothing: the id was

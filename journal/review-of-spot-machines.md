@@ -10,7 +10,9 @@
 | Programs stayed on an executor that was cut off, or that lacked their users' anchor, if the others were cordoned | Those moves stopped at the grade before `Cordoned`. Drains and SIGTERM share that wish | They take a cordoned executor as a last resort. A cordoned standby gets no head start for them, so nothing moves twice while there is another choice |
 | With one executor in each of two zones, the upgrade guide's `drain` is always refused | What is left is all in the largest zone | The guide says to use `--force` |
 
-## Found by reading, and not fixed
+## Found by reading
+
+The first two were fixed later: see [the certificate](bugs/a-join-token-could-pose-as-any-host.md) and [marks](custody-of-the-store.md#marks).
 
 - **A join token gets a certificate for any host name,** a controller's too, and those who dial check the name but not the role. Whoever can also divert traffic could collect operators' tokens. The manual now says so. The fix is for clients to check the role.
 - **On S3, a snapshot of whole disks passes for the original for longer.** Whichever raises the next generation first has custody, and may delete. A steady original wins by 3 s, as before.

@@ -61,9 +61,14 @@ impl Store {
 
     /// Adds one, and reads it back.
     pub async fn put_generation(&self, generation: Generation) -> Result<(), Error> {
+        self.mark_generation(generation).await?;
+        self.download(&generation.to_string(), crate::Urgency::User).await.map(drop)
+    }
+
+    /// Adds one, with a single request.
+    pub async fn mark_generation(&self, generation: Generation) -> Result<(), Error> {
         let key = &generation.to_string();
         self.objects(key)?;
-        self.upload(key, Bytes::new()).await?;
-        self.download(key, crate::Urgency::User).await.map(drop)
+        self.upload(key, Bytes::new()).await
     }
 }

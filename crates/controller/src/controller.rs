@@ -265,7 +265,6 @@ impl Succession<'_> {
                 formats: FormatRange::SUPPORTED,
                 policy: config.policy,
                 store_pace,
-                started_at: clock.wall_at_origin,
                 vault: config.vault.clone(),
                 rng: StdRng::from_rng(&mut config.rng),
             };

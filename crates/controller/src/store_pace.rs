@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Store;
 
+use crate::custody::GENERATION_EVERY;
+
 /// The periods of a cluster's routine requests to its store.
 #[derive(Clone, Copy, Debug)]
 pub struct StorePace {
-    /// Of the leader's generations. A copy of the metadata that is older than this is behind its store.
+    /// Of the generations that the leader confirms. In between it only marks the store.
     pub raise_every: Duration,
     /// Of the listing of one program, which finds a loss of many objects.
     pub sample_every: Duration,
@@ -20,7 +22,7 @@ pub struct StorePace {
 impl StorePace {
     /// For files and store nodes.
     pub const FREE: Self = Self {
-        raise_every: Duration::from_secs(3),
+        raise_every: GENERATION_EVERY,
         sample_every: Duration::from_secs(1),
         scrub_pass_min: Duration::from_mins(1),
         claim_every: Duration::from_secs(2),
@@ -37,11 +39,5 @@ impl StorePace {
     /// The one that suits `store`.
     pub fn of(store: &Store) -> Self {
         if store.is_billed() { Self::BILLED } else { Self::FREE }
-    }
-
-    /// How long a controller runs before it raises its first generation. A snapshot of the metadata's
-    /// disks passes for the original until the original next raises one, so that must come first.
-    pub(crate) fn first_raise_after(self) -> Duration {
-        self.raise_every.saturating_sub(Self::FREE.raise_every)
     }
 }

@@ -20,7 +20,7 @@ use super::fleet::{Fleet, Program};
 use super::forks::Forks;
 use super::jobs::{Finding, Job, Layers};
 use super::membership::Membership;
-use crate::custody::{Custody, Raise, SecondCluster, Watch};
+use crate::custody::{Custody, Raise, SecondCluster, Step, Watch};
 use crate::records::{BootRecord, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
@@ -136,7 +136,7 @@ impl Housekeeping {
             decisions: VecDeque::new(),
             degraded_ledgers: 0,
             tag: Tag(leader.rng.random()),
-            custody: Watch::new(leader.store_pace, leader.started_at),
+            custody: Watch::new(leader.store_pace),
             failed: FailedDeletions::default(),
         }
     }
@@ -196,8 +196,11 @@ impl Housekeeping {
     }
 
     pub fn handle_tick(&mut self, facts: &Facts) {
-        if self.custody.poll_raise(facts.now) {
-            self.decisions.push_back(Decision::Launch(Job::RaiseGeneration(self.tag)));
+        if let Some(step) = self.custody.poll_step(facts.now) {
+            self.decisions.push_back(Decision::Launch(match step {
+                Step::Raise => Job::RaiseGeneration(self.tag),
+                Step::Mark => Job::MarkGeneration(self.tag),
+            }));
         }
         // What an unreadable record names is unknown, so nothing is known to be unnamed.
         if !facts.knows_all_records || !facts.can_commit {
@@ -385,11 +388,12 @@ impl Housekeeping {
     pub fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>, facts: &Facts) {
         self.running.retain(|running| running != job);
         self.failed.handle_done(facts.now, job, outcome.as_ref().err());
-        if let (Job::RaiseGeneration(_), Err(why)) = (job, &outcome) {
+        if let (Job::RaiseGeneration(_) | Job::MarkGeneration(_), Err(why)) = (job, &outcome) {
             return self.custody.handle_failure(facts.now, why.clone());
         }
         match (job, outcome.ok()) {
             (_, Some(Finding::Raise(raise))) => self.handle_raise(raise, facts.now),
+            (Job::MarkGeneration(_), _) => self.custody.handle_mark(),
             (_, Some(Finding::Logs(logs))) => {
                 let logs = BTreeSet::from_iter(logs);
                 self.has_listed_logs = true;

@@ -28,6 +28,8 @@ pub enum Job {
     TryStore,
     /// Find out whether we may delete. It also tries a put, a get and a listing.
     RaiseGeneration(Tag),
+    /// Put one more, so that a snapshot of the metadata falls behind.
+    MarkGeneration(Tag),
     /// Delete those with lower numbers.
     DeleteGenerations(u64),
     Collect(ProgramId, Layers),
@@ -46,6 +48,7 @@ impl Job {
                 | Self::ScanStore
                 | Self::TryStore
                 | Self::RaiseGeneration(_)
+                | Self::MarkGeneration(_)
         )
     }
 

@@ -231,8 +231,6 @@ pub struct Leader {
     pub formats: FormatRange,
     pub policy: Policy,
     pub store_pace: StorePace,
-    /// When its process started.
-    pub started_at: Duration,
     pub vault: Vault,
     pub rng: StdRng,
 }

@@ -32,13 +32,15 @@ use tokio::time::{sleep, timeout};
 
 pub use self::anchors::disown_anchors;
 use self::record::Record;
-pub use self::watch::{SecondCluster, Watch};
+pub use self::watch::{SecondCluster, Step, Watch};
+use crate::Stores;
 use crate::leader_term::Failure;
 use crate::metadata_writer::{CALL_TIMEOUT, within};
 use crate::records::{decode, encode};
-use crate::{StorePace, Stores};
 
 const KEY: &str = "store/generation";
+/// A copy of the metadata that is older than this is behind its store.
+pub const GENERATION_EVERY: Duration = Duration::from_secs(3);
 /// A controller that starts while a store is down does not wait for it.
 const FIRST_LOOK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A controller that starts in doubt looks for signs of the original before it may lead: for as long as
@@ -154,6 +156,17 @@ async fn put_next(stores: &Stores, look: Look, tag: Tag) -> Result<Option<Genera
     save(&*stores.metadata, &record, expect).await.map(|_| None)
 }
 
+/// Notes and puts a generation with no look at the store, which takes one request where a raise takes six.
+/// It does nothing unless the last that was confirmed has this leader's `tag`.
+pub async fn mark(stores: &Stores, tag: Tag) -> Result<(), Failure> {
+    let (mut record, expect) = load(&*stores.metadata).await?;
+    if let Some(next) = record.note_mark(tag) {
+        save(&*stores.metadata, &record, expect).await?;
+        stores.store.mark_generation(next).await?;
+    }
+    Ok(())
+}
+
 /// Takes an operator's word that no other cluster uses the store. The leader's next raise then succeeds.
 pub async fn claim(stores: &Stores) -> Result<(), Failure> {
     let newest = stores.store.generations().await?.last().map(|it| it.generation);
@@ -169,8 +182,7 @@ pub async fn claim(stores: &Stores) -> Result<(), Failure> {
 /// repeat the original's effects. It waits only if there is a doubt, and returns whether there is.
 pub async fn look_for_original(stores: &Stores) -> Result<bool, SecondCluster> {
     let mut watch = Watch::default();
-    let raise_every = StorePace::of(&stores.store).raise_every;
-    for looks in 0..=raise_every.as_secs() / LOOK_EVERY.as_secs() + EXTRA_LOOKS {
+    for looks in 0..=GENERATION_EVERY.as_secs() / LOOK_EVERY.as_secs() + EXTRA_LOOKS {
         match Look::take_promptly(stores).await.map(|look| look.doubt) {
             Ok(Some(doubt)) => watch.handle_custody(Custody::InDoubt(doubt))?,
             Err(_) if looks > 0 => {}

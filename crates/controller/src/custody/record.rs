@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Doubt;
 
-/// Each is a leader that failed to confirm its generation, with no success in between.
+/// Each is a mark, or a leader that failed to confirm its generation, with no success in between.
 const NOTED_MAX: usize = 64;
+/// Marks must push no note out, or its generation would pass for a rival's.
+const MARKS_MAX: usize = NOTED_MAX / 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -90,6 +92,15 @@ impl Record {
         self.noted.drain(..self.noted.len().saturating_sub(NOTED_MAX - 1));
         self.noted.push(next);
         next
+    }
+
+    /// The same for a mark by the leader with `tag`. A mark has no tag, so no leader ever confirms it.
+    pub fn note_mark(&mut self, tag: Tag) -> Option<Generation> {
+        let next = Generation { number: self.highest().saturating_add(1), tag: Tag::NONE };
+        (self.confirmed()?.tag == tag && self.noted.len() < MARKS_MAX).then(|| {
+            self.noted.push(next);
+            next
+        })
     }
 
     pub fn confirm(&mut self, sighting: Sighting, disks: Vec<String>, addresses: Vec<String>) {

@@ -72,6 +72,24 @@ async fn a_copy_deletes_and_overwrites_nothing_however_long_the_original_is_sile
 }
 
 #[tokio::test]
+async fn one_mark_leaves_a_snapshot_of_whole_disks_behind_and_no_number_of_them_the_original() {
+    let (bucket, original) = original().await;
+    for _ in 0..10 {
+        let snapshot = copy(&original, &bucket, "abc").await;
+        mark(&original, Tag(1)).await.unwrap();
+        assert!(matches!(doubt(&snapshot, 2).await, Some(Doubt::Behind(Some(_)))));
+        assert_eq!(doubt(&copy(&original, &bucket, "xyz").await, 2).await, Some(Doubt::Copied));
+    }
+    for _ in 0..100 {
+        mark(&original, Tag(1)).await.unwrap();
+    }
+    assert_eq!(doubt(&original, 3).await, None);
+    let before = original.store.generations().await.unwrap();
+    mark(&original, Tag(1)).await.unwrap();
+    assert_eq!(original.store.generations().await.unwrap(), before, "that leader is deposed");
+}
+
+#[tokio::test]
 async fn a_cold_restore_gets_custody_from_an_operator_and_the_original_then_has_none() {
     let (bucket, original) = original().await;
     let restored = copy(&original, &bucket, "xyz").await;
@@ -183,7 +201,7 @@ async fn a_controller_of_a_copy_stops_before_it_leads_only_if_the_original_shows
     let (copy, began) = (copy(&original, &bucket, "xyz").await, tokio::time::Instant::now());
     assert_eq!((look_for_original(&original).await, began.elapsed()), (Ok(false), Duration::ZERO));
     assert_eq!(look_for_original(&copy).await, Ok(true));
-    let live = sleep(StorePace::FREE.raise_every).then(|()| doubt(&original, 1));
+    let live = sleep(GENERATION_EVERY).then(|()| doubt(&original, 1));
     assert_eq!(tokio::join!(look_for_original(&copy), live), (Err(SecondCluster), None));
 }
 

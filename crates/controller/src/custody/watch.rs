@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Custody, Doubt, Raise};
+use super::{Custody, Doubt, GENERATION_EVERY, Raise};
 use crate::StorePace;
 
 /// A leader in doubt only lists the store, and an operator may be waiting for it to see a claim.
@@ -21,22 +21,28 @@ const REPORTED_FROM: u32 = 2;
 )]
 pub struct SecondCluster;
 
+/// A call of [`raise`](super::raise) or of [`mark`](super::mark).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Raise,
+    Mark,
+}
+
 #[derive(Default)]
 pub struct Watch {
     last: Option<Custody>,
     has_held: bool,
     raise_every: Duration,
     next_raise_at: Duration,
-    is_raising: bool,
+    next_mark_at: Duration,
+    is_busy: bool,
     /// How many raises in a row have failed, and why the last did.
     failures: Option<(u32, String)>,
 }
 
 impl Watch {
-    /// For a leader whose process was started at this time.
-    pub fn new(pace: StorePace, started_at: Duration) -> Self {
-        let next_raise_at = started_at + pace.first_raise_after();
-        Self { raise_every: pace.raise_every, next_raise_at, ..Self::default() }
+    pub fn new(pace: StorePace) -> Self {
+        Self { raise_every: pace.raise_every, ..Self::default() }
     }
 
     /// An outage changes nothing: what was last found stands.
@@ -44,25 +50,36 @@ impl Watch {
         matches!(self.last, Some(Custody::Held { .. }))
     }
 
-    /// Whether to raise the generation now. One raise runs at a time.
-    pub fn poll_raise(&mut self, now: Duration) -> bool {
-        let is_due = !self.is_raising && now >= self.next_raise_at;
-        if is_due {
-            (self.is_raising, self.next_raise_at) = (true, now + self.raise_every);
-        }
-        is_due
+    /// What to do now. One step runs at a time.
+    pub fn poll_step(&mut self, now: Duration) -> Option<Step> {
+        let step = if self.is_busy {
+            return None;
+        } else if now >= self.next_raise_at {
+            self.next_raise_at = now + self.raise_every;
+            Step::Raise
+        } else if now >= self.next_mark_at && self.is_held() && self.failures.is_none() {
+            Step::Mark
+        } else {
+            return None;
+        };
+        (self.is_busy, self.next_mark_at) = (true, now + GENERATION_EVERY);
+        Some(step)
+    }
+
+    pub fn handle_mark(&mut self) {
+        self.is_busy = false;
     }
 
     pub fn handle_failure(&mut self, now: Duration, why: String) {
         let count = self.failures.as_ref().map_or(1, |(count, _)| count.saturating_add(1));
-        (self.is_raising, self.next_raise_at) = (false, now + RETRY_AFTER);
+        (self.is_busy, self.next_raise_at) = (false, now + RETRY_AFTER);
         self.failures = Some((count, why));
     }
 
     pub fn handle_raise(&mut self, now: Duration, raise: Raise) -> Result<(), SecondCluster> {
         match raise.failure {
             Some(why) => self.handle_failure(now, why),
-            None => (self.is_raising, self.failures) = (false, None),
+            None => (self.is_busy, self.failures) = (false, None),
         }
         if let Custody::InDoubt(_) = raise.custody {
             self.next_raise_at = self.next_raise_at.min(now + LOOK_IN_DOUBT_EVERY);
@@ -111,22 +128,30 @@ impl Watch {
 mod tests {
     use super::*;
 
-    /// The seconds at which a leader raises on a billed store, if it always finds this.
-    fn raises(started_s: u64, custody: Custody) -> Vec<u64> {
-        let mut watch = Watch::new(StorePace::BILLED, Duration::from_secs(started_s));
-        let raises = (started_s..).filter(|second| {
+    const HELD: Custody = Custody::Held { needed_from: 0, was_store_behind: false };
+
+    /// The seconds at which a leader takes this step on a billed store, if it always finds `custody`.
+    fn seconds_of(step: Step, custody: Custody) -> Vec<u64> {
+        let mut watch = Watch::new(StorePace::BILLED);
+        let takes_it = |second: &u64| {
             let now = Duration::from_secs(*second);
-            watch.poll_raise(now)
-                && watch.handle_raise(now, Raise { custody, failure: None }).is_ok()
-        });
-        raises.take(3).collect()
+            let taken = watch.poll_step(now);
+            match taken {
+                Some(Step::Raise) => {
+                    watch.handle_raise(now, Raise { custody, failure: None }).unwrap();
+                }
+                Some(Step::Mark) => watch.handle_mark(),
+                None => {}
+            }
+            taken == Some(step)
+        };
+        (0..36).filter(takes_it).collect()
     }
 
     #[test]
-    fn on_a_billed_store_raises_are_rare_and_the_original_still_gets_ahead_of_a_fresh_snapshot() {
-        let held = Custody::Held { needed_from: 0, was_store_behind: false };
-        assert_eq!(raises(0, held), [27, 57, 87]);
-        assert!(raises(27 + 4, held)[0] > 57);
-        assert_eq!(raises(0, Custody::InDoubt(Doubt::Copied)), [27, 30, 33]);
+    fn on_a_billed_store_raises_are_rare_and_only_a_leader_with_custody_marks_between_them() {
+        assert_eq!(seconds_of(Step::Raise, HELD), [0, 30]);
+        assert_eq!(seconds_of(Step::Mark, HELD), [3, 6, 9, 12, 15, 18, 21, 24, 27, 33]);
+        assert!(seconds_of(Step::Mark, Custody::InDoubt(Doubt::Copied)).is_empty());
     }
 }

@@ -54,7 +54,11 @@ impl LeaderWatcher {
 
     /// Answers the leader's heartbeats for as long as they come.
     async fn follow(&self) -> Outcome {
-        let socket = match timeout(CONTROL_DIAL_TIMEOUT, self.network.connect_to(driftwood_tls::Role::Controller, &self.address)).await
+        let socket = match timeout(
+            CONTROL_DIAL_TIMEOUT,
+            self.network.connect_to(driftwood_tls::Role::Controller, &self.address),
+        )
+        .await
         {
             Ok(Ok(socket)) => socket,
             Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {

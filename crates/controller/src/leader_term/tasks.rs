@@ -137,6 +137,7 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         Job::RaiseGeneration(tag) => {
             return Ok(Finding::Raise(custody::raise(stores, *tag).await?));
         }
+        Job::MarkGeneration(tag) => custody::mark(stores, *tag).await?,
         Job::DeleteGenerations(needed_from) => {
             let all = store.generations().await?.into_iter().map(|it| it.generation);
             let old = all.filter(|it| it.number < *needed_from).map(|it| it.to_string());

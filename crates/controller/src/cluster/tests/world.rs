@@ -87,7 +87,6 @@ fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
         formats,
         policy: Policy::default(),
         store_pace: crate::StorePace::FREE,
-        started_at: Duration::ZERO,
         vault: vault.clone(),
         rng,
     }
