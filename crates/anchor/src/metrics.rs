@@ -9,7 +9,7 @@ const SECONDS: [f64; 17] =
     [0.001, 0.003, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1., 2., 5., 10., 30., 60.];
 
 pub static STALLS: LazyLock<HistogramVec> = LazyLock::new(|| {
-    histogram("stall_seconds", "Users' waits for a program that was woken, moved or recovered.")
+    histogram("stall_seconds", "Users' waits for a program that was woken, moved, frozen or lost.")
 });
 pub static ADDED_DELAY: LazyLock<HistogramVec> = LazyLock::new(|| {
     histogram("added_delay_seconds", "From an input's arrival until its output may leave. Sampled.")

@@ -206,6 +206,10 @@ impl Links {
         self.open.contains_key(&link)
     }
 
+    pub fn programs(&self, link: LinkId) -> impl Iterator<Item = ProgramId> {
+        self.open.get(&link).into_iter().flat_map(|it| it.programs.iter().copied())
+    }
+
     pub fn get(&mut self, link: LinkId) -> Option<&mut Link> {
         self.open.get_mut(&link)
     }

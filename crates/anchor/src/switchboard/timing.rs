@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use driftwood_protocol::link::FromAnchor;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{ProgramId, Serial};
 
 use super::{LinkId, Output, Slot, Standing, Switchboard};
@@ -15,13 +16,15 @@ use crate::metrics::{self, ADDED_DELAY, EFFECTS, REPEATS, RESETS, STALLS};
 
 /// A prime, so that streams which take turns are all sampled.
 const PROBE_ONE_IN: u64 = 23;
+/// An executor that is silent for this long has missed a ping.
+const FROZEN_AFTER: Duration = KEEPALIVE.saturating_add(Duration::from_millis(500));
 
 #[derive(Clone, Debug)]
 pub struct Timing {
     /// Probes carry the time since then.
     began_at: Instant,
     inputs: u64,
-    heard_at: BTreeMap<LinkId, Instant>,
+    pub(super) heard_at: BTreeMap<LinkId, Instant>,
 }
 
 impl Switchboard {
@@ -33,15 +36,34 @@ impl Switchboard {
     /// Of the users whose programs no executor answers for just now.
     pub fn longest_wait(&self) -> Duration {
         let awaited = self.search.awaited().filter_map(|id| self.programs.get(&id));
-        let since = awaited.filter(|it| it.users > 0).filter_map(|it| it.unanswered_since).min();
-        since.map(|it| it.elapsed()).unwrap_or_default()
+        let detached = awaited.filter(|it| it.users > 0).filter_map(|it| it.unanswered_since);
+        let links = self.timing.iter().flat_map(|it| &it.heard_at);
+        let frozen = links
+            .filter(|(_, at)| at.elapsed() >= FROZEN_AFTER)
+            .flat_map(|(link, at)| self.waits_on(*link, *at).map(|(_, since)| since));
+        detached.chain(frozen).min().map(|it| it.elapsed()).unwrap_or_default()
     }
 
     pub(super) fn time_message(&mut self, link: LinkId) {
         let Some(Timing { heard_at, .. }) = &mut self.timing else { return };
-        if heard_at.insert(link, Instant::now()).is_none() {
-            heard_at.retain(|link, _| self.links.is_open(*link));
+        let now = Instant::now();
+        match heard_at.insert(link, now) {
+            None => heard_at.retain(|link, _| self.links.is_open(*link)),
+            Some(before) if now - before >= FROZEN_AFTER => {
+                for (app, since) in self.waits_on(link, before) {
+                    STALLS.with_label_values(&[app]).observe((now - since).as_secs_f64());
+                }
+            }
+            Some(_) => {}
         }
+    }
+
+    /// The app of each program whose users wait for a link that has fallen silent, and since when.
+    fn waits_on(&self, link: LinkId, heard_at: Instant) -> impl Iterator<Item = (&str, Instant)> {
+        let programs = self.links.programs(link).filter_map(|id| self.programs.get(&id));
+        programs
+            .filter(move |it| it.users > 0 && it.link() == Some(link))
+            .filter_map(move |it| Some((&*it.app, it.unanswered_since?.max(heard_at))))
     }
 
     /// The stream's peer has sent something.

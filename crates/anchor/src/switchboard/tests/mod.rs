@@ -659,3 +659,19 @@ fn an_anchor_that_closes_resets_a_parents_call_and_does_not_end_it() {
     let frames = [Frame::Open(opening.into()), Frame::Reset(Failure::AnchorLost)];
     assert_eq!(received(&mut board, A), frames.map(|frame| on(Serial::Ingress(1), frame)));
 }
+
+#[test]
+fn a_wait_for_an_executor_that_freezes_and_goes_on_counts_as_a_stall() {
+    let (mut board, user) = with_user();
+    board.begin_timing();
+    board.with(user, |stream| stream.write(b"GET /"));
+    let then = std::time::Instant::now().checked_sub(Duration::from_secs(2)).unwrap();
+    board.timing.as_mut().unwrap().heard_at.insert(A, then);
+    let program = board.record(PROGRAM);
+    (program.app, program.unanswered_since) = ("frozen".into(), Some(then));
+    assert!(board.longest_wait() >= Duration::from_secs(2));
+
+    send(&mut board, A, USER, data(0, b"HTTP"));
+    assert_eq!(board.longest_wait(), Duration::ZERO);
+    assert!(crate::metrics::STALLS.with_label_values(&["frozen"]).get_sample_sum() >= 2.0);
+}
