@@ -67,7 +67,10 @@ each 16 KiB. Reading ahead within a file was not tried.
 
 **Without `--wipe`, most stalls were 0.6 to 1.2 s.** The benchmark restarts each executor that it kills, and a restore verified every byte of the files that an earlier boot had left. My first fix read them at
 boot, and changed nothing: only a write had ever marked a copy as verified, so each restore and each wake had been paying this again. Chains over 128 MiB are now verified at boot and marked. **That did not cure it.** On a quiet machine, with `bca94e74` and 3 s to settle before each kill,
-the last ten failovers stalled for 564 to 660 ms. So even a time suggests that all 2 GiB are still read, but it was not traced.
+the last ten failovers stalled for 564 to 660 ms. So even a time suggests that all 2 GiB were still read.
+
+They were. With 25,000 files the timelines had 174 to 237 ms of fetching, and the executor's log had a warning for each file, a millisecond after its boot: it verified them before the controller had sent
+the data keys. It now waits for those, and does so from 32 MiB. The rig of the holders' tests has its keys from the start, which is why no test saw it.
 
 The test of SQLite passed with 100 faults: 40 kills, half with the disk, 40 upgrades and 20 moves. It first found [an old bug](bugs/python-wrote-at-the-wrong-place.md).
 

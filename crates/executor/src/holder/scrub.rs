@@ -18,13 +18,15 @@ const BETWEEN_PASSES: Duration = Duration::from_secs(60);
 const BYTES_PER_MS: u64 = 4 << 10;
 /// What a program counts as at least, so that thousands of small ones take minutes.
 const PROGRAM_BYTES_MIN: u64 = 256 << 10;
-/// A restore first verifies the files that an earlier boot left. For so many bytes that is a stall of 80 ms.
-const VERIFIED_AT_BOOT_BYTES: u64 = 128 << 20;
+/// A restore first verifies the files that an earlier boot left. For so many bytes that is a stall of 20 ms.
+pub(super) const VERIFIED_AT_BOOT_BYTES: u64 = 32 << 20;
 
 impl Holders {
     /// A bad file is dropped, which lowers the level that this holder reports, and has the part sent again.
     pub(super) async fn scrub(&self) -> Infallible {
         let programs = || Vec::from_iter(self.shared.book.lock().entries.keys().copied());
+        // No file opens before the controller has sent the data keys.
+        self.layers.cache.store().keys().wait_for_writing().await;
         for program in programs() {
             let parts = self.look(program, |held| held.chain.parts().to_vec());
             for part in parts.iter().filter(|_| total_bytes(&parts) >= VERIFIED_AT_BOOT_BYTES) {

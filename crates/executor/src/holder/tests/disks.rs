@@ -1,14 +1,17 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use driftwood_checkpoint::Trust;
+use driftwood_checkpoint::{Store, Trust};
+use driftwood_encryption::Keys;
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::holding::Supply;
-use driftwood_protocol::{Epoch, ProgramId};
+use driftwood_protocol::{Epoch, FormatLevel, ProgramId};
+use rand::SeedableRng;
 use tokio::time::sleep;
 
 use super::rig::{Cluster, EMPTY, KIB, MIB, MINUTE, Owner, PROGRAM, until};
 use crate::holder::IN_MEMORY_BYTES_MAX;
+use crate::holder::scrub::VERIFIED_AT_BOOT_BYTES;
 
 const CURRENT: Option<Supply> = Some(Supply::Current(Epoch(1)));
 
@@ -28,6 +31,28 @@ async fn a_standby_that_restarts_is_sent_only_what_it_had_in_memory() {
     until(|| b.supply() == CURRENT).await;
     b.assert_restores(&owner).await;
     assert!(a.fed_bytes() - before < 2 * KIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_chain_that_an_earlier_boot_left_is_verified_as_soon_as_the_keys_come() {
+    let mut cluster = Cluster::new();
+    let [a] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(usize::try_from(VERIFIED_AT_BOOT_BYTES).unwrap() + MIB);
+    sleep(MINUTE).await;
+    let (disk, keys) = (a.disk.clone(), Keys::new(SeedableRng::seed_from_u64(1)));
+    drop((owner, a));
+
+    cluster.store = Store::new(cluster.objects.clone(), keys.clone());
+    let a = cluster.node(disk).await;
+    sleep(Duration::from_secs(1)).await;
+    keys.set(&Keys::ring_for_tests(), FormatLevel::V2);
+    sleep(Duration::from_secs(1)).await;
+    let cache = &a.holders.layers.cache;
+    assert_eq!(
+        cache.open_copies(&cache.keys(), |_, trust| Ok(trust)).await,
+        [Some(Trust::Verified)]
+    );
 }
 
 #[tokio::test(start_paused = true)]

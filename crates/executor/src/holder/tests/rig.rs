@@ -127,6 +127,10 @@ impl Disk for SharedDisk {
         Ok(self.files.lock().iter().map(|(key, file)| (key.clone(), file.len() as u64)).collect())
     }
 
+    fn stamp(&self, _: &str) -> Option<Stamp> {
+        Some(Stamp(0))
+    }
+
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)> {
         if self.unreadable.lock().contains(key) {
             return Err(io::ErrorKind::Other.into());
