@@ -38,8 +38,10 @@ My first fix for appending moved the position even when the write was then refus
 
 ## Still different from Linux
 
-- Python's unbuffered reads and writes move at most 64 KiB in a call. A few calls on a descriptor of the wrong kind give another `errno`.
-- `readFileSync(fd)` reads a descriptor that is open only for writing, and moves a position that is past the end back to it. A recursive `mkdir` may give `EEXIST` for `ENOENT`.
+Python's unbuffered reads and writes moved at most 64 KiB in a call, and `readFileSync(fd)` minded neither a descriptor's access nor a position past the end. [Both are fixed](bugs/python-wrote-only-64-kib.md).
+
+- In Python, a few calls on a descriptor of the wrong kind give another `errno`.
+- In `node:fs`, a recursive `mkdir` may give `EEXIST` for `ENOENT`.
 
 ## Not tried
 

@@ -127,5 +127,8 @@ impl Discovery {
 }
 
 fn trust(certs: Option<&Path>) -> anyhow::Result<Connector> {
-    Ok(certs.map(|dir| Connector::trusting(dir, Role::Controller.into())).transpose()?.unwrap_or_default())
+    Ok(certs
+        .map(|dir| Connector::trusting(dir, Role::Controller.into()))
+        .transpose()?
+        .unwrap_or_default())
 }

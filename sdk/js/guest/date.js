@@ -13,6 +13,8 @@ const LAST_INSTANT = 8.64e15;
 const ISO_DAY = /^([+-]\d{6}|\d{4})(-\d\d){0,2}$/;
 const NAMED_ZONE = /(?<![a-z])(z|utc?|gmt|[ecmp][sd]t)(?![a-z])/i;
 const OFFSET = /:\d[\d:.]*([ap]m)?[+-]\d|:\d.*\s[+-]\d/i;
+/** As in `3-Nov-2024`, where the engine would take the second dash for the year's sign. */
+const DASHED_MONTH = /(?<=\d)-([a-z]{3,9})-(?=\d)/i;
 
 /** @type {(date: Date) => number} */
 const timeOf = (date) => engine.getTime.call(date);
@@ -39,7 +41,7 @@ function localField(date, field) {
 
 /** @param {unknown} given */
 function parse(given) {
-  const text = `${given}`;
+  const text = `${given}`.replace(DASHED_MONTH, " $1 ");
   const [time, plain] = [parseAsUtc(text), text.replace(/\(.*?(\)|$)/g, "")];
   return ISO_DAY.test(text) || NAMED_ZONE.test(plain) || OFFSET.test(plain) ? time : timeOf(new EngineDate(localZone().instantOf(time)));
 }
@@ -54,7 +56,7 @@ function primitiveOf(value) {
 function LocalDate(...args) {
   if (!new.target) return new EngineDate().toString();
   if (args.length > 1) args = [localZone().instantOf(Reflect.apply(timeOfFields, null, args))];
-  else if (args.length === 1 && process.env.TZ) args = [primitiveOf(args[0])].map((value) => (typeof value === "string" ? parse(value) : value));
+  else if (args.length === 1 && (process.env.TZ || (typeof args[0] === "string" && DASHED_MONTH.test(args[0])))) args = [primitiveOf(args[0])].map((value) => (typeof value === "string" ? parse(value) : value));
   return Reflect.construct(EngineDate, args, new.target);
 }
 

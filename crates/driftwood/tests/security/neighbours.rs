@@ -113,7 +113,8 @@ fn replicated_stores_ask_for_a_certificate_by_default_and_the_api_only_for_the_t
                 }
                 (Role::Metadata, 0..3) => {
                     assert!(ignores_plaintext(&address).await?, "{role} {port}");
-                    let anonymous = Connector::trusting(&cluster.dir().join("certs"), Role::Metadata.into())?;
+                    let anonymous =
+                        Connector::trusting(&cluster.dir().join("certs"), Role::Metadata.into())?;
                     assert!(is_rejected(&anonymous, &address).await?, "{role} {port}");
                 }
                 (Role::Controller, 1) => assert_eq!(pose_as_anchor(&Tcp, &address).await, None),

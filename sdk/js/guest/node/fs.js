@@ -22,6 +22,16 @@ volume._readdir = (path, { encoding, recursive, withFileTypes }) => {
   return found;
 };
 
+// The package's own would read a descriptor that is only for writing, and move one that is past the end back to it.
+const readWhole = volume._readfile;
+volume._readfile = (file, flags, encoding) => {
+  if (typeof file !== "number") return readWhole(file, flags, encoding);
+  const { node, position } = storage.getFileByFd(file);
+  const room = Buffer.allocUnsafe(Math.max(node.size - position, 1));
+  const bytes = room.subarray(0, storage.read(file, room));
+  return encoding && encoding !== "buffer" ? bytes.toString(encoding) : bytes;
+};
+
 /** The package would write anything but a Uint8Array as its text, such as "1.5" or "[object Object]". */
 function contentOf(data) {
   if (typeof data === "string") return data;

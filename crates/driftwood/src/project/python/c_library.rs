@@ -14,6 +14,9 @@
 //! Python reads nothing after `seek(0)`. Only a write moves it there now.
 //!
 //! **A failed `pread`** copies and frees whatever was on the stack. What would fail is refused first.
+//!
+//! **One read or write** moves 64 KiB at most, as the host's streams do. Code for Linux relies on a file
+//! to take or give everything, so they are repeated.
 
 use std::collections::HashMap;
 
@@ -31,13 +34,14 @@ const SEEK_SET: i32 = 0;
 const SEEK_CUR: i32 = 1;
 
 /// The functions that are given code of ours in front of their own.
-const PROLOGUES: [(&str, &str); 6] = [
+const PROLOGUES: [(&str, &str); 7] = [
     ("__secs_to_zone", include_str!("zones.wat")),
     ("isDate", include_str!("sqlite_zones.wat")),
     ("file_get_read_stream", include_str!("before_read.wat")),
     ("file_get_write_stream", include_str!("before_write.wat")),
     ("file_seek", include_str!("before_seek.wat")),
     ("pread", include_str!("before_pread.wat")),
+    ("read", include_str!("whole_read.wat")),
 ];
 
 pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
@@ -51,11 +55,19 @@ pub fn correct(component: &[u8]) -> Result<Vec<u8>> {
         }
         for (name, prologue) in PROLOGUES {
             if let Some(index) = library.defined(name) {
-                new.insert(index, with_prologue(&library, index, prologue)?);
+                new.insert(
+                    index,
+                    with_prologue(&library, index, &library.bodies[index], prologue)?,
+                );
             }
         }
         if let Some(index) = library.defined("write").filter(|_| is_libc) {
-            new.insert(index, with_true_errors(&library, &library.bodies[index])?);
+            let body = with_true_errors(&library, &library.bodies[index])?.into_raw_body();
+            let body = FunctionBody::new(wasmparser::BinaryReader::new(&body, 0));
+            new.insert(
+                index,
+                with_prologue(&library, index, &body, include_str!("whole_write.wat"))?,
+            );
         }
         count += new.len();
         replace_sections(module, SectionId::Code.into(), |_| code(&library, module, &new))
@@ -83,9 +95,14 @@ fn code(library: &Library<'_>, module: &[u8], new: &HashMap<usize, Function>) ->
 
 /// `text` is a module with one function, which imports the library's by name. It has the original's
 /// parameters, and either returns the original's result, or ends and so lets the original run.
-fn with_prologue(library: &Library<'_>, index: usize, text: &str) -> Result<Function> {
+fn with_prologue(
+    library: &Library<'_>,
+    index: usize,
+    original: &FunctionBody<'_>,
+    text: &str,
+) -> Result<Function> {
     let module = wat::parse_str(text)?;
-    let (ours, original) = (Library::read(&module)?, &library.bodies[index]);
+    let ours = Library::read(&module)?;
     let parameters = library.types[index].params();
     ensure!(parameters == ours.types[0].params(), "a function of the C library has changed");
     let first_local = u32::try_from(parameters.len())?;

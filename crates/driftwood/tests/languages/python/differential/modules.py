@@ -38,6 +38,17 @@ def case_a_file_that_is_open_for_appending_is_read_from_its_position():
             assert file.read() == whole
 
 
+def case_one_call_reads_or_writes_any_amount_of_a_file():
+    for size in (65_536, 65_537, 131_072, 3_000_001):
+        data = random.Random(size).randbytes(size)
+        with tempfile.TemporaryFile(buffering=0) as file:
+            number = file.fileno()
+            assert [os.write(number, data), file.write(data), os.pwrite(number, data, 2 * size)] == [size] * 3
+            assert file.tell() == 2 * size and os.pread(number, 3 * size, 1) == (3 * data)[1:]
+            file.seek(0)
+            assert [os.read(number, size), file.read(3 * size), file.read(size)] == [data, 2 * data, b""]
+
+
 def case_a_read_at_an_offset_can_fail():
     with tempfile.TemporaryDirectory() as directory, open(f"{directory}/log", "w") as file:
         try:

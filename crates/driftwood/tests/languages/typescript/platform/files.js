@@ -55,6 +55,13 @@ probe("files", async () => {
         fs.writeFileSync(at("p/new"), "");
       }),
     () => fs.writeSync(fs.openSync(at("run"), "r"), "a"),
+    () => fs.readFileSync(fs.openSync(at("run"), "w")),
+    () => {
+      const [fd, room] = [fs.openSync(at("large"), "w+"), Buffer.alloc(300_000)];
+      const counts = [fs.writeSync(fd, bytes), fs.readSync(fd, room, 0, room.length, 0)];
+      fs.ftruncateSync(fd, 1);
+      return [counts, fs.readFileSync(fd, "utf8"), fs.writeSync(fd, "z"), fs.fstatSync(fd).size];
+    },
     () => fs.writeFileSync(at("run"), "", { flag: "wx" }),
     () => fs.promises.readFile(at("p")),
     () => fs.promises.readdir(at("run")),

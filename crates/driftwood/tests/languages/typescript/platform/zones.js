@@ -4,6 +4,7 @@ import { probe } from "./probes.js";
 
 const GETTERS = ["FullYear", "Month", "Date", "Day", "Hours", "Minutes", "Seconds", "TimezoneOffset"];
 const TEXTS = [
+  "10:00 3-Nov-2024", "Sun, 03-Nov-2024 10:00:00 GMT", "Sunday, 06-Nov-94 08:49:37 GMT",
   "2024-07-01", "2024-07", "2024-07-01T09:00", "2024-07-01 09:00:00.5", "2024-07-01T09:00Z", "2024-07-01T09:00:00-03:00", "7/1/2024", "July 1, 2024 9:00 PM",
   "Mon, 01 Jul 2024 09:00:00 GMT", "1 Jul 2024 09:00 EST", "Jul 1 09:00:00 +0100 2024", "Jul 1 2024 09:00 (UTC)", "2024-7-1", "nonsense",
 ];
