@@ -39,7 +39,7 @@ pub struct Parent {
 impl Parent {
     /// The past of the program `spec`.
     pub fn new(spec: &Spec, lineage: Lineage, rescue: Option<Rescue>) -> Self {
-        let Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent } = lineage;
+        let Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent, .. } = lineage;
         assert!(parent.is_none(), "a fork is forked only once it has a checkpoint");
         let (id, uid, name) = (spec.id, spec.uid.clone(), spec.name.clone());
         Self { id, uid, name, checkpoint, spans, clock_shift, slept_until_ns, rescue }
@@ -49,7 +49,7 @@ impl Parent {
     pub fn lineage(&self) -> Lineage {
         let (checkpoint, spans) = (self.checkpoint.clone(), self.spans.clone());
         let Self { clock_shift, slept_until_ns, .. } = *self;
-        Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent: None }
+        Lineage { checkpoint, spans, clock_shift, slept_until_ns, ..Lineage::default() }
     }
 
     /// What to replay the parent's past with. Limits and egress rules may have changed since the fork,

@@ -122,6 +122,9 @@ pub struct Lineage {
     /// that took the checkpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slept_until_ns: Option<u64>,
+    /// Set if it has come from a backup: the incarnations up to this one ran in another cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_after: Option<Epoch>,
     /// Set in a fork, until it has a checkpoint.
     pub parent: Option<Box<Parent>>,
 }
@@ -206,7 +209,8 @@ impl History {
         std::iter::once(&self.latest).chain(&self.fallback)
     }
 
-    fn lineages_mut(&mut self) -> impl Iterator<Item = &mut Lineage> {
+    /// The same, to change them.
+    pub fn lineages_mut(&mut self) -> impl Iterator<Item = &mut Lineage> {
         std::iter::once(&mut self.latest).chain(&mut self.fallback)
     }
 
@@ -248,6 +252,13 @@ impl History {
                 span.from = span.from.max(watermark).min(last_entry).max(kept.start).max(split_at);
                 span.to = Some(kept.end.max(split_at));
             }
+        }
+    }
+
+    /// Has the open spans begin no earlier than their log's `watermarks`.
+    pub fn narrow(&mut self, Watermarks { latest, fallback }: Watermarks) {
+        for (lineage, watermark) in self.lineages_mut().zip([latest, fallback]) {
+            lineage.open_span_mut().into_iter().for_each(|it| it.from = it.from.max(watermark));
         }
     }
 

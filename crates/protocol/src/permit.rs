@@ -100,12 +100,19 @@ pub enum Hold {
         /// The keys of the effects that were waiting, and are answered as not sent instead.
         refused: Vec<String>,
     },
+    /// It has come from a backup. It is held, and its alarms wait too.
+    Restored,
 }
 
 impl Hold {
     /// Whether effects must wait.
     pub fn is_held(&self) -> bool {
-        *self == Self::Held
+        !matches!(self, Self::Released { .. })
+    }
+
+    /// Whether alarms must.
+    pub fn holds_alarms(&self) -> bool {
+        *self == Self::Restored
     }
 
     /// Whether there is nothing to say of it.

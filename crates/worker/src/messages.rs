@@ -78,6 +78,8 @@ pub enum Command {
     GoLive {
         /// That incarnation's uptime by then.
         stopped_at: Option<Duration>,
+        /// Whether that incarnation ran in another cluster, of which this one has restored a backup.
+        is_from_backup: bool,
     },
     /// A frame from an anchor.
     Frame(StreamId, Frame),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
-use driftwood_protocol::permit::EncryptedAccess;
+use driftwood_protocol::permit::{EncryptedAccess, Hold};
 use driftwood_protocol::{Boot, ClockShift, Epoch, Frame, Layer, Spec, StreamId};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Anchors, LinkId};
@@ -53,8 +53,9 @@ impl Asleep {
     }
 
     /// When its next timer or alarm is due, if our uptime was zero at `booted_at` by the wall clock.
-    pub fn deadline(&self, booted_at: Duration) -> Option<Duration> {
-        let alarm = self.sleeper.alarm().map(|at| at.saturating_sub(booted_at));
+    pub fn deadline(&self, booted_at: Duration, hold: &Hold) -> Option<Duration> {
+        let alarm = self.sleeper.alarm().filter(|_| !hold.holds_alarms());
+        let alarm = alarm.map(|at| at.saturating_sub(booted_at));
         self.sleeper.timer().map(|timer| self.shift.reverse(timer)).into_iter().chain(alarm).min()
     }
 

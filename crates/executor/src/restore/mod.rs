@@ -243,14 +243,19 @@ impl Restorer {
             }
             replica.restored.recovery.replay_us += stopwatch.lap_us();
             let shift = lineage.clock_shift.filter(|shift| shift.epoch == span.epoch);
-            if span.epoch == replica.last_live {
+            if span.epoch == replica.restored.last_live {
                 replica.restored.stopped_at = written_at;
             } else if let Some(shift) = shift {
                 replica.restored.stopped_at = written_at.map(|it| shift.apply(it));
             }
             replica.cursor = (span.epoch, end);
         }
-        if lineage.checkpoint.layers.last().is_some_and(|top| top.epoch == replica.last_live) {
+        if lineage
+            .checkpoint
+            .layers
+            .last()
+            .is_some_and(|top| top.epoch == replica.restored.last_live)
+        {
             let slept_until = lineage.slept_until_ns.map(Duration::from_nanos);
             replica.restored.stopped_at = replica.restored.stopped_at.max(slept_until);
         }
@@ -417,7 +422,7 @@ impl Restorer {
             replica.restored.chunks += 1;
             replica.restored.tail.bytes += chunk.records.len();
         }
-        replica.last_live = span.epoch;
+        replica.restored.last_live = span.epoch;
 
         let (started, mut ticket) =
             (Instant::now(), Some(self.scheduler.admit(Work::Restore).await));

@@ -44,6 +44,8 @@ pub struct Restored {
     pub sleeper: Option<Box<Sleeper>>,
     /// Whether it was rebuilt from its parent's past, which is kept until it has a checkpoint.
     pub is_fresh_fork: bool,
+    /// The last incarnation that ran it.
+    pub last_live: Epoch,
 }
 
 pub struct Replica {
@@ -52,8 +54,6 @@ pub struct Replica {
     pub(super) worker: Option<Box<ScheduledWorker>>,
     /// What it was begun from. A sleeper keeps the layers, in case the log shows that it has run since.
     pub(super) chain: Opened,
-    /// The last incarnation that ran it.
-    pub(super) last_live: Epoch,
     /// Everything before this position in this epoch's span has been replayed.
     pub(super) cursor: (Epoch, Position),
 }
@@ -64,7 +64,6 @@ impl Replica {
         let epoch = draft.map(|it| it.moment.epoch).or(checkpoint.layers.last().map(|it| it.epoch));
         Self {
             spec: spec.clone(),
-            last_live: epoch.unwrap_or_default(),
             cursor: cursor_after(draft),
             worker: None,
             chain: Opened::default(),
@@ -72,6 +71,7 @@ impl Replica {
                 chunks: draft.map_or(checkpoint.chunks, |it| it.resume.chunks),
                 checkpoint,
                 draft,
+                last_live: epoch.unwrap_or_default(),
                 ..Restored::default()
             },
         }

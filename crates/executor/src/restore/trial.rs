@@ -140,7 +140,7 @@ impl Trial {
             replica.restored.chunks += 1;
             unsynced_bytes += chunk.len();
         }
-        (replica.last_live, replica.cursor) = (id.epoch, (id.epoch, Position(u64::MAX)));
+        (replica.restored.last_live, replica.cursor) = (id.epoch, (id.epoch, Position(u64::MAX)));
         replica
     }
 

@@ -15,7 +15,6 @@ use std::time::Duration;
 use driftwood_image::Image;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
-use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::{Boot, Frame, Offset, ProgramId, Spec, StreamId};
 use parking_lot::Mutex;
@@ -115,8 +114,11 @@ impl Program {
 
     /// Queues an input for the next [`Self::run`]. The streams' windows bound the queue.
     pub fn deliver(&mut self, input: Input) {
-        let inbox = &mut self.recorder.lock().inbox;
-        if let Input::Hold(Hold::Held) = input {
+        let Recorder { inbox, holds_alarms, .. } = &mut *self.recorder.lock();
+        if let Input::Hold(hold) = &input {
+            *holds_alarms = hold.holds_alarms();
+        }
+        if matches!(&input, Input::Hold(hold) if hold.is_held()) {
             inbox.retain(|earlier| !matches!(earlier, Input::Hold(_)));
             inbox.push_front(input);
         } else {

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use driftwood_protocol::Spec;
 use driftwood_protocol::fork::SentEffect;
+use driftwood_protocol::stream::Failure;
 
 use super::Program;
+use crate::host::Arrival;
 use crate::record::Record;
 
 /// How much of `/tmp` goes into one chunk.
@@ -60,6 +62,15 @@ impl Program {
         self.recorder.lock().state.host.fork(child);
         (self.id, self.owner.uid) = (child.id, child.uid.clone());
         self.rebase();
+    }
+
+    /// Tells a program that has just gone live that its past is a backup's. The original may since have sent
+    /// what was waiting for an anchor, so that fares as if its anchor had died.
+    pub fn doubt_unsent(&mut self) {
+        let mut recorder = self.recorder.lock();
+        for stream in recorder.state.host.net.streams.unrouted() {
+            recorder.admit_own(Record::Network(Arrival::Reset(stream, Failure::Unknown)));
+        }
     }
 
     /// Whether it has no work under way that the host can see, as an upgrade also requires.

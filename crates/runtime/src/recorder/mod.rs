@@ -101,6 +101,8 @@ pub(crate) struct Recorder {
     /// Set while the guest is stopped at a host call.
     pub pause: Option<Pause>,
     pub inbox: VecDeque<Input>,
+    /// Whether alarms wait for a release. It needs no record, since only a live program fires them.
+    pub holds_alarms: bool,
     pub memory_bytes: usize,
     /// What the guest's tables count for, against the same limit.
     pub table_bytes: usize,
@@ -138,6 +140,7 @@ impl Recorder {
             interrupt: None,
             pause: None,
             inbox: VecDeque::new(),
+            holds_alarms: false,
             memory_bytes: 0,
             table_bytes: 0,
             wanted_bytes: 0,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use driftwood_runtime::{Handover, Step, Takeover, World};
+use driftwood_protocol::permit::Hold;
+use driftwood_runtime::{Handover, Input, Step, Takeover, World};
 use serde_json::{Value, json};
 
 use crate::scripted::*;
@@ -195,4 +196,19 @@ fn a_server_that_ends_its_answer_and_waits_for_the_clients_close_gets_one() {
         guest.call("sock_shutdown", &[fd, 2], b"").unwrap();
         assert_eq!(guest.read(fd).as_deref(), Ok(""));
     });
+}
+
+#[test]
+fn a_restored_programs_alarm_waits_for_the_release_and_a_forks_does_not() {
+    for (hold, before, after) in [(Hold::Restored, 0, 1), (Hold::Held, 1, 0)] {
+        let guest = &mut ScriptedGuest::new();
+        set(guest, "a", NINE);
+        guest.world.advance(90 * MINUTE);
+        guest.program.deliver(Input::Hold(hold));
+        assert_eq!(guest.run_until_idle(), Step::Blocked { until: None });
+        assert_eq!(rings(guest).len(), before);
+        assert_eq!(guest.sleeper().unwrap().alarm().iter().count(), after);
+        guest.program.deliver(Input::Hold(Hold::default()));
+        assert_eq!(rings(guest).len(), after);
+    }
 }

@@ -88,3 +88,26 @@ fn a_held_program_may_sleep_while_an_effect_waits() {
     let sleeper = guest.sleeper().unwrap();
     assert!(sleeper.is_held() && !sleeper.awaits_route() && sleeper.streams()[0].is_held);
 }
+
+#[test]
+fn what_was_waiting_in_a_backup_keeps_its_key_and_is_in_doubt() {
+    under_every_disruption(|guest| {
+        set_hold(guest, Hold::Held);
+        let [once, refused, _] =
+            ["bank:443", "model:80", "model:80"].map(|address| post(guest, address, "/pay", ""));
+        let raw = guest.connect("cache:6379").unwrap();
+        guest.write(raw, "INCR a").unwrap();
+        let keys = Vec::from_iter(guest.program.streams().into_iter().filter_map(|it| it.key));
+
+        guest.program.doubt_unsent();
+        set_hold(guest, Hold::Restored);
+        let answer = guest.read(once).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 424") && answer.contains(&keys[0]), "{answer}");
+        assert_eq!((guest.read(raw), guest.peers.len()), (Err(RESET), 0));
+
+        set_hold(guest, Hold::Released { refused: vec![keys[1].clone()] });
+        assert!(guest.read(refused).unwrap().starts_with("HTTP/1.1 424"));
+        let sent = effect(guest, egress(ANCHOR, 1)).0;
+        assert_eq!((sent, guest.peers.len()), (crate::rig::untagged(&keys[2]), 1));
+    });
+}

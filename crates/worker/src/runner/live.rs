@@ -88,8 +88,11 @@ impl Live {
             // It was meant for an earlier link, or an earlier worker, and will come again.
             Command::Frame(stream, _) if self.attachments.link(stream.anchor).is_none() => {}
             Command::Frame(stream, frame) => self.handle_frame(stream, frame, program, &*world),
-            Command::GoLive { stopped_at } => {
+            Command::GoLive { stopped_at, is_from_backup } => {
                 program.go_live(world, stopped_at);
+                if is_from_backup {
+                    program.doubt_unsent();
+                }
                 self.phase = Phase::Runnable;
                 outbox.events.push_back(Event::Live { has_failed: program.has_failed() });
             }

@@ -53,7 +53,10 @@ impl Links {
             is_unassigned: program.needs_owner_at.is_some(),
             is_waking: program.is_waking(),
             wake_at: program.long_sleep().and_then(|it| it.wake_at()),
-            alarm_wake_ms: program.long_sleep().and_then(|it| it.alarm_wake_ms),
+            alarm_wake_ms: program
+                .long_sleep()
+                .and_then(|it| it.alarm_wake_ms)
+                .filter(|_| !program.record.hold.holds_alarms()),
         }
     }
 }

@@ -20,7 +20,7 @@ impl Incarnation {
     /// Call it as the program falls asleep.
     pub(super) fn tell_if_idle(&mut self) {
         if let Some(asleep) = self.idle() {
-            self.tell(News::Idle(self.id, asleep.deadline(self.booted_at)));
+            self.tell(News::Idle(self.id, self.wake_at(asleep)));
         }
     }
 

@@ -71,6 +71,7 @@ struct Agreeing {
     origin: Origin,
     began_at: Duration,
     stopped_at: Option<Duration>,
+    is_from_backup: bool,
     has_drafts: bool,
     recovery: Recovery,
 }
@@ -121,6 +122,8 @@ pub struct Incarnation {
     booted_at: Duration,
     /// Its own, as it was assigned.
     span: Span,
+    /// That of the lineage which it was assigned.
+    restored_after: Option<driftwood_protocol::Epoch>,
     /// There is one from the first restore on.
     checkpointer: Option<Box<Checkpointer>>,
     /// The newest layer that nobody has a good copy of.
@@ -149,6 +152,7 @@ impl Incarnation {
         let id = assignment.incarnation();
         let unopened = Span { epoch: id.epoch, log: Boot::default(), from: Position(0), to: None };
         let span = assignment.history.latest.open_span().copied().unwrap_or(unopened);
+        let restored_after = assignment.history.latest.restored_after;
         let contacts = Contacts::new(&assignment);
         let attempts = Box::new(Attempts::new(assignment.history));
         Self {
@@ -166,6 +170,7 @@ impl Incarnation {
             around: Conditions::default(),
             booted_at: Duration::ZERO,
             span,
+            restored_after,
             checkpointer: None,
             lost_layer: None,
             upgrade: None,
@@ -233,7 +238,7 @@ impl Incarnation {
                     .checkpointer
                     .as_ref()
                     .and_then(|it| it.deadline(&self.around, Guest::Asleep));
-                asleep.deadline(self.booted_at).into_iter().chain(store_at).min()
+                self.wake_at(asleep).into_iter().chain(store_at).min()
             }
             State::Ending(_, Step::ReadingConsole { until }) => *until,
             State::Restoring(_) | State::Ending(..) | State::Ended => None,
@@ -247,7 +252,9 @@ impl Incarnation {
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),
             State::Asleep(asleep)
-                if asleep.deadline(self.booted_at).is_some_and(|at| at <= now) =>
+                if asleep
+                    .deadline(self.booted_at, &self.permit.hold)
+                    .is_some_and(|at| at <= now) =>
             {
                 return self.wake();
             }

@@ -1,5 +1,7 @@
 //! Passes a program's permit on: its access to its anchors, and its hold to its host.
 
+use std::time::Duration;
+
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::link::ToAnchor;
@@ -39,6 +41,11 @@ impl Incarnation {
             || asleep.is_affected_by(&self.anchors)
     }
 
+    /// When a sleeper is next needed, if nothing arrives.
+    pub(super) fn wake_at(&self, asleep: &Asleep) -> Option<Duration> {
+        asleep.deadline(self.booted_at, &self.permit.hold)
+    }
+
     pub(super) fn handle_access_known(&mut self, anchor: Boot, version: AccessVersion) {
         if version == self.permit.access.version && self.uninformed.remove(&anchor).is_some() {
             self.report_access();
@@ -66,7 +73,6 @@ impl Incarnation {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::time::Duration;
 
     use driftwood_protocol::control::Assignment;
     use driftwood_protocol::{Epoch, FormatLevel};

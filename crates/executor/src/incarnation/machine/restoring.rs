@@ -48,6 +48,7 @@ impl Incarnation {
             sleeper,
             is_fresh_fork,
             has_forwarded_chunks,
+            last_live,
         } = match result {
             Ok(restored) => restored,
             Err(error) => return self.try_again(now, origin, error),
@@ -71,7 +72,9 @@ impl Incarnation {
             (origin, _) => origin,
         };
         let is_first = matches!(origin, Origin::Assignment(_));
-        let agreeing = Agreeing { origin, began_at: now, stopped_at, has_drafts, recovery };
+        let is_from_backup = self.restored_after >= Some(last_live);
+        let agreeing =
+            Agreeing { origin, began_at: now, stopped_at, is_from_backup, has_drafts, recovery };
         self.state = State::Agreeing(Box::new(agreeing));
         self.command(Command::FormatLevel(self.format_level));
         for (anchor, seen) in self.first_seen.clone() {
@@ -125,7 +128,8 @@ impl Incarnation {
 
     pub(super) fn go_live(&mut self, now: Duration) {
         let State::Agreeing(agreeing) = &self.state else { return };
-        let Agreeing { ref origin, began_at, stopped_at, mut recovery, .. } = **agreeing;
+        let Agreeing { ref origin, began_at, stopped_at, is_from_backup, mut recovery, .. } =
+            **agreeing;
         recovery.attach_us = micros(now - began_at);
         let has_arrived = matches!(origin, Origin::Assignment(_));
         let shift = match origin {
@@ -143,7 +147,7 @@ impl Incarnation {
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));
-        self.command(Command::GoLive { stopped_at });
+        self.command(Command::GoLive { stopped_at, is_from_backup });
         self.actions.push_back(Action::Prefetch);
         if has_arrived {
             self.arrive();
@@ -174,7 +178,7 @@ impl Incarnation {
         self.contacts.handle_adoption(&sleeper);
         let asleep = Asleep::new(sleeper, shift, Some(attempts));
         let is_needed = self.is_needed(&asleep)
-            || asleep.deadline(self.booted_at).is_some_and(|at| at <= now)
+            || self.wake_at(&asleep).is_some_and(|at| at <= now)
             || self.checkpointer.as_ref().is_some_and(|it| it.needs_worker())
             || self.upgrade.is_some();
         self.arrive();

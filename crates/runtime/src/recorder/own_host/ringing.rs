@@ -53,6 +53,7 @@ impl Recorder {
     fn next_alarm(&self) -> Option<(&String, &Alarm)> {
         let host = &self.state.host;
         host.next_alarm()
+            .filter(|_| !self.holds_alarms)
             .filter(|_| self.trial().is_none() && host.net.streams.open_calls().is_empty())
     }
 

@@ -142,6 +142,12 @@ impl Streams {
                 self.touch_existing(key)?.sender.handle_stop();
                 self.collect(key);
             }
+            Arrival::Reset(key, _) if self.is_unrouted(key) => {
+                let stream = self.touch(key);
+                stream.place = Place::Dead { anchor: Boot::default(), failure: Failure::Unknown };
+                stream.sender.handle_stop();
+                self.collect(key);
+            }
             Arrival::Reset(key, failure) => self.mark_dead(key, failure)?,
             Arrival::Connection { anchor, serial } => {
                 let id = self.count_connection(anchor, serial);

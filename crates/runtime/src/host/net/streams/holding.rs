@@ -15,6 +15,15 @@ impl Streams {
         self.is_held
     }
 
+    /// The streams that wait for an anchor, or for the release.
+    pub fn unrouted(&self) -> Vec<Key> {
+        self.all.keys().copied().filter(|key| self.is_unrouted(*key)).collect()
+    }
+
+    pub(super) fn is_unrouted(&self, key: Key) -> bool {
+        self.all.get(&key).is_some_and(|it| matches!(it.place, Place::Unrouted { .. }))
+    }
+
     /// Whether only the hold keeps this stream from leaving.
     pub(in crate::host::net) fn is_holding(&self, stream: &Stream) -> bool {
         self.is_held && matches!(stream.place, Place::Unrouted { .. })
