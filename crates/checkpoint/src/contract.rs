@@ -34,6 +34,13 @@ async fn objects_of_any_size_come_back_whole(store: &Store) {
         assert_eq!(store.read_back(&key, contents.clone().into()).await, Ok(()));
         let other = Bytes::from([&[255], contents.get(1..).unwrap_or_default()].concat());
         assert_eq!(store.read_back(&key, other.into()).await, Err(Error::Corrupt(key.clone())));
+        for from in [size / 2, size.saturating_sub(7)] {
+            let part = contents.slice(from..size.min(from + 5_000));
+            assert!(
+                store.get_part(&key, from..from + 5_000).await == Ok((size, part)),
+                "{key} at {from}"
+            );
+        }
         assert_eq!(store.key_id(&key).await, Ok(store.keys().progress().writes));
     }
 }

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use driftwood_bookkeeper::NamedLedgers;
+use driftwood_encryption::{Place, TRAILER_BYTES};
 use driftwood_image::Buffer;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{Extensions, GetOptions, GetResult, ObjectStoreExt};
+use object_store::{Extensions, GetOptions, GetRange, GetResult, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use super::{Error, Store, TIMEOUT, classify, path, unavailable, within};
@@ -75,6 +77,31 @@ impl Store {
     pub fn ranges(&self, key: &str, bytes: usize) -> Ranges {
         let (store, key) = (self.clone(), key.to_owned());
         Ranges { store, key, bytes, e_tag: None, whereabouts: Mutex::default() }
+    }
+
+    /// Reads an object from the start of `range` on, and says how large the whole is. It stops at the end
+    /// of the range, unless the object is of level 1, which cannot be read in part.
+    pub async fn get_part(&self, key: &str, range: Range<usize>) -> Result<(usize, Bytes), Error> {
+        self.objects(key)?;
+        let turn = self.admit(Urgency::Bulk).await;
+        let options = GetOptions::new().with_range(Some(GetRange::Suffix(TRAILER_BYTES as u64)));
+        let end = self.explain(Action::Get, self.request(key, options, &turn).await)?;
+        let bytes = usize::try_from(end.meta.size).map_err(|error| unavailable(key, error))?;
+        let ranges = Ranges { e_tag: end.meta.e_tag.clone(), ..self.ranges(key, bytes) };
+        let end = within(TIMEOUT, key, end.bytes()).await?;
+        let error = |why| ciphertext::error(key, why);
+        let Some(cipher) = self.keys.for_ranges(Place::Object(key), bytes, &end).map_err(error)?
+        else {
+            drop(turn);
+            let whole = self.get(key).await?;
+            return Ok((whole.len(), whole.slice(range.start.min(whole.len())..)));
+        };
+        let size = cipher.plaintext_bytes();
+        let range = range.start.min(range.end).min(size)..range.end.min(size);
+        let stored = cipher.stored_range(&range);
+        let mut part = ciphertext::buffer(key, stored.len())?;
+        ranges.read(stored.start, &mut part, &turn).await?;
+        Ok((size, Bytes::copy_from_slice(cipher.open(range, &mut part).map_err(error)?)))
     }
 
     pub(crate) async fn download(&self, key: &str, urgency: Urgency) -> Result<Buffer, Error> {
