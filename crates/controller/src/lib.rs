@@ -14,6 +14,7 @@
 //! beyond whether a layer passes its checksums.
 
 pub mod api;
+pub mod backup;
 mod cluster;
 mod controller;
 mod custody;

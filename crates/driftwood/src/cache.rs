@@ -36,7 +36,7 @@ fn create_key(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn own_dir(variable: &str, under_home: &str) -> Option<PathBuf> {
+pub(crate) fn own_dir(variable: &str, under_home: &str) -> Option<PathBuf> {
     let base = env::var_os(variable).map(PathBuf::from).filter(|dir| dir.is_absolute());
     Some(base.or_else(|| Some(env::home_dir()?.join(under_home)))?.join("driftwood"))
 }

@@ -4,6 +4,7 @@
 //! `table.rs` lists the routes, and `docs/reference.md` describes them.
 
 mod access;
+mod backups;
 mod client;
 mod compile_queue;
 mod dashboard;
@@ -15,6 +16,7 @@ mod logs;
 mod machines;
 mod proof;
 mod replay;
+mod restores;
 mod revisions;
 mod routes;
 mod server;
@@ -60,6 +62,7 @@ struct Api {
     store_health: Arc<dyn StoreHealth>,
     compiler: Arc<dyn Compiler>,
     compile_queue: Arc<CompileQueue>,
+    uploads: Arc<restores::Uploads>,
     transport: Transport,
     access: Access,
 }
@@ -81,6 +84,7 @@ pub fn router(
         store_health,
         compiler,
         compile_queue: Arc::new(CompileQueue::new()),
+        uploads: Arc::default(),
         transport: Transport::new(tls).with_node_key(node_key),
         access: access.clone(),
     };

@@ -26,12 +26,16 @@ pub async fn object(
     Extension(api): Extension<Api>,
     Path(key): Path<String>,
 ) -> Result<Bytes, Refusal> {
+    check_key(&key)?;
+    api.stores.store.get(&key).await.map_err(store_refusal)
+}
+
+pub(super) fn check_key(key: &str) -> Result<(), Refusal> {
     let parts: Vec<_> = key.split('/').collect();
     let ["modules" | "programs", owner, object] = parts[..] else {
         return Err(NotFound.because("that is not the key of a module or a layer"));
     };
-    [owner, object].into_iter().try_for_each(|part| crate::check_name("an object", part))?;
-    api.stores.store.get(&key).await.map_err(store_refusal)
+    [owner, object].into_iter().try_for_each(|part| crate::check_name("an object", part))
 }
 
 /// Clients try again only while something is unavailable.

@@ -4,7 +4,10 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::{MethodRouter, delete, get, post, put};
 
 use super::guard::Reach::{self, Apps, Cluster, Conversation};
-use super::{UPLOAD_BYTES_MAX, deploy, listing, logs, machines, replay, revisions, routes, teams};
+use super::{
+    UPLOAD_BYTES_MAX, backups, deploy, listing, logs, machines, replay, restores, revisions,
+    routes, teams,
+};
 use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
 /// The path, the method and its handler, the least role, the reach, and the query's parameters.
@@ -23,10 +26,10 @@ pub fn status_and_listing() -> [Route; 2] {
 
 #[rustfmt::skip]
 pub fn others() -> Vec<Route> {
-    let upload = post(deploy::deploy).layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
+    let large = |route: MethodRouter| route.layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
     vec![
         ("/v1/apps", get(routes::apps), Read, Apps, &[]),
-        ("/v1/apps", upload, Deploy, Apps, &[]),
+        ("/v1/apps", large(post(deploy::deploy)), Deploy, Apps, &[]),
         ("/v1/apps/{name}", delete(routes::remove_app), Deploy, Apps, &[]),
         ("/v1/apps/{name}/revisions", get(revisions::list), Read, Apps, &[]),
         ("/v1/programs", post(routes::start), Start, Apps, &[]),
@@ -61,6 +64,20 @@ pub fn others() -> Vec<Route> {
         ("/v1/certificates/{host}", post(machines::enrol), Join, Cluster, &[]),
         ("/v1/format/raise", post(routes::raise_format), Admin, Cluster, &[]),
         ("/v1/store/claim", post(routes::claim_store), Admin, Cluster, &[]),
+        ("/v1/backups/{id}", put(backups::begin), Admin, Cluster, &[]),
+        ("/v1/backups/{id}", delete(backups::end), Admin, Cluster, &[]),
+        ("/v1/backups/{id}/renew", post(backups::renew), Admin, Cluster, &[]),
+        ("/v1/backups/{id}/programs/{from}", get(backups::programs), Admin, Cluster, &[]),
+        ("/v1/backups/{id}/catalog", get(backups::catalog), Admin, Cluster, &[]),
+        ("/v1/journal/{log}/end", get(backups::log_end), Admin, Cluster, &[]),
+        ("/v1/pieces/{*key}", get(backups::piece), Admin, Cluster, &["from"]),
+        ("/v1/restores/{id}", get(restores::check), Admin, Cluster, &[]),
+        ("/v1/restores/{id}", put(restores::begin), Admin, Cluster, &[]),
+        ("/v1/restores/{id}/objects/{*key}", large(put(restores::piece)), Admin, Cluster, &["upload", "from", "size"]),
+        ("/v1/restores/{id}/journal/{log}", large(put(restores::entries)), Admin, Cluster, &["from", "size"]),
+        ("/v1/restores/{id}/programs", large(post(restores::programs)), Admin, Cluster, &[]),
+        ("/v1/restores/{id}/catalog", large(put(restores::catalog)), Admin, Cluster, &[]),
+        ("/v1/restores/{id}/finish", post(restores::finish), Admin, Cluster, &[]),
         ("/v1/keys", get(routes::keys), Admin, Cluster, &[]),
         ("/v1/keys/rotate", post(routes::rotate_key), Admin, Cluster, &[]),
         ("/v1/keys/retire", post(routes::retire_keys), Admin, Cluster, &[]),

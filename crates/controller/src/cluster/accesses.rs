@@ -105,6 +105,11 @@ impl Accesses {
         self.apply([(fork, Access { secrets, ..Access::default() })].into())
     }
 
+    /// The program has come from a backup, with this access.
+    pub fn handle_restored(&mut self, id: ProgramId, access: Option<Access>) -> Vec<ProgramId> {
+        self.apply(access.map(|it| (id, it)).into_iter().collect())
+    }
+
     pub fn handle_removal(&mut self, id: ProgramId) -> Vec<ProgramId> {
         self.in_force.remove(&id);
         Vec::from_iter(self.wanted.remove(&id).map(|_| id))

@@ -101,6 +101,10 @@ pub enum Command {
     RevokeToken(String),
     /// Replace an app's quota.
     SetQuota(String, Quota),
+    /// Take a step of a backup.
+    Backup(super::BackupStep),
+    /// Take a step of restoring the backup with this id.
+    Restore(String, super::RestoreStep),
     /// Carry out a command if its caller may ask for that, and put it in the audit log.
     By(Arc<super::Caller>, Box<Command>),
     /// Only put a call in the audit log: one that was refused for this reason, or else a reading.
@@ -145,6 +149,8 @@ pub enum Answer {
     Ticket(IssuedTicket),
     /// The reply to a request of `driftwood cp`, unless it must be sent again.
     Copied(Option<Encoded>),
+    /// How far a living executor's log is durable.
+    Located(driftwood_protocol::Position),
 }
 
 impl Cluster {
@@ -160,7 +166,12 @@ impl Cluster {
     }
 
     pub(super) fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
+        if command.would_disturb_restore() {
+            self.check_not_restoring()?;
+        }
         match command {
+            Command::Backup(step) => self.step_backup(request, step),
+            Command::Restore(backup, step) => self.step_restore(backup, step),
             Command::On(id, command) => {
                 self.check_name_is_its(id, &command)?;
                 self.begin(request, *command)
@@ -291,6 +302,7 @@ impl Cluster {
     }
 
     pub(super) fn start(&mut self, mut start: Start) -> Result<ProgramId, Refusal> {
+        self.check_not_restoring()?;
         if let Some(id) = self.check_new_name(&start.name, start.request.as_ref())? {
             return Ok(id);
         }

@@ -50,6 +50,11 @@ impl Families {
         self.parents.get(&child).map(|of| of.parent)
     }
 
+    /// All that have a child.
+    pub fn parents(&self) -> impl Iterator<Item = ProgramId> {
+        self.children.keys().copied()
+    }
+
     pub fn child(&self, parent: ProgramId, name: &ChildName) -> Option<ProgramId> {
         self.children.get(&parent)?.get(name).copied()
     }

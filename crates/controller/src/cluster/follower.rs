@@ -237,7 +237,10 @@ impl Follower {
         }
         heard.into_iter().for_each(|it| cluster.inherit_heartbeats(it));
         cluster.restatements.begin(cluster.fleet.executors().keys().copied(), now);
-        cluster.tie_up(&loose_ends);
+        // A parent that is missing may be yet to come.
+        if cluster.settings.restoring().is_none() {
+            cluster.tie_up(&loose_ends);
+        }
         self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
         cluster
     }
@@ -326,7 +329,7 @@ impl Cluster {
     }
 
     /// Level 1 also stored children without their parents' secrets.
-    fn tie_up(&mut self, loose_ends: &BTreeSet<ProgramId>) {
+    pub(super) fn tie_up(&mut self, loose_ends: &BTreeSet<ProgramId>) {
         let (mut heirs, gone): (Vec<_>, Vec<_>) =
             loose_ends.iter().partition(|id| self.fleet.contains(**id));
         for id in gone {

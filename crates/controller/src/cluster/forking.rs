@@ -6,10 +6,10 @@ use driftwood_protocol::fork::Rescue;
 use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId};
 use rand::Rng;
 
-use super::Cluster;
 use super::commands::check_namespace;
 use super::goals::Goal;
 use super::pending_fork::{PendingFork, Source};
+use super::{Answer, Cluster, RequestId};
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Pending, Unavailable};
 use crate::view::{Fork, Refusal};
@@ -50,6 +50,8 @@ impl Cluster {
     }
 
     pub(super) fn handle_located(&mut self, owner: Boot, question: u64, durable: Position) {
+        // A backup asks too, with its request's number.
+        self.handle_reading(RequestId(question), Answer::Located(durable));
         self.answer_fork(question, |this, pending| {
             let past = pending.handle_located(owner, durable, &this.fleet);
             let past = past.ok_or_else(|| this.why_not_forked(pending))?;

@@ -58,6 +58,9 @@ pub enum Goal {
     Console(ProgramId, Offset),
     Streams(ProgramId),
     Copied(Incarnation),
+    /// An executor has said how far its log is durable.
+    Located,
+    AllSaved(Vec<Key>),
 }
 
 impl Waiter {
@@ -68,12 +71,12 @@ impl Waiter {
 
 impl Goal {
     fn is_reading(&self) -> bool {
-        matches!(self, Self::Console(..) | Self::Streams(_) | Self::Copied(_))
+        matches!(self, Self::Console(..) | Self::Streams(_) | Self::Copied(_) | Self::Located)
     }
 
     fn timeout(&self) -> Duration {
         match self {
-            Self::Console(..) | Self::Streams(_) => READ_TIMEOUT,
+            Self::Console(..) | Self::Streams(_) | Self::Located => READ_TIMEOUT,
             Self::Fork(fork) if fork.is_rescue() => RESCUE_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
@@ -143,6 +146,8 @@ impl Cluster {
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
+            Goal::AllSaved(keys) => keys.iter().try_for_each(|key| self.check_saved(key))?,
+            Goal::Located => return Err(Pending.because("an executor has not answered")),
             Goal::Confirmed => {}
             Goal::Deployed(app) => self.check_deployed(app)?,
             &Goal::Live(id) => {

@@ -21,7 +21,7 @@ use super::forks::Forks;
 use super::jobs::{Finding, Job, Layers};
 use super::membership::Membership;
 use crate::custody::{Custody, Raise, SecondCluster, Step, Watch};
-use crate::records::{BootRecord, ProgramRecord};
+use crate::records::{BootRecord, Pinned, ProgramRecord};
 
 /// Most of a round's jobs go to the metadata store, where a seal may have to wait behind them.
 const ROUND_JOBS_AT_ONCE: usize = 16;
@@ -80,6 +80,7 @@ pub struct Facts<'a> {
     pub forks: &'a Forks,
     pub membership: &'a Membership,
     pub anchors: &'a AnchorStates,
+    pub pinned: Option<Pinned>,
     pub knows_all_records: bool,
     pub can_commit: bool,
 }
@@ -208,7 +209,10 @@ impl Housekeeping {
         }
         if facts.now >= self.next_round_at && self.queue.is_empty() {
             self.next_round_at = facts.now + ROUND_EVERY;
-            self.plan_logs(facts);
+            // A restore's logs come before the records that name them, and a plan may run late.
+            if facts.pinned != Some(Pinned::StoreAndJournal) {
+                self.plan_logs(facts);
+            }
             self.raise_watermarks(facts);
             self.queue.push_back(Job::Repair);
             self.plan_sweeps(facts);
@@ -233,7 +237,8 @@ impl Housekeeping {
         {
             // The next round plans again what is dropped here.
             let may_run = self.has_custody() || !job.deletes();
-            if may_run && !self.running.contains(&job) {
+            let is_pinned = facts.pinned.is_some_and(|it| job.deletes_from(it));
+            if may_run && !is_pinned && !self.running.contains(&job) {
                 self.running.push(job.clone());
                 self.decisions.push_back(Decision::Launch(job));
             }
@@ -247,7 +252,8 @@ impl Housekeeping {
         }
         let cleanups = running.iter().filter(|job| job.is_cleanup()).count();
         let of_round = queue.pop_front_if(|_| running.len() - cleanups < ROUND_JOBS_AT_ONCE);
-        let may_clean_up = cleanups < CLEANUPS_AT_ONCE && custody.is_held();
+        let may_clean_up =
+            cleanups < CLEANUPS_AT_ONCE && custody.is_held() && facts.pinned.is_none();
         of_round.or_else(|| may_clean_up.then(|| self.next_cleanup(facts))?)
     }
 
@@ -457,7 +463,7 @@ impl Housekeeping {
     }
 }
 
-fn merged(mut ranges: Vec<Range<Position>>) -> Vec<Range<Position>> {
+pub fn merged(mut ranges: Vec<Range<Position>>) -> Vec<Range<Position>> {
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|next, last| {
         let touches = next.start <= last.end;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag};
 
 use crate::custody::Raise;
+use crate::records::Pinned;
 
 /// A background job on the stores. Nobody waits for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +51,14 @@ impl Job {
                 | Self::RaiseGeneration(_)
                 | Self::MarkGeneration(_)
         )
+    }
+
+    pub(super) fn deletes_from(&self, pinned: Pinned) -> bool {
+        match self {
+            Self::Collect(..) | Self::Purge(_) | Self::DeleteModule(_) => true,
+            Self::Trim(..) | Self::DeleteLog(_) => pinned == Pinned::StoreAndJournal,
+            _ => false,
+        }
     }
 
     pub(super) fn is_cleanup(&self) -> bool {

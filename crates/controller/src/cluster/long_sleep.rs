@@ -91,7 +91,7 @@ impl Cluster {
     /// Call it whenever an executor may have room for another.
     pub(super) fn wake_those_due(&mut self) {
         let clock = self.settings.clock(self.now);
-        while !self.awaits_more_executors() {
+        while !self.awaits_arrivals() {
             self.policies.wakes.forget_woken(&self.fleet);
             let next = self.policies.wakes.next(&self.fleet, self.now, clock);
             // All ask the same of an executor, so the rest would fare no better.

@@ -17,6 +17,7 @@ mod anchors;
 mod apps;
 mod askers;
 mod audit;
+mod backups;
 mod capacity;
 mod child_requests;
 mod children;
@@ -54,6 +55,7 @@ mod program;
 mod repairs;
 mod replicas;
 mod restatements;
+mod restoring;
 mod saving;
 mod secrets;
 mod sessions;
@@ -90,12 +92,14 @@ use self::anchor_states::AnchorStates;
 use self::apps::Apps;
 use self::askers::Askers;
 use self::audit::Audit;
+pub use self::backups::BackupStep;
 pub use self::commands::{Answer, Command};
 use self::controllers::Controllers;
 use self::events::Events;
 use self::fleet::Fleet;
 pub use self::follower::{Follower, Heard};
 use self::goals::Waiter;
+pub use self::housekeeping::merged;
 use self::housekeeping::{Decision, Facts, Housekeeping};
 use self::idle_modules::IdleModules;
 pub use self::jobs::{Finding, Job, Layers};
@@ -104,6 +108,7 @@ pub use self::keys::{Census, Expected};
 use self::membership::Membership;
 use self::policies::Policies;
 use self::restatements::Restatements;
+pub use self::restoring::RestoreStep;
 use self::settings::ClusterSettings;
 pub use self::teams::{Caller, Ring};
 use self::unsaved::{Outdated, Unsaved};
@@ -396,11 +401,15 @@ impl Cluster {
             self.restate_some();
         }
         self.askers.handle_tick(self.now);
-        self.remove_dismissed();
+        if self.settings.restoring().is_none() {
+            self.remove_dismissed();
+            self.tick_door();
+        }
         self.forget_ephemeral_executors();
-        self.tick_door();
+        self.forget_silent_backups();
         self.run_policies();
-        if self.unreadable.is_empty() && self.housekeeping.has_custody() {
+        let may_delete = self.housekeeping.has_custody() && self.settings.pinned().is_none();
+        if self.unreadable.is_empty() && may_delete {
             let Self { now, ref apps, ref mut settings, ref mut unsaved, .. } = *self;
             let unused = self.unused_modules.handle_tick(now, apps, settings, unsaved);
             unused.into_iter().for_each(|module| self.housekeeping.delete_module(module));
@@ -436,7 +445,9 @@ impl Cluster {
         let (knows_all_records, can_commit) =
             (self.unreadable.is_empty(), self.metadata_outage().is_none());
         let Self { now, ref fleet, ref forks, ref membership, ref anchors, .. } = *self;
-        let facts = Facts { now, fleet, forks, membership, anchors, knows_all_records, can_commit };
+        let pinned = self.settings.pinned();
+        let facts =
+            Facts { now, fleet, forks, membership, anchors, pinned, knows_all_records, can_commit };
         step(&mut self.housekeeping, &facts);
         while let Some(decision) = self.housekeeping.poll_decision() {
             match decision {

@@ -17,7 +17,7 @@ impl Cluster {
     /// The most urgent go first, since all share the limit on moves.
     pub(super) fn run_policies(&mut self) {
         let now = self.now;
-        if !self.awaits_more_executors() {
+        if !self.awaits_arrivals() {
             let due = recovery::due(&self.fleet, now);
             due.into_iter().for_each(|(id, avoid)| self.reassign(id, avoid));
         }
@@ -100,7 +100,7 @@ impl Cluster {
             return self.end_program(id, Outcome::Stopped);
         }
         let wait = program.next_try_at().saturating_sub(self.now);
-        let is_due = wait.is_zero() && !self.awaits_more_executors();
+        let is_due = wait.is_zero() && !self.awaits_arrivals();
         match is_due.then(|| self.place(&recovery::owner(program, avoid))) {
             Some(Ok(owner)) => self.begin_incarnation(id, owner),
             _ => self.reassign_after(id, wait),
@@ -117,9 +117,12 @@ impl Cluster {
         self.fleet.change(id, |program| program.needs_owner_at = Some(self.now + delay));
     }
 
-    /// Whether executors are still arriving, so that the first would get more than its share.
-    pub(super) fn awaits_more_executors(&self) -> bool {
-        self.policies.recovery.awaits_executors(self.now) || !self.knows_executors()
+    /// Whether executors are still arriving, so that the first would get more than its share, or a backup's
+    /// programs are.
+    pub(super) fn awaits_arrivals(&self) -> bool {
+        self.policies.recovery.awaits_executors(self.now)
+            || !self.knows_executors()
+            || self.settings.restoring().is_some()
     }
 
     fn evacuate(&mut self, boot: Boot) {

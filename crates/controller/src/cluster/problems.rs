@@ -19,6 +19,7 @@ impl Cluster {
     pub(super) fn problems(&self, nodes: &[NodeView]) -> Vec<Problem> {
         [
             self.metadata_problems(),
+            Kind::Restore.of(self.restore_problem()),
             absent_nodes(nodes),
             Kind::NodeDown.of(self.controllers.problem(self.fleet.names().len(), self.now)),
             self.executor_problems(),

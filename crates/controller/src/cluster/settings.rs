@@ -9,7 +9,8 @@ use driftwood_protocol::control::millis;
 use driftwood_protocol::{FormatLevel, FormatRange};
 
 use super::unsaved::Unsaved;
-use crate::records::{Key, Settings};
+use crate::backup::Catalog;
+use crate::records::{Key, Pinned, Settings};
 
 /// A machine that has left the cluster may come to serve programs on the same port.
 const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
@@ -18,6 +19,8 @@ const PORTS_MAX: usize = 2_048;
 const PORT_BYTES_MAX: usize = 128;
 /// Long sleepers' timers may be late by this much after a controller has started afresh.
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(1);
+/// A backup whose command has been killed must not let the stores fill up.
+const FORGET_BACKUP_AFTER: Duration = Duration::from_mins(2);
 
 pub struct ClusterSettings {
     record: Settings,
@@ -26,12 +29,15 @@ pub struct ClusterSettings {
     ports_heard: BTreeMap<String, Duration>,
     /// When the cluster's clock had the value that `record` has.
     clock_set_at: Duration,
+    /// When each of the record's backups was last heard of, or else when this term began.
+    backups_heard: BTreeMap<String, Duration>,
 }
 
 impl ClusterSettings {
     pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
         let ports_heard = record.ports.iter().map(|port| (port.clone(), now)).collect();
-        Self { record, saved_format, ports_heard, clock_set_at: now }
+        let backups_heard = record.backups.keys().map(|id| (id.clone(), now)).collect();
+        Self { record, saved_format, ports_heard, clock_set_at: now, backups_heard }
     }
 
     /// The [cluster's clock](Settings::clock_ms), by which long sleepers sleep.
@@ -148,6 +154,48 @@ impl ClusterSettings {
         self.record.cordoned.remove(name);
         self.record.controllers.remove(name);
         self.record.drained.remove(name);
+        unsaved.urgently(Key::Settings);
+    }
+}
+
+/// Backups and restores.
+impl ClusterSettings {
+    pub fn pinned(&self) -> Option<Pinned> {
+        let for_restore = self.restoring().map(|_| Pinned::StoreAndJournal);
+        self.record.backups.values().copied().chain(for_restore).max()
+    }
+
+    pub fn pin(&mut self, backup: String, what: Pinned, now: Duration, unsaved: &mut Unsaved) {
+        self.backups_heard.insert(backup.clone(), now);
+        if self.record.backups.insert(backup, what) != Some(what) {
+            unsaved.urgently(Key::Settings);
+        }
+    }
+
+    /// Returns whether there was such a backup.
+    pub fn unpin(&mut self, backup: &str, unsaved: &mut Unsaved) -> bool {
+        self.backups_heard.remove(backup);
+        self.record.backups.remove(backup).inspect(|_| unsaved.urgently(Key::Settings)).is_some()
+    }
+
+    pub fn silent_backup(&self, now: Duration) -> Option<String> {
+        let mut heard = self.backups_heard.iter();
+        heard.find(|(_, at)| now >= **at + FORGET_BACKUP_AFTER).map(|(id, _)| id.clone())
+    }
+
+    pub fn restoring(&self) -> Option<&str> {
+        self.record.restoring.as_deref()
+    }
+
+    pub fn set_restoring(&mut self, backup: Option<String>, unsaved: &mut Unsaved) {
+        self.record.restoring = backup;
+        unsaved.urgently(Key::Settings);
+    }
+
+    /// Long sleepers' records count by the original's clock, and modules' names by its edition.
+    pub fn restore(&mut self, catalog: &Catalog, now: Duration, unsaved: &mut Unsaved) {
+        (self.record.clock_ms, self.clock_set_at) = (catalog.clock_ms, now);
+        (self.record.edition, self.record.quotas) = (catalog.edition, catalog.quotas.clone());
         unsaved.urgently(Key::Settings);
     }
 }

@@ -210,6 +210,19 @@ pub struct Settings {
     /// By app.
     #[serde(default)]
     pub quotas: BTreeMap<String, crate::view::Quota>,
+    /// The backups that are being copied, by their ids.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub backups: BTreeMap<String, Pinned>,
+    /// The id of the backup that is being restored. Until that is over, nothing runs or is deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restoring: Option<String>,
+}
+
+/// Where nothing may be deleted, because a backup has yet to copy from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pinned {
+    Store,
+    StoreAndJournal,
 }
 
 /// One life of a node. It is kept after its end, so that a zombie is never taken for a newcomer.

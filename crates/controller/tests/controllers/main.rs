@@ -1,6 +1,7 @@
 //! Whole controllers, over a network and stores in memory.
 
 mod api;
+mod backups;
 mod fakes;
 mod followers;
 mod formats;

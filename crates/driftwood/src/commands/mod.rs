@@ -1,5 +1,6 @@
 //! One file per command.
 
+mod backup;
 mod build;
 mod certs;
 mod client;
@@ -13,6 +14,8 @@ mod run;
 mod up;
 
 use std::process::ExitCode;
+
+use tokio::runtime::Runtime;
 
 use crate::discovery::Discovery;
 use crate::node;
@@ -34,6 +37,9 @@ enum Command {
     Down,
     #[command(flatten)]
     Client(client::Command),
+    /// Copy the cluster to a folder or a bucket, or fill a new cluster from there
+    #[command(subcommand)]
+    Backup(backup::Command),
     /// Print a link that opens the dashboard. It carries the token
     Dashboard,
     New(new::Args),
@@ -52,6 +58,8 @@ impl Cli {
             Command::Up(args) => block_on(args.run(&self.cluster))?,
             Command::Down => down::run(&self.cluster)?,
             Command::Client(command) => block_on(command.run(&self.cluster))?,
+            // Encrypting and copying take more than one thread.
+            Command::Backup(command) => Runtime::new()?.block_on(command.run(&self.cluster))?,
             Command::Dashboard => block_on(dashboard::run(&self.cluster))?,
             Command::Completions(args) => args.run()?,
             Command::New(args) => args.run()?,

@@ -248,7 +248,7 @@ impl Args {
     }
 }
 
-fn read_key(path: &Path) -> anyhow::Result<Vec<u8>> {
+pub(crate) fn read_key(path: &Path) -> anyhow::Result<Vec<u8>> {
     let key = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     if key.len() < KEY_BYTES_MIN {
         return Err(failure(

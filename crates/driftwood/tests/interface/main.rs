@@ -3,6 +3,7 @@
 
 mod alarms;
 mod anchors;
+mod backups;
 mod calls;
 mod children;
 mod cleaning_up;

@@ -7,7 +7,7 @@ mod tokens;
 
 pub use self::audit_log::Ring;
 use super::goals::Goal;
-use super::{Cluster, Command, RequestId};
+use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
 use crate::view::{AuditEntry, Grant, Refusal, RefusalKind, Token};
 
 #[derive(Default)]
@@ -37,6 +37,8 @@ impl Cluster {
     ) -> Result<Goal, Refusal> {
         let (ring, subject) = match &command {
             Command::Reserve(..) | Command::CountKeys | Command::ListStreams(_) => (None, None),
+            Command::Backup(BackupStep::Renew(..) | BackupStep::Locate(_))
+            | Command::Restore(_, RestoreStep::Programs(_)) => (None, None),
             Command::Record(None) => (Some(Ring::Readings), None),
             Command::Start(start) => (caller.ring, Some(start.name.clone())),
             Command::Fork(_, fork) => (caller.ring, Some(fork.name.clone())),

@@ -42,8 +42,12 @@ impl World {
     }
 
     pub fn put_away_with_alarm(&mut self, name: &str) {
+        self.put_away_until(name, 1 << 50);
+    }
+
+    pub fn put_away_until(&mut self, name: &str, alarm_ms: u64) {
         self.fall_asleep(name);
-        self.conclude_sleep(name, Resting { alarm_ms: Some(1 << 50), ..RESTING });
+        self.conclude_sleep(name, Resting { alarm_ms: Some(alarm_ms), ..RESTING });
     }
 
     pub fn is_away(&self, name: &str) -> bool {

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod audit;
+mod backups;
 mod changes;
 mod chaos;
 mod children;

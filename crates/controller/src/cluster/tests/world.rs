@@ -95,6 +95,14 @@ fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
 impl World {
     /// Executors `e0`, `e1`… dealt over racks, anchors `a0` and `a1`, and an app `chat`.
     pub fn new(executors: usize, racks: usize) -> Self {
+        let mut world = Self::unused(executors, racks);
+        world.deploy("one");
+        world.pass(secs(3));
+        world
+    }
+
+    /// The same without the app.
+    pub fn unused(executors: usize, racks: usize) -> Self {
         let (now, vault) = (secs(1_000_000), Vault::new(b"key"));
         let follow = |term| {
             Following::new(
@@ -142,8 +150,6 @@ impl World {
         }
         world.boot("a0", "r0");
         world.boot("a1", "r1");
-        world.deploy("one");
-        world.pass(secs(3));
         world
     }
 

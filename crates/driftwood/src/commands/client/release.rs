@@ -2,11 +2,11 @@
 
 use anyhow::ensure;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramQuery, ProgramView, RefusalKind, Release};
-use futures::{StreamExt, TryStreamExt, stream};
+use driftwood_controller::view::{ProgramQuery, RefusalKind, Release};
+use futures::{TryStreamExt, stream};
 
 use super::programs::sentence;
-use crate::commands::print::{Format, counted};
+use crate::commands::print::{Format, counted, spinner};
 
 /// So many releases share a commit.
 const AT_ONCE: usize = 64;
@@ -43,15 +43,24 @@ impl Args {
                 "there is no app `{app}`"
             );
         }
-        let query = ProgramQuery { app: self.app.clone(), ..ProgramQuery::default() };
-        let held = client.find_programs(query, |it| it.held).await?;
-        let releases =
-            stream::iter(&held).map(async |program| match client.release(program, release).await {
+        let query =
+            ProgramQuery { app: self.app.clone(), urls: Some(false), ..ProgramQuery::default() };
+        let pages = client.programs(query);
+        let held = pages.map_ok(|page| stream::iter(page.into_iter().filter(|it| it.held).map(Ok)));
+        let releases = held.try_flatten().map_ok(async |program| {
+            match client.release(&program, release).await {
                 Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
                 released => released.map(Some),
-            });
-        let released: Vec<_> = releases.buffered(AT_ONCE).try_collect().await?;
-        let released: Vec<ProgramView> = released.into_iter().flatten().collect();
-        self.format.print(&released, |it| format!("released {}\n", counted(it.len(), "program")))
+            }
+        });
+        let mut releases = std::pin::pin!(releases.try_buffered(AT_ONCE));
+        let (mut count, mut listed, progress) = (0, Vec::new(), spinner("released 0".into()));
+        while let Some(released) = releases.try_next().await? {
+            count += usize::from(released.is_some());
+            listed.extend(released.filter(|_| self.format.is_json()));
+            progress.set_message(format!("released {count}"));
+        }
+        drop(progress);
+        self.format.print(&listed, |_| format!("released {}\n", counted(count, "program")))
     }
 }

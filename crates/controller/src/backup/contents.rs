@@ -1,0 +1,144 @@
+//! What a backup holds. All but [`Page`] is a stored format: `tests/fixtures` has samples.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use driftwood_protocol::control::{Access, Outcome};
+use driftwood_protocol::edition::Edition;
+use driftwood_protocol::{ModuleHash, ProgramId, Spec};
+use serde::{Deserialize, Serialize};
+
+use super::logs::LogCopy;
+use crate::records::{ProgramRecord, Revisions, Secrets, to_json};
+use crate::view::{Quota, Refusal, RefusalKind};
+
+/// A backup in brief.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// When it began, in UTC, and a random number. It is also the name of its folder.
+    pub id: String,
+    /// How many programs it has.
+    pub programs: usize,
+    /// How many apps.
+    pub apps: usize,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// It is written last, so a backup that has one is whole.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub summary: Summary,
+    pub catalog: Catalog,
+    /// Each item is a list of [`SavedProgram`]s, as compressed JSON.
+    pub records: Section,
+    pub logs: Vec<LogCopy>,
+    /// An item with each object's key, one for each of its pieces, and an empty one.
+    pub objects: Section,
+}
+
+/// A list of byte strings, its *items*, in numbered parts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Section {
+    pub name: String,
+    pub parts: u64,
+    pub bytes: u64,
+}
+
+/// What belongs to no single program.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Catalog {
+    pub apps: Vec<Revisions>,
+    /// All that are in use.
+    pub modules: BTreeSet<ModuleHash>,
+    /// Without the key from which URLs and tickets are made.
+    pub secrets: Secrets,
+    pub quotas: BTreeMap<String, Quota>,
+    pub edition: Edition,
+    pub clock_ms: u64,
+    pub next_id: ProgramId,
+}
+
+/// A program's records. Its open spans end where the backup's copy of their log does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedProgram {
+    pub spec: Spec,
+    pub record: ProgramRecord,
+    pub access: Option<Access>,
+}
+
+/// Some programs, in the order of their ids.
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    pub programs: Vec<SavedProgram>,
+    /// Where the next page begins.
+    pub next: Option<ProgramId>,
+    /// How many programs the cluster has.
+    pub total: u64,
+}
+
+/// An object of the checkpoint store that a backup should have.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wanted {
+    Module(String),
+    Layer(String, u64),
+    /// A program that has ended may have left none.
+    Console(String),
+}
+
+impl Wanted {
+    pub fn key(&self) -> &str {
+        let (Self::Module(key) | Self::Layer(key, _) | Self::Console(key)) = self;
+        key
+    }
+
+    /// Its size, or zero if that is not known.
+    pub fn bytes(&self) -> u64 {
+        if let Self::Layer(_, bytes) = self { *bytes } else { 0 }
+    }
+}
+
+impl SavedProgram {
+    /// What lies under its own prefix.
+    pub fn own_objects(&self) -> BTreeSet<Wanted> {
+        let Self { spec: Spec { id, uid, .. }, record, .. } = self;
+        let layers = record.history.layers().map(|it| Wanted::Layer(it.key(*id), it.bytes));
+        let consoles =
+            record.outcome.iter().flat_map(|_| [id.console_key(uid), id.level_1_console_key()]);
+        layers.chain(consoles.map(Wanted::Console)).collect()
+    }
+
+    /// What other programs may need too: its module, and a fork's parent's layers.
+    pub fn shared_objects(&self) -> impl Iterator<Item = Wanted> {
+        let may_run = !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped));
+        let inherited = self.record.history.parent().into_iter().flat_map(|parent| {
+            parent.checkpoint.layers.iter().map(|it| Wanted::Layer(it.key(parent.id), it.bytes))
+        });
+        inherited.chain(may_run.then(|| Wanted::Module(self.spec.module.key())))
+    }
+}
+
+pub fn pack(programs: &[SavedProgram]) -> Bytes {
+    let json = to_json(&programs);
+    zstd::encode_all(&json[..], 1).expect("zstd compresses anything").into()
+}
+
+pub fn unpack(item: &[u8]) -> Result<Vec<SavedProgram>, Refusal> {
+    let programs = zstd::decode_all(item).and_then(|json| Ok(serde_json::from_slice(&json)?));
+    programs.map_err(|error| {
+        RefusalKind::Invalid.because(format!("cannot read the backup's records: {error}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::fixtures::check_json;
+
+    use super::*;
+
+    #[test]
+    fn a_backup_is_as_in_its_fixtures() {
+        check_json::<Manifest>("backup-manifest");
+        check_json::<SavedProgram>("backup-program");
+    }
+}

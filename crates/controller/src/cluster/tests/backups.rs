@@ -1,0 +1,233 @@
+//! What a leader keeps and hands out for a backup, and what it makes of one.
+
+use driftwood_protocol::control::{Binding, Outcome, Secret};
+use driftwood_protocol::permit::Hold;
+use driftwood_protocol::{Position, ProgramId};
+
+use super::world::*;
+use crate::backup::{Catalog, SavedProgram};
+use crate::cluster::{Answer, BackupStep, Command, Job, RestoreStep};
+use crate::records::{ChildName, ChildOf, Pinned};
+use crate::view::RefusalKind::{self, Conflict, Pending};
+use crate::view::{ProgramState, Release};
+
+const ID: &str = "b";
+
+impl World {
+    fn backup_step(&mut self, step: BackupStep) -> Result<Answer, RefusalKind> {
+        self.command(Command::Backup(step)).map_err(|it| it.kind)
+    }
+
+    fn restore_step(&mut self, step: RestoreStep) -> Result<Answer, RefusalKind> {
+        self.command(Command::Restore(ID.into(), step)).map_err(|it| it.kind)
+    }
+
+    fn back_up(&mut self) -> (Vec<SavedProgram>, Box<Catalog>) {
+        self.backup_step(BackupStep::Begin(ID.into())).unwrap();
+        let mut programs = self.cluster.backup_page(ID, ProgramId(0)).unwrap().programs;
+        for it in &mut programs {
+            it.record.history.close(Position(0)..Position(1), Default::default());
+        }
+        (programs, Box::new(self.cluster.backup_catalog(ID).unwrap()))
+    }
+
+    fn restoring() -> Self {
+        let mut world = Self::unused(2, 2);
+        world.restore_step(RestoreStep::Begin).unwrap();
+        world
+    }
+
+    fn finish_restore(&mut self, catalog: Box<Catalog>) {
+        self.restore_step(RestoreStep::Catalog(catalog)).unwrap();
+        self.restore_step(RestoreStep::Finish).unwrap();
+        self.pass(secs(3));
+    }
+
+    /// Whether it has deleted from the checkpoint store, and from the journal, within the next 70 s.
+    fn deletions(&mut self) -> [bool; 2] {
+        self.pass(secs(70));
+        let jobs = std::mem::take(&mut self.jobs);
+        [
+            jobs.iter()
+                .any(|it| matches!(it, Job::Collect(..) | Job::Purge(_) | Job::DeleteModule(_))),
+            jobs.iter().any(|it| matches!(it, Job::Trim(..) | Job::DeleteLog(_))),
+        ]
+    }
+
+    fn get_rid_of(&mut self, name: &str) {
+        self.command(Command::Stop(name.into())).unwrap();
+        self.command(Command::Remove(name.into())).unwrap();
+    }
+}
+
+#[test]
+fn no_leader_deletes_what_a_backup_has_yet_to_copy() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.backup_step(BackupStep::Begin(ID.into())).unwrap();
+    world.jobs.clear();
+    world.get_rid_of("p0");
+    world.deploy("two");
+    world.kill(&["e0"]);
+    assert_eq!(world.deletions(), [false, false]);
+    world.elect();
+    world.start("p1").unwrap();
+    world.get_rid_of("p1");
+    assert_eq!(world.deletions(), [false, false]);
+
+    world.backup_step(BackupStep::Renew(ID.into(), Pinned::Store)).unwrap();
+    world.backup_step(BackupStep::Renew(ID.into(), Pinned::StoreAndJournal)).unwrap();
+    assert_eq!(world.deletions(), [false, true]);
+    world.backup_step(BackupStep::End(ID.into())).unwrap();
+    world.pass(secs(1));
+    assert!(world.jobs.contains(&Job::Purge(ProgramId(2))));
+}
+
+#[test]
+fn a_backup_whose_command_is_silent_is_given_up_and_cannot_go_on() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.backup_step(BackupStep::Begin(ID.into())).unwrap();
+    world.get_rid_of("p0");
+    assert_eq!([world.deletions()[0], world.deletions()[0]], [false, true]);
+    assert_eq!(world.backup_step(BackupStep::Renew(ID.into(), Pinned::Store)), Err(Conflict));
+    assert!(world.cluster.backup_page(ID, ProgramId(0)).is_err());
+}
+
+#[test]
+fn a_backup_is_given_only_what_is_saved() {
+    let mut world = World::with_programs(1, 1, 2);
+    world.backup_step(BackupStep::Begin(ID.into())).unwrap();
+    world.is_metadata_down = true;
+    world.ask(Command::Stop("p1".into()));
+    world.ask(start("p2"));
+    let page = |from| {
+        let page = world.cluster.backup_page(ID, ProgramId(from));
+        page.map(|it| (it.programs.len(), it.next)).map_err(|it| it.kind)
+    };
+    assert_eq!([1, 2, 3].map(page), [Ok((1, Some(ProgramId(2)))), Err(Pending), Ok((0, None))]);
+}
+
+#[test]
+fn a_logs_end_is_asked_of_its_executor_for_as_long_as_that_lives() {
+    let mut world = World::with_programs(2, 2, 2);
+    let locate = BackupStep::Locate(world.node("e0").hello.boot);
+    world.node("e0").vitals.durable.0 += 1_000;
+    let durable = world.node("e0").vitals.durable;
+    assert_eq!(world.backup_step(locate.clone()), Ok(Answer::Located(durable)));
+    world.kill(&["e0"]);
+    world.pass(secs(1));
+    assert_eq!(world.backup_step(locate), Ok(Answer::Done));
+}
+
+#[test]
+fn only_a_cluster_that_has_never_been_used_takes_a_backup() {
+    let mut world = World::with_programs(1, 1, 1);
+    assert_eq!(world.restore_step(RestoreStep::Begin), Err(Conflict));
+    let (programs, catalog) = world.back_up();
+    assert_eq!(world.restore_step(RestoreStep::Programs(programs)), Err(Conflict));
+    assert_eq!(world.restore_step(RestoreStep::Catalog(catalog)), Err(Conflict));
+    world.get_rid_of("p0");
+    world.command(Command::RemoveApp("chat".into())).unwrap();
+    assert_eq!(world.restore_step(RestoreStep::Begin), Err(Conflict));
+
+    for step in [RestoreStep::Begin, RestoreStep::Finish] {
+        let refusal = World::restoring().command(Command::Restore("another".into(), step));
+        assert_eq!(refusal.unwrap_err().kind, Conflict);
+    }
+}
+
+#[test]
+fn nothing_runs_until_a_restore_is_over_and_any_step_may_be_repeated_under_another_leader() {
+    let mut original = World::with_programs(2, 2, 4);
+    original.put_away("p1", None);
+    original.end("p2", Outcome::Failed("a trap".into()));
+    original.end("p3", Outcome::Exited(0));
+    let (programs, catalog) = original.back_up();
+
+    assert_eq!(catalog.secrets.url_key, Default::default());
+    let mut world = World::restoring();
+    for count in [2, 4, 4] {
+        world.restore_step(RestoreStep::Begin).unwrap();
+        world.restore_step(RestoreStep::Programs(programs[..count].into())).unwrap();
+        world.elect();
+    }
+    world.restore_step(RestoreStep::Catalog(catalog.clone())).unwrap();
+    assert_eq!((world.deletions(), world.load("e0") + world.load("e1")), ([false, false], 0));
+    for command in [start("new"), deployment("two"), Command::Remove("p3".into())] {
+        assert_eq!(world.command(command).unwrap_err().kind, Conflict);
+    }
+    assert!(world.has_problem("run it again"));
+
+    world.finish_restore(catalog);
+    let stands = |name| (world.state(name), world.inspect(name).program.held);
+    use ProgramState::{Exited, Failed, Running, Sleeping};
+    let expected = [(Running, true), (Sleeping, true), (Failed, true), (Exited, false)];
+    assert_eq!(["p0", "p1", "p2", "p3"].map(stands), expected);
+    let record = &world.cluster.fleet.named("p0").unwrap().record;
+    let restored_after = Some(original.incarnation("p0").epoch);
+    assert_eq!(
+        (&record.hold, record.history.latest.restored_after),
+        (&Hold::Restored, restored_after)
+    );
+    assert_ne!(world.cluster.secrets.record().url_key, Default::default());
+    world.start("new").unwrap();
+    assert_eq!(world.incarnation("new").program, ProgramId(5));
+}
+
+#[test]
+fn a_restored_long_sleepers_timer_is_not_early_and_its_alarm_wakes_it_only_after_the_release() {
+    let mut original = World::with_programs(2, 2, 2);
+    original.put_away_until("p0", u64::try_from((original.now + secs(5)).as_millis()).unwrap());
+    original.put_away("p1", Some(20));
+    let (programs, catalog) = original.back_up();
+
+    let mut world = World::restoring();
+    world.pass(secs(60));
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    assert!(world.is_away("p1"));
+    world.pass(secs(20));
+    assert_eq!(["p0", "p1"].map(|it| world.is_away(it)), [true, false]);
+    world.command(Command::Release("p0".into(), Release::default())).unwrap();
+    world.pass(secs(1));
+    assert!(!world.is_away("p0"));
+}
+
+#[test]
+fn a_name_that_changed_hands_during_a_backup_is_the_later_programs() {
+    let mut original = World::with_programs(1, 1, 1);
+    let (mut programs, _) = original.back_up();
+    original.get_rid_of("p0");
+    original.start("p0").unwrap();
+    let (later, catalog) = original.back_up();
+    programs.extend(later);
+
+    let mut world = World::restoring();
+    assert_eq!(world.restore_step(RestoreStep::Programs(programs.clone())), Err(Pending));
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    world.elect();
+    assert_eq!(world.incarnation("p0").program, ProgramId(2));
+    assert!(!world.cluster.fleet.contains(ProgramId(1)));
+}
+
+#[test]
+fn a_child_that_is_restored_before_its_parent_is_an_orphan_only_if_that_never_comes() {
+    let mut original = World::with_programs(1, 1, 3);
+    let binding = Binding { hosts: ["bank".parse().unwrap()].into(), ..Binding::default() };
+    let secret = Command::SetProgramSecret("p2".into(), "K".into(), Secret("v".into()), binding);
+    original.command(secret).unwrap();
+    let (mut programs, catalog) = original.back_up();
+    for (child, parent) in programs.iter_mut().zip([3, 9].map(ProgramId)) {
+        let name = ChildName { app: "chat".into(), name: "child".into() };
+        child.record.child_of = Some(ChildOf { parent, name });
+    }
+
+    let mut world = World::restoring();
+    world.restore_step(RestoreStep::Programs(programs[..2].into())).unwrap();
+    world.elect();
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    let parents = [1, 2].map(|id| world.cluster.families.parent(ProgramId(id)));
+    assert_eq!(parents, [Some(ProgramId(3)), None]);
+    assert_eq!(world.cluster.accesses.saved()[&ProgramId(1)].secrets["K"].value.0, "v");
+}
