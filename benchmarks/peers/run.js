@@ -3,7 +3,8 @@
 
 import cluster from "node:cluster";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { parseArgs } from "node:util";
 import { Systems } from "./systems.js";
@@ -24,14 +25,14 @@ const { values, positionals } = parseArgs({
 const system = SYSTEMS.find((name) => name === positionals[0]);
 if (!system) throw new Error(`usage: node run.js ${SYSTEMS.join("|")} STREAMS...`);
 
-/** For how long the system's cores have been busy, from an arbitrary start. The kernel times idleness exactly, and only samples the rest. */
-function busySeconds() {
-  const [first, last] = values.cores.split("-").map(Number);
-  const cores = readFileSync("/proc/stat", "utf8").split("\n").slice(first + 1, last + 2);
-  return cores.reduce((sum, line) => {
-    const [, , , , idle, iowait, , , stolen] = line.split(" ").map(Number);
-    return sum + performance.now() / 1000 - (idle + iowait + stolen) / 100;
-  }, 0);
+/** The CPU time of all processes that are confined to the system's cores, and of their children that have ended. */
+function cpuSeconds() {
+  const read = (/** @type {string} */ path) => readFile(path, "utf8");
+  return readdirSync("/proc").filter(Number).reduce(async (sum, pid) => {
+    const [status, stat] = await Promise.all([read(`/proc/${pid}/status`), read(`/proc/${pid}/stat`)]).catch(() => [""]);
+    if (!status.includes(`Cpus_allowed_list:\t${values.cores}\n`)) return sum;
+    return stat.split(") ")[1].split(" ").slice(11, 15).reduce((all, ticks) => all + Number(ticks) / 100, await sum);
+  }, Promise.resolve(0));
 }
 
 /** Returns the events' delays. @param {string[]} urls @param {number} seconds @returns {Promise<number[]>} */
@@ -57,10 +58,10 @@ try {
   for (const streams of positionals.slice(1).map(Number)) {
     while (urls.length < streams) urls.push(addRelay(urls.length));
     await play(urls.slice(0, streams), WARM_UP_S);
-    const before = busySeconds();
+    const before = await cpuSeconds();
     const delaysMs = await play(urls.slice(0, streams), Number(values.seconds));
     const events = (delaysMs.length * Number(values.seconds)) / (Number(values.seconds) - 1);
-    const cpuUs = ((busySeconds() - before) * 1e6) / events;
+    const cpuUs = (((await cpuSeconds()) - before) * 1e6) / events;
     delaysMs.sort((a, b) => a - b);
     const [p50, p99] = [0.5, 0.99].map((share) => delaysMs[Math.floor(share * delaysMs.length)].toFixed(1));
     console.log(`${system} streams ${streams} p50 ${p50} p99 ${p99} ms, CPU ${cpuUs.toFixed(0)} µs an event`);
