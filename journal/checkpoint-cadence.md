@@ -1,5 +1,7 @@
 # When to checkpoint
 
+*[Holders](holders.md) have overturned this: the store is now written every two or three minutes.*
+
 ## The problem
 
 A checkpoint costs a pause, CPU and bytes in the store. Putting it off costs a longer replay after a failure, when dozens of programs

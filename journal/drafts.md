@@ -1,5 +1,7 @@
 # Drafts: keeping a standby within a second
 
+*[Holders](holders.md) have overturned much of this: a standby now gets its whole chain from the owner, and keeps it on disk.*
+
 ## The problem
 
 With a standby's layers on its own disk, killing an executor still stalled its users for 350 ms. The lab could not say why: standbys

@@ -1,5 +1,7 @@
 # Encrypting what is stored
 
+*Two parts are overturned: objects are now [encrypted in ranges](layer-format-2.md), and [executors' files are encrypted too](encrypting-executors-files.md).*
+
 2027-01-01
 
 ## The problem

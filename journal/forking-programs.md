@@ -1,5 +1,7 @@
 # Forking a program
 
+*One part is overturned: a fork is now [held](held-programs.md) until it is released.*
+
 2027-01-01
 
 **The problem.** An operator wants a copy of a live program, without pausing it, and a way to rescue a conversation whose program has failed. `retry` only replays the same fatal input.

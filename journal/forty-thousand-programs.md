@@ -1,5 +1,7 @@
 # What broke at 40,000 programs
 
+*[Warm followers](warm-followers.md), [attaching on demand](attach-on-demand.md) and [long sleepers](long-sleepers.md) have overturned much of the design that was measured here.*
+
 ## The test
 
 300 executor processes and 40,000 programs on six eight-core VMs, with replicated stores. Each program is a few

@@ -1,5 +1,7 @@
 # Letting events gather
 
+*One part is overturned: an answer that streams alone [no longer waits](gathering-only-in-company.md).*
+
 2027-01-01
 
 ## The problem

@@ -1,5 +1,7 @@
 # A guest that makes no host call for hours
 
+*This is partly overturned: a guest that computes [can now be saved](bugs/failover-repeats-a-long-computation.md).*
+
 A guest can be saved only at a host call. Until then, the records that it wrote since its last checkpoint are
 needed, and they sit in a log that its whole executor shares. An open span runs to the end of the log, so one guest
 that spun kept every later ledger from being deleted. The first answer was to fail it after ten minutes, which

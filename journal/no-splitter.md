@@ -1,5 +1,7 @@
 # New owners read the dead log themselves
 
+*This is partly overturned: standbys are now [sent nearly all chunks](forwarding-chunks.md) beforehand.*
+
 ## The problem
 
 An executor writes all its programs' records to one log. When it dies, each heir needs a few programs' share of the last seconds.

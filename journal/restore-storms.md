@@ -1,5 +1,7 @@
 # Restore storms: the store, or a standby's disk
 
+*[Holders](holders.md) have overturned part of this: a standby's copy now comes from the owner, and not from the store.*
+
 ## The problem
 
 When a rack dies, thousands of programs need their checkpoints at once.

@@ -1,5 +1,7 @@
 # Sleep
 
+*A sleeper no longer keeps an executor for ever: see [long sleepers](long-sleepers.md).*
+
 ## The problem
 
 An agent mostly waits for a person, with 100 MB or more in memory.

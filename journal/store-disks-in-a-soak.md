@@ -1,5 +1,7 @@
 # Why store nodes' disks grow in a soak
 
+*This is overturned: [unused modules are now deleted](deleting-modules.md).*
+
 In a soak of 36 minutes they grew from 0.8 to 2.1 GB. We ran a lighter one of 12 minutes, with 28 faults, and each minute looked up every file of every store node in the index.
 
 | MB, both copies | After 2 minutes | 6 | 8 | 11 |

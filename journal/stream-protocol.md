@@ -1,5 +1,7 @@
 # The stream between a program and an anchor
 
+*One part is overturned: a program now [attaches on demand](attach-on-demand.md), and not to every anchor.*
+
 A socket stays at its anchor while the program behind it crashes, replays and moves. Each side must
 get the other's bytes once and in order, and the peer must need no resume protocol. These choices
 were made by reasoning: the alternatives were not built.

@@ -1,5 +1,7 @@
 # Twelve executors: the worst stall is a standby that has fallen behind
 
+*[Holders](holders.md) have overturned the design that was measured here, and were [run on as many machines](holders-on-twelve-executors.md).*
+
 2027-01-01
 
 Two runs of [`benchmarks/fleet`](../benchmarks/fleet), with twelve eight-core executors in six racks. They carried 1,596 harnesses of 50–150 MB and

@@ -69,3 +69,9 @@ Runs differ by 19%, and the two sides of one by under 4%, which is why running t
 | Pauses of 1 s and 6 s, and 5% of CPU | Above. |
 | Nothing else is reset sooner | `an_anchor_that_is_only_paused_closes_nothing`, and the simulation's "needless reset". |
 | The lab reports unbroken turns, and the demo kills an anchor | `unbroken_share` in the report, and `lab/src/demo.rs`. |
+
+## A release build on a quiet machine
+
+At `9ad2e0dd`, on 32 cores with replicated stores and seed 7731, a run of 380 s had 970 kills and 2,201 answers that the model cut. All 214,511 turns were unbroken,
+7,681 answers were taken up again, and the worst stall was 1.03 s. In two runs of `anchor-loss`, the pause was 0.47 and 0.50 s for a killed anchor, 5.01 and 5.25 s for
+a silent one, and 0.04 and 0.05 s for a drained one.

@@ -1,5 +1,7 @@
 # Upgrading a program
 
+*An upgrade now also [keeps its files](files-across-upgrades.md).*
+
 2027-01-01
 
 **The problem.** Harnesses live for days, and nothing about one could change: not its code, its memory limit or its egress rules. Tried as a new user would,
