@@ -35,7 +35,7 @@ def parse():
 
     it = command("pack", "make the folder that every machine needs a copy of")
     it.add_argument("kit", type=path)
-    it.add_argument("hosts", type=path, help="a file with a line for each machine: NAME RACK ROLE,ROLE...")
+    it.add_argument("hosts", type=path, help="a file with a line for each machine: NAME RACK ROLE,ROLE... [FLAG...]")
     it.add_argument("workload", type=path)
     it.add_argument("--binaries", type=path, default=SCRIPTS.parent.parent / "target/release")
     command("print", "show what each machine runs", "data", "bulk", "logs")
@@ -47,7 +47,8 @@ def parse():
     it.add_argument("extra", nargs="*", help="more arguments for the lab, after `HOST --`")
     command("finish", "end this machine's lab, and wait for its report", "logs")
     command("drop-cache", "take this executor's copies of checkpoints out of the page cache", "bulk")
-    command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")
+    it = command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")
+    it.add_argument("--rack", help="put every program in this rack")
     it = command("report", "print one report over the logs of all machines")
     it.add_argument("directories", type=path, nargs="+")
     it.add_argument("--faults", type=path, help="a file with a line for each: UNIX_TIME HOST_OR_RACK,... WORDS")
@@ -112,7 +113,7 @@ def main():
         case "drop-cache":
             machine.drop_cache(args.bulk)
         case "level":
-            watch.level(Kit(), args.logs)
+            watch.level(Kit(), args.logs, args.rack)
         case "report":
             sys.exit(not report(Kit(), args.directories, args.faults.read_text() if args.faults else ""))
         case "watch":

@@ -5,7 +5,7 @@ import os
 import secrets
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor"]
@@ -18,6 +18,7 @@ class Host:
     name: str
     rack: str
     roles: list
+    executor_flags: list = field(default_factory=list)
 
     def interface(self):
         """Hosts that are named by loopback addresses can share a machine, to try things out."""
@@ -26,7 +27,7 @@ class Host:
 
 def read_hosts(path):
     rows = [line.split("#")[0].split() for line in path.read_text().splitlines()]
-    hosts = [Host(name, rack, roles.split(",")) for name, rack, roles in filter(None, rows)]
+    hosts = [Host(name, rack, roles.split(","), flags) for name, rack, roles, *flags in filter(None, rows)]
     for host in hosts:
         if unknown := set(host.roles) - set(ROLES):
             raise SystemExit(f"error: {host.name} has the roles {unknown}\n  help: use {', '.join(ROLES)}")
@@ -116,7 +117,7 @@ class Kit:
             + ["--secrets-key-file", self.path / "secrets.key"],
             # Users are on the anchor's own machine, and come without TLS. Its other ports keep theirs.
             "anchor": ["--listen", f"{at}:8000", "--link-listen", f"{at}:8001", "--insecure"],
-            "executor": ["--listen", f"{at}:7400"],
+            "executor": ["--listen", f"{at}:7400", *host.executor_flags],
         }[role]
         identity = ["--name", node_name(host.name, role), "--rack", host.rack, "--advertise", host.name]
         return [self.path / "driftwood", "node", role, *identity, "--dir", directory, *flags]

@@ -5,6 +5,8 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from kit import node_name
+
 # The controller forgets old events, and all of them when it is replaced.
 LIST_EVERY_S = 3
 MOVES_AT_ONCE_PER_DESTINATION = 6
@@ -48,7 +50,7 @@ def wait_until_green(kit):
     raise SystemExit(outcome.stdout + outcome.stderr)
 
 
-def level(kit, logs):
+def level(kit, logs, rack):
     """Moves programs until all executors have as many, so that each fault hits a full one.
 
     The cluster would do so itself, but at a pace that takes minutes to fill an executor."""
@@ -65,6 +67,11 @@ def level(kit, logs):
         held.get(program["executor"], []).append(program["name"])
 
     moves = []
+    others = [held.pop(node_name(it, "executor")) for it in kit.having("executor") if rack and kit.host(it).rack != rack]
+    for program in itertools.chain(*others):
+        emptiest = min(held, key=lambda name: len(held[name]))
+        held[emptiest].insert(0, program)
+        moves.append((program, emptiest))
     while True:
         emptiest, *_, fullest = sorted(held, key=lambda name: len(held[name]))
         if len(held[fullest]) - len(held[emptiest]) <= 1:
