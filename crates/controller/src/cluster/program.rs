@@ -55,6 +55,9 @@ impl Cluster {
         if self.fleet.program(id).is_some_and(|it| self.idle_modules.forget(&it.spec.module)) {
             self.send_modules();
         }
+        self.fleet.change(id, |it| {
+            it.came_from_afar = !it.record.past.is_empty() && !it.has_copy_on(owner);
+        });
         self.hand_over(id, owner);
         let shed_bytes = self.fleet.change(id, |program| program.shed_bytes.take()).flatten();
         let Some(executor) = self.fleet.executor_mut(owner) else { return };

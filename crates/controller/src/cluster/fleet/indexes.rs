@@ -20,6 +20,7 @@ pub struct Links {
     standbys: [Option<(Boot, bool)>; STANDBYS_MAX],
     lacks_standby: bool,
     replica: Option<Boot>,
+    fetcher: Option<Boot>,
     is_moving: bool,
     is_preparing: bool,
     is_unassigned: bool,
@@ -41,6 +42,7 @@ impl Links {
             }),
             lacks_standby: program.standbys().len() < program.standbys_needed(),
             replica: program.replica.as_ref().map(|it| it.host),
+            fetcher: program.fetcher(),
             is_moving: program.replica.as_ref().is_some_and(|it| it.is_move()),
             is_preparing: program.replica.as_ref().is_some_and(|it| it.is_in_round()),
             is_unreported: program.activity == Activity::Unknown
@@ -69,6 +71,7 @@ pub struct Duties {
     unreported: BTreeSet<ProgramId>,
     waking: BTreeSet<ProgramId>,
     replicas: BTreeSet<ProgramId>,
+    fetching: BTreeSet<ProgramId>,
     standing_by: BTreeSet<ProgramId>,
     unready: BTreeSet<ProgramId>,
     moving: BTreeSet<ProgramId>,
@@ -99,6 +102,11 @@ impl Executor {
     /// Others' programs that it holds a replica of.
     pub fn replicas(&self) -> &BTreeSet<ProgramId> {
         &self.duties.replicas
+    }
+
+    /// The programs that it is restoring with no copy of its own.
+    pub fn fetching(&self) -> &BTreeSet<ProgramId> {
+        &self.duties.fetching
     }
 
     /// Others' programs that it is a standby of.
@@ -234,6 +242,9 @@ impl Indexes {
         }
         if let Some(host) = links.replica.and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.replicas, true);
+        }
+        if let Some(host) = links.fetcher.and_then(|it| executors.get_mut(&it)) {
+            edit.mark(&mut host.duties.fetching, true);
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Program {
     pub activity: Activity,
     /// When this leader last gave it an owner.
     pub assigned_at: Duration,
+    /// Whether that owner had a past to restore, and no copy of it.
+    pub came_from_afar: bool,
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, as its owner last said.
     pub slow_replay: Option<String>,
@@ -93,6 +95,7 @@ impl Program {
             removed: false,
             activity: Activity::NotLive,
             assigned_at: Duration::ZERO,
+            came_from_afar: false,
             recovery: None,
             slow_replay: None,
             wrote_nothing: false,
@@ -156,6 +159,13 @@ impl Program {
             && self.record.past.last().is_some_and(|last| last.ending == Ending::PutAway)
             && self.record.owner().is_some()
             && self.failover.is_none()
+    }
+
+    /// The executor that is restoring it over the network, if any is.
+    pub fn fetcher(&self) -> Option<Boot> {
+        let is_restoring = self.came_from_afar && self.activity == Activity::NotLive;
+        let host = self.replica.as_ref().map(|it| it.host).filter(|&it| !self.has_copy_on(it));
+        host.or(self.record.owner().filter(|_| is_restoring))
     }
 
     /// Whether nothing is under way for which it needs an executor.

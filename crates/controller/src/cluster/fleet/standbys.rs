@@ -67,6 +67,11 @@ impl Program {
         &self.standbys.appointed
     }
 
+    /// Whether `host` stands by, and could do without the store.
+    pub fn has_copy_on(&self, host: Boot) -> bool {
+        self.standbys().iter().any(|it| it.host == host && it.readiness > Readiness::Seeding)
+    }
+
     /// How many it lacks protection without. One that has failed or diverged needs one, or the store
     /// would have the only copy of its state.
     pub fn standbys_needed(&self) -> usize {

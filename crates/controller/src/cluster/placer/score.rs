@@ -62,6 +62,8 @@ pub struct Score<'a> {
     lacks_module: bool,
     is_overloaded: bool,
     has_shed_lately: bool,
+    /// Restores with no copy share one link, so users wait for as long as the longest queue takes.
+    fetches: usize,
     price: u64,
     memory_pressure: u64,
     load: usize,
@@ -73,6 +75,8 @@ pub struct Score<'a> {
 impl<'a> Score<'a> {
     pub(super) fn of(it: &'a Executor, case: &Case) -> Self {
         let fitness = it.fitness();
+        let is_failover = case.program.is_some()
+            && matches!(case.duty, Duty::Own | Duty::Replica(Purpose::Suspicion));
         Self {
             is_draining: fitness == Fitness::Draining,
             has_given_up: case.program.is_some_and(|program| program.was_given_up_by(it.boot)),
@@ -81,6 +85,7 @@ impl<'a> Score<'a> {
             lacks_module: !it.modules.contains(case.module),
             is_overloaded: it.is_overloaded(),
             has_shed_lately: it.strain.is_recent(case.now),
+            fetches: if is_failover { it.fetching().len() } else { 0 },
             price: it.asking_price(case.now),
             memory_pressure: it.memory_pressure(),
             load: it.load(),

@@ -125,3 +125,22 @@ fn operators_moves_share_the_limit_with_all_others_and_wait_their_turn() {
     requests.into_iter().for_each(|request| _ = world.wait(request).unwrap());
     assert_eq!(world.load("e1"), 12);
 }
+
+#[test]
+fn programs_that_lose_every_holder_are_not_all_fetched_by_the_emptiest_executor() {
+    let mut world = World::with_programs(3, 3, 12);
+    let heirs = ["e3", "e4", "e5", "e6"];
+    for name in heirs {
+        world.boot(name, name);
+        let memory = &mut world.node(name).vitals.memory;
+        (memory.capacity_bytes, memory.used_bytes) = (100, if name == "e3" { 0 } else { 65 });
+        world.node(name).vitals.programs = 100;
+    }
+    world.pass(secs(1));
+    heirs.iter().for_each(|name| world.node(name).defers_orders = true);
+    world.is_journal_down = true;
+    world.kill(&["e0", "e1", "e2"]);
+    world.is_journal_down = false;
+    world.pass(ms(100));
+    assert_eq!(heirs.map(|name| world.load(name)), [3; 4]);
+}
