@@ -68,7 +68,9 @@ impl Driver {
             let has_moved =
                 progress.send_if_modified(|told| std::mem::replace(told, committed) != committed);
             if std::mem::replace(&mut was_waiting, is_waiting) != is_waiting || has_moved {
-                self.probing = None;
+                if self.probing.take().is_some() {
+                    self.contact.end_wait();
+                }
                 let wait = if is_waiting { LOG_PROBE_EVERY } else { TICK };
                 timer.as_mut().reset(Instant::now() + wait);
             }
@@ -100,7 +102,9 @@ impl Driver {
 
     fn probe(&mut self) {
         let (ledgers, servers) = (self.journal.ledgers.clone(), self.servers.1.clone());
-        let probing = tokio::spawn(self.contact.clone().maintain(ledgers, servers));
+        let contact = self.contact.clone();
+        let probing =
+            tokio::spawn(async move { contact.maintain(|| ledgers.reaches(&servers)).await });
         self.probing = Some(AbortOnDropHandle::new(probing));
     }
 
