@@ -17,7 +17,7 @@ use bytes::Bytes;
 use driftwood_journal::Journal;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::envelope::Unreadable;
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::{Boot, Position, ProgramId, Span};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ const MEMORY_PER_READS: u64 = 4;
 /// ...and those that are kept for readers who come late, one in so many.
 const MEMORY_PER_KEPT: u64 = 16;
 const SEGMENTS_AHEAD: usize = 16;
+/// Of each, only the first segment is read ahead.
+const SPANS_AHEAD: usize = 32;
 const SEGMENTS_KEPT_MAX: usize = 256;
 const KEPT_FOR: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
@@ -142,8 +144,35 @@ impl Tails {
         }
     }
 
+    /// What `program` wrote to these parts of spans, in order. None may be empty.
+    ///
+    /// Each executor that died while it restored the program has left a span with nothing in it. Read
+    /// one after another, those would make every restore slower than the one before.
+    pub fn read_spans(
+        &self,
+        program: ProgramId,
+        spans: Vec<(Span, Range<Position>)>,
+        use_forwarded: bool,
+    ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
+        let mut unbegun = spans.clone().into_iter().skip(1);
+        stream::iter(spans).enumerate().flat_map(move |(index, (span, range))| {
+            let of = |span: Span| Incarnation { program, epoch: span.epoch };
+            let ahead = unbegun.by_ref().take(if index == 0 { SPANS_AHEAD } else { 1 });
+            for (span, range) in std::iter::once((span, range.clone())).chain(ahead) {
+                if !(use_forwarded && self.forwarded.has_any_of(of(span), span.log)) {
+                    _ = self.segment_at(of(span), span.log, &range);
+                }
+            }
+            let stretches = match use_forwarded {
+                true => self.read_forwarded(of(span), span.log, range).left_stream(),
+                false => self.read(of(span), span.log, range).right_stream(),
+            };
+            stretches.map(move |stretch| (span, stretch))
+        })
+    }
+
     /// What `incarnation` wrote to `range` of `log`, all of which is durable.
-    pub fn read(
+    fn read(
         &self,
         incarnation: Incarnation,
         log: Boot,
@@ -360,7 +389,7 @@ impl Segment {
 #[cfg(test)]
 mod tests {
     use driftwood_encryption::Keys;
-    use driftwood_protocol::{Epoch, ProgramId};
+    use driftwood_protocol::Epoch;
     use futures::TryStreamExt;
 
     use super::*;
@@ -430,5 +459,21 @@ mod tests {
         assert_eq!(together, ((1500..END).collect(), (5..END).collect()));
         journal.delete(LOG).await.unwrap();
         assert_eq!(sequences(&tails, 2, 700).await, Vec::from_iter(700..END));
+    }
+
+    #[tokio::test]
+    async fn later_spans_are_read_while_the_first_is_and_still_come_in_order() {
+        let tails = tails(&journal_with(1).await, 16 << 30);
+        let spans = (0..100).map(|index| {
+            let (from, to) = (Position(index * 10), Some(Position(index * 10 + 1)));
+            let span = Span { epoch: Epoch(1), log: LOG, from, to };
+            (span, span.range())
+        });
+        let stretches = tails.read_spans(ProgramId(0), spans.collect(), true);
+        let mut sequences =
+            std::pin::pin!(stretches.map(|(_, it)| it.unwrap().chunks[0].1.sequence));
+        assert_eq!(sequences.next().await, Some(0));
+        assert_eq!(tails.kept.lock().len(), 1 + SPANS_AHEAD);
+        assert!(sequences.collect::<Vec<_>>().await.into_iter().eq((10..1000).step_by(10)));
     }
 }

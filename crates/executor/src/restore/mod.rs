@@ -20,7 +20,7 @@ use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Sta
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -459,17 +459,12 @@ impl Restorer {
         cursor: (Epoch, Position),
         use_forwarded: bool,
     ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
-        let program = spec.id;
-        stream::iter(lineage.spans.clone()).flat_map(move |span| {
-            let to = span.to.filter(|_| span.epoch >= cursor.0).unwrap_or_default();
+        let unread = lineage.spans.iter().filter_map(|&span| {
+            let to = span.to.filter(|_| span.epoch >= cursor.0)?;
             let from = if span.epoch == cursor.0 { span.from.max(cursor.1) } else { span.from };
-            let incarnation = Incarnation { program, epoch: span.epoch };
-            let stretches = match use_forwarded {
-                true => self.tails.read_forwarded(incarnation, span.log, from..to).left_stream(),
-                false => self.tails.read(incarnation, span.log, from..to).right_stream(),
-            };
-            stretches.map(move |stretch| (span, stretch))
-        })
+            (from < to).then_some((span, from..to))
+        });
+        self.tails.read_spans(spec.id, unread.collect(), use_forwarded)
     }
 }
 

@@ -66,6 +66,12 @@ impl Received {
         let excerpts = self.logs.lock().get(&log)?.upgrade()?;
         excerpts.lock().get(of, wanted)
     }
+
+    /// Whether the writer of `log` has forwarded that incarnation's chunks here.
+    pub fn has_any_of(&self, incarnation: Incarnation, log: Boot) -> bool {
+        let excerpts = self.logs.lock().get(&log).and_then(Weak::upgrade);
+        excerpts.is_some_and(|it| it.lock().incarnations.contains_key(&incarnation))
+    }
 }
 
 /// What one connection has said.
