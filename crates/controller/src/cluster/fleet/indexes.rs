@@ -151,6 +151,8 @@ pub struct Indexes {
     pub to_pack: BTreeSet<ProgramId>,
     pub zone_loads: BTreeMap<Option<String>, usize>,
     pub rack_loads: BTreeMap<Site, usize>,
+    /// How many programs of each rack have an executor as their first standby.
+    pub rack_shares: BTreeMap<Boot, BTreeMap<Site, usize>>,
 }
 
 /// Adds one program to indexes, or takes it out.
@@ -230,7 +232,14 @@ impl Indexes {
             edit.mark(&mut owner.duties.waking, links.is_waking);
             edit.mark(&mut owner.duties.unreported, links.is_unreported);
             edit.mark(&mut owner.duties.moving, links.is_moving);
-            links.standbys[0].inspect(|(heir, _)| edit.count(&mut owner.duties.shares, heir));
+            if let Some((heir, _)) = links.standbys[0] {
+                edit.count(&mut owner.duties.shares, &heir);
+                let shares = self.rack_shares.entry(heir).or_default();
+                edit.count(shares, &owner.site);
+                if shares.is_empty() {
+                    self.rack_shares.remove(&heir);
+                }
+            }
         }
         if let Some(owner) = links.saved_owner.and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut owner.duties.assigned, true);

@@ -38,7 +38,7 @@ use self::packed::Packed;
 pub use self::program::{Activity, Deferred, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
-pub use self::standbys::{Readiness, Standby};
+pub use self::standbys::{HEIRS_PER_EXECUTOR, Readiness, Standby};
 pub use self::strain::{CRITICAL_PERCENT, FULL_PERCENT, ROOMY_PERCENT, SHED_PERCENT};
 pub use self::unused::Unused;
 use self::unused::UnusedIndex;
@@ -58,6 +58,8 @@ pub struct Fleet {
     next_id: ProgramId,
     indexes: Indexes,
     extent: Extent,
+    /// For each rack, how many executors would outlive it.
+    survivors: BTreeMap<Site, usize>,
     /// When the leader or some executor last wrote to the checkpoint store.
     store_written_at: Duration,
 }
@@ -78,6 +80,7 @@ impl Fleet {
             next_id,
             indexes,
             extent,
+            survivors: BTreeMap::new(),
             store_written_at,
         }
     }
@@ -109,7 +112,10 @@ impl Fleet {
 
     fn measure_extent(&mut self) {
         let alive = self.executors.values().filter(|it| it.eviction.is_none());
-        self.extent = Extent::of(alive.map(|it| &it.site));
+        self.extent = Extent::of(alive.clone().map(|it| &it.site));
+        let all = alive.clone().count();
+        self.survivors.clear();
+        alive.for_each(|it| *self.survivors.entry(it.site.clone()).or_insert(all) -= 1);
     }
 
     pub fn extent(&self) -> Extent {

@@ -10,6 +10,8 @@ use super::{Executor, Fleet, Program};
 
 /// Two, and a third while it gets ready to replace one of them.
 pub const STANDBYS_MAX: usize = 3;
+/// Every heir reads the end of the dead executor's log, and too few would be overrun by its programs.
+pub const HEIRS_PER_EXECUTOR: usize = 12;
 /// A sleeper keeps its second standby for this long, so that a pause between turns moves no bytes.
 const SECOND_KEPT_FOR: Duration = Duration::from_secs(600);
 /// An executor finds out that it has no room only by trying, so it is rarely asked again.
@@ -175,6 +177,19 @@ impl Fleet {
     /// Twice the number of programs that an executor would own or stand by for, if all had as many.
     pub fn holdings_max(&self) -> usize {
         2 * self.indexes.holdings.div_ceil(self.executors.len().max(1))
+    }
+
+    /// How many programs of the owner's rack have `heir` as their first standby.
+    pub fn rack_share(&self, owner: &Executor, heir: Boot) -> usize {
+        let shares = self.indexes.rack_shares.get(&heir);
+        shares.and_then(|it| it.get(&owner.site)).copied().unwrap_or(0)
+    }
+
+    /// A little over an even share. Two owners' parts are allowed in any case, so that each keeps to a few heirs.
+    pub fn rack_share_max(&self, owner: &Executor) -> usize {
+        let survivors = self.survivors.get(&owner.site).copied().unwrap_or(0);
+        let even = self.rack_load(&owner.site) / survivors.max(1);
+        (even * 9 / 8).max(2 * owner.owned().len() / HEIRS_PER_EXECUTOR) + 2
     }
 
     /// An executor that waits for so many copies would get its last one well after the others do.

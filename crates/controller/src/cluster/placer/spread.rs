@@ -9,10 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use driftwood_protocol::Boot;
 
 use super::Case;
-use crate::cluster::fleet::{Executor, Exposure, Program};
-
-/// Every heir reads the end of the dead executor's log, and too few would be overrun by its programs.
-const HEIRS_PER_EXECUTOR: usize = 12;
+use crate::cluster::fleet::{Executor, Exposure, HEIRS_PER_EXECUTOR, Program};
 
 /// What speaks against an executor. Fields are compared in order, and less is better.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +25,8 @@ struct Drawbacks {
     exposure: Exposure,
     is_cordoned: bool,
     was_slow: bool,
+    /// Owners of one rack that are near each other in the ring would otherwise overrun the same few heirs.
+    has_its_share_of_the_rack: bool,
 }
 
 impl<'a> Case<'a> {
@@ -48,6 +47,8 @@ impl<'a> Case<'a> {
             Drawbacks { confinement: least.confinement(), exposure: least, ..Drawbacks::default() };
         let (holdings_max, unready_max) = (self.fleet.holdings_max(), self.fleet.unready_max());
         let minds_queues = !is_first && replaced.is_none();
+        let bequeather = self.owner.filter(|_| is_first);
+        let rack_share_max = bequeather.map_or(0, |it| self.fleet.rack_share_max(it));
 
         // The executor that it has just left has all of it already.
         let former = program.saved.as_ref().and_then(|it| self.fleet.executor(it.owner()?));
@@ -65,9 +66,12 @@ impl<'a> Case<'a> {
                 confinement: exposure.confinement(),
                 is_swamped: minds_queues && lacks_copy && it.unready().len() >= unready_max,
                 exposure,
+                has_its_share_of_the_rack: lacks_copy
+                    && bequeather
+                        .is_some_and(|of| self.fleet.rack_share(of, it.boot) >= rack_share_max),
             })?;
             *flawless += usize::from(drawbacks <= none);
-            let share = self.owner.filter(|_| is_first).map(|owner| owner.share_of(it.boot));
+            let share = bequeather.map(|owner| owner.share_of(it.boot));
             Some(((drawbacks, lacks_copy, share, it.standing_by().len()), it))
         });
         scored.min_by_key(|(score, _)| *score).map(|(_, it)| it)

@@ -187,6 +187,7 @@ impl<'a> Holders<'a> {
                 is_leaving(host),
                 host.strain.was_slow,
                 host.site == owner.site,
+                self.fleet.rack_share(owner, host.boot) + more > self.fleet.rack_share_max(owner),
                 share,
             )
         };

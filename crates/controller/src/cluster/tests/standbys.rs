@@ -361,3 +361,22 @@ fn copies_do_not_queue_for_the_last_executor_of_a_rack_but_move_there_later() {
     }
     assert_eq!(in_racks(&world, 3), 128);
 }
+
+#[test]
+fn a_rack_whose_executors_are_neighbours_in_the_ring_is_inherited_evenly() {
+    let (mut world, rack) = (World::new(20, 1), Vec::from_iter((0..20).map(|it| format!("e{it}"))));
+    let survivors = Vec::from_iter((20..80).map(|it| format!("e{it}")));
+    for (index, name) in survivors.iter().enumerate() {
+        world.boot(name, &format!("r{}", 1 + index % 3));
+    }
+    world.pass(secs(1));
+    (0..80 * 30).for_each(|index| _ = world.start(&format!("p{index}")).unwrap());
+    world.pass(secs(20));
+    world.commits.clear();
+    world.pass(secs(5));
+    assert!(world.commits.iter().flatten().all(|it| !it.path.starts_with("programs/")));
+
+    world.kill(&Vec::from_iter(rack.iter().map(String::as_str)));
+    let loads = BTreeSet::from_iter(survivors.iter().map(|it| world.load(it)));
+    assert!(loads.last() <= Some(&45), "{loads:?}");
+}
