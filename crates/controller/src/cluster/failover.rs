@@ -16,7 +16,7 @@ use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::anchor_states::Finding;
 use super::controllers::Standing;
-use super::fleet::{Executor, Fitness, Purpose};
+use super::fleet::{Activity, Executor, Fitness, Purpose};
 use super::policies::{recovery, slowness};
 use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Verdict;
@@ -168,10 +168,15 @@ impl Cluster {
         self.outputs.push_back(Output::Seal(boot));
         let event =
             self.events.handle_eviction(executor, ending, self.detector.heard_at(boot), self.now);
+        // A new leader could not tell on suspicion which programs have users.
+        let mut unprepared = Vec::new();
         for program in self.fleet.each(executor.owned()) {
             crate::metrics::FAILOVERS.with_label_values(&[&program.spec.app]).inc();
             let was_asked_for = self.policies.wakes.was_asked_for(program.id());
             self.policies.victims.handle_eviction(program, was_asked_for);
+            if was_asked_for && program.activity == Activity::Unknown {
+                unprepared.push(program.id());
+            }
         }
         self.policies.victims.handle_seal_ordered(executor.owned(), self.now);
         self.end_boot(boot);
@@ -180,6 +185,14 @@ impl Cluster {
         self.lose_standby(boot);
         self.relieve(boot);
         self.policies.rebalancer.restart_wait(self.now);
+        unprepared.into_iter().for_each(|id| self.prepare_victim(id));
+    }
+
+    /// Has a standby restore it while the log is being sealed, and the next owner saved.
+    fn prepare_victim(&mut self, id: ProgramId) {
+        if let Some(program) = self.fleet.program(id).filter(|it| it.is_left_alone()) {
+            _ = self.grant(&recovery::head_start(program));
+        }
     }
 
     pub(super) fn handle_sealed(&mut self, boot: Boot, kept: Range<Position>) {
@@ -206,7 +219,12 @@ impl Cluster {
             return;
         };
         match self.fleet.owner_of(program) {
-            Some(owner) if owner.eviction.is_some() => self.policies.victims.handle_demand(id),
+            Some(owner) if owner.eviction.is_some() => {
+                let is_news = self.policies.victims.handle_demand(id);
+                if is_news {
+                    self.prepare_victim(id);
+                }
+            }
             None if program
                 .record
                 .past

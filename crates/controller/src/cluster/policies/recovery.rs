@@ -55,8 +55,12 @@ pub fn rescuer(program: &Program) -> Wish {
 pub fn on_suspicion(suspect: &Executor, fleet: &Fleet) -> Vec<Wish> {
     // Nobody is waiting for a sleeper, and most suspicions come to nothing.
     let running = fleet.each(suspect.owned()).filter(|it| it.activity == Activity::Running);
-    let duty = Duty::Replica(Purpose::Suspicion);
-    running.map(|it| Wish::new(it, duty, Needs::at_worst(Fitness::CutOff))).collect()
+    running.map(head_start).collect()
+}
+
+/// The same for one program.
+pub fn head_start(program: &Program) -> Wish {
+    Wish::new(program, Duty::Replica(Purpose::Suspicion), Needs::at_worst(Fitness::CutOff))
 }
 
 /// Executors that fail together fall silent a heartbeat apart, so the later may have been asked to take over from the
@@ -66,6 +70,5 @@ pub fn on_suspect_heir(suspect: &Executor, fleet: &Fleet) -> Vec<(ProgramId, Wis
         it.replica.as_ref().is_some_and(|it| it.purpose == Purpose::Suspicion)
             && fleet.standbys_of(it).any(|(host, it)| it.is_ready() && host.is_eligible())
     });
-    let duty = Duty::Replica(Purpose::Suspicion);
-    hosted.map(|it| (it.id(), Wish::new(it, duty, Needs::at_worst(Fitness::CutOff)))).collect()
+    hosted.map(|it| (it.id(), head_start(it))).collect()
 }

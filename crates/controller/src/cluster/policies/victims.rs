@@ -45,9 +45,9 @@ impl Victims {
         }
     }
 
-    /// Peers wait for this program of an evicted executor.
-    pub fn handle_demand(&mut self, id: ProgramId) {
-        self.awaited.insert(id);
+    /// Peers wait for this program of an evicted executor. Returns whether that is news.
+    pub fn handle_demand(&mut self, id: ProgramId) -> bool {
+        self.awaited.insert(id)
     }
 
     /// How long the program is to wait, now that its owner's log is sealed.
@@ -83,7 +83,7 @@ mod tests {
         victims.handle_seal_ordered(&owned, TURN);
         assert!(victims.is_in_head_start(TURN) && !victims.is_in_head_start(TURN + HEAD_START));
 
-        owned.iter().for_each(|id| victims.handle_demand(*id));
+        owned.iter().for_each(|id| _ = victims.handle_demand(*id));
         victims.handle_seal_ordered(&owned, 2 * HEAD_START);
         assert!(!victims.is_in_head_start(2 * HEAD_START));
     }

@@ -142,5 +142,6 @@ fn programs_that_lose_every_holder_are_not_all_fetched_by_the_emptiest_executor(
     world.kill(&["e0", "e1", "e2"]);
     world.is_journal_down = false;
     world.pass(ms(100));
-    assert_eq!(heirs.map(|name| world.load(name)), [3; 4]);
+    let owners = Vec::from_iter((0..12).map(|index| world.owner(&format!("p{index}"))));
+    assert_eq!(heirs.map(|name| owners.iter().filter(|it| *it == name).count()), [3; 4]);
 }

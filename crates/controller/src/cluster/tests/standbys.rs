@@ -380,3 +380,21 @@ fn a_rack_whose_executors_are_neighbours_in_the_ring_is_inherited_evenly() {
     let loads = BTreeSet::from_iter(survivors.iter().map(|it| world.load(it)));
     assert!(loads.last() <= Some(&45), "{loads:?}");
 }
+
+#[test]
+fn a_new_leader_has_the_standby_of_a_program_with_users_begin_before_the_seal_ends() {
+    for asks_first in [true, false] {
+        let mut world = World::with_programs(4, 4, 1);
+        let (id, heir) = (world.incarnation("p0").program, standbys(&world).remove(0));
+        world.nodes.remove("e0");
+        world.elect();
+        world.is_journal_down = true;
+        while world.evictions().is_empty() {
+            asks_first.then(|| world.ask_for("p0"));
+            world.pass(TICK);
+        }
+        assert_eq!(world.nodes[&heir].replicas.contains(&id), asks_first);
+        world.ask_for("p0");
+        assert!(world.nodes[&heir].replicas.contains(&id));
+    }
+}
