@@ -16,6 +16,7 @@
 // Each module uses only those above it.
 mod disuse;
 mod flapping;
+mod idle_cores;
 mod idlers;
 mod names;
 mod paging;

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use rustix::process::Resource;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::idle_cores::IdleCores;
 use crate::memory;
 use crate::platform::Platform;
 
@@ -114,6 +115,10 @@ impl Platform for Linux {
         self.cores
     }
 
+    fn idle_cores(&self) -> Option<usize> {
+        self.usage.lock().idle_cores
+    }
+
     fn is_short_of_memory(&self) -> bool {
         let usage = self.usage.lock();
         usage.memory.percent_with(0) >= 90 || usage.is_machine_full
@@ -152,6 +157,7 @@ impl Platform for Linux {
 struct Usage {
     memory: Memory,
     is_machine_full: bool,
+    idle_cores: Option<usize>,
 }
 
 fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
@@ -159,11 +165,13 @@ fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
     let latest = Arc::new(Mutex::new(first));
     let shared = latest.clone();
     std::thread::Builder::new().name("usage".into()).spawn(move || {
+        let mut idle_cores = IdleCores::new();
         loop {
             std::thread::sleep(MEASURE_EVERY);
             let usage = Usage {
                 memory: memory::measure(capacity_bytes),
                 is_machine_full: memory::is_machine_full(),
+                idle_cores: idle_cores.measure(),
             };
             *shared.lock() = usage;
         }

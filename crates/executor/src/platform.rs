@@ -17,6 +17,11 @@ pub trait Platform: World + 'static {
     /// How many things it can compute at once.
     fn cores(&self) -> usize;
 
+    /// How many of those have lately had nothing to do, if that is known.
+    fn idle_cores(&self) -> Option<usize> {
+        None
+    }
+
     /// Whether so little memory is free that no new program should come here.
     fn is_short_of_memory(&self) -> bool;
 

@@ -97,6 +97,7 @@ impl Work {
 /// The rule. Requests of one kind start in the order that they were made.
 struct RunQueue {
     cores: usize,
+    idle_cores: Option<usize>,
     last_number: u64,
     waiting: BTreeSet<(Work, u64)>,
     running: [usize; Work::ALL.len()],
@@ -137,6 +138,9 @@ impl RunQueue {
     /// One of each kind may always run, so that none starves.
     fn has_room(&self, work: Work) -> bool {
         let (resource, limit) = work.limit(self.cores);
+        // Sending runs ahead of guests, and takes up to a core. See `journal/losing-a-full-rack.md`.
+        let idle_cores = self.idle_cores.filter(|_| work == Work::SpareSeed);
+        let limit = idle_cores.map_or(limit, |idle| idle.min(limit));
         let sharing = Work::ALL.into_iter().filter(|other| other.limit(self.cores).0 == resource);
         let in_use: usize = sharing.map(|other| self.running[other as usize]).sum();
         let capacity = match resource {
@@ -168,7 +172,13 @@ pub struct Ticket {
 impl Scheduler {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         let (waiting, running) = Default::default();
-        let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
+        let queue = RunQueue {
+            cores: platform.cores(),
+            idle_cores: None,
+            last_number: 0,
+            waiting,
+            running,
+        };
         let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
         Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform }
     }
@@ -221,7 +231,9 @@ impl Scheduler {
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut RunQueue, &mut BTreeMap<u64, Waker>) -> T) -> T {
+        let idle_cores = self.platform.idle_cores();
         let (queue, wakers) = &mut *self.state.lock();
+        queue.idle_cores = idle_cores;
         let result = change(queue, wakers);
         while let Some(number) = queue.poll_start() {
             wakers.remove(&number).into_iter().for_each(Waker::wake);
@@ -277,7 +289,7 @@ mod tests {
 
     fn queue_with(requests: &[(Work, usize)]) -> RunQueue {
         let (waiting, running) = Default::default();
-        let mut queue = RunQueue { cores: 8, last_number: 0, waiting, running };
+        let mut queue = RunQueue { cores: 8, idle_cores: None, last_number: 0, waiting, running };
         for &(work, count) in requests {
             (0..count).for_each(|_| _ = queue.request(work));
         }
@@ -298,6 +310,18 @@ mod tests {
         let queue = queue_with(&[(Work::Bulk, 9), (Work::Draft, 9), (Work::Restore, 30)]);
         let running = [Work::Restore, Work::Draft, Work::Bulk].map(|it| queue.running[it as usize]);
         assert_eq!(running, [30, 1, 1]);
+    }
+
+    #[test]
+    fn second_standbys_are_seeded_with_idle_cores_but_only_standbys_in_any_case() {
+        let mut queue = RunQueue { idle_cores: Some(0), ..queue_with(&[]) };
+        [Work::Seed, Work::SpareSeed].repeat(9).into_iter().for_each(|it| _ = queue.request(it));
+        for (idle_cores, spare_seeds) in [(0, 1), (2, 2), (8, SEEDS_MAX)] {
+            queue.idle_cores = Some(idle_cores);
+            while queue.poll_start().is_some() {}
+            let running = [Work::Seed, Work::SpareSeed].map(|it| queue.running[it as usize]);
+            assert_eq!(running, [SEEDS_MAX, spare_seeds]);
+        }
     }
 
     #[test]

@@ -221,7 +221,8 @@ impl Holders {
         }
     }
 
-    /// A restore that no holder can help needs the link for a heap and minutes of a log.
+    /// Dozens of restores at once need the cores for longer. One that no holder can help needs the link
+    /// for a heap and minutes of a log.
     pub async fn prolong_hush(&self) -> Infallible {
         loop {
             sleep(HUSH / 4).await;

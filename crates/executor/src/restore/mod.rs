@@ -135,9 +135,17 @@ impl Restorer {
         preparation: Option<Preparation>,
     ) -> Result<Replica, RestoreError> {
         StopPoint::Assigned.reach("");
-        let earlier = Preparation::finish(preparation).await;
-        let ahead_us = earlier.as_ref().map_or(0, |earlier| earlier.restored.recovery.total_us());
-        let mut replica = self.build(spec, lineage, use_drafts, earlier).await?;
+        let was_expected = preparation.is_some();
+        let finish = async {
+            let earlier = Preparation::finish(preparation).await;
+            let ahead_us = earlier.as_ref().map_or(0, |it| it.restored.recovery.total_us());
+            self.build(spec, lineage, use_drafts, earlier).await.map(|it| (it, ahead_us))
+        };
+        let (mut replica, ahead_us) = tokio::select! {
+            biased;
+            finished = finish => finished?,
+            never = self.holders.prolong_hush(), if was_expected => match never {},
+        };
         StopPoint::Replayed.reach("");
         self.holders.adopt(spec.id, std::mem::take(&mut replica.chain.fetched));
         let recovery = &mut replica.restored.recovery;
