@@ -48,7 +48,7 @@ def parse():
     command("finish", "end this machine's lab, and wait for its report", "logs")
     command("drop-cache", "take this executor's copies of checkpoints out of the page cache", "bulk")
     it = command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")
-    it.add_argument("--rack", help="put every program in this rack")
+    it.add_argument("--fill", nargs=2, default=["", 0], metavar=("RACK", "N"), help="but put N programs in RACK")
     it = command("report", "print one report over the logs of all machines")
     it.add_argument("directories", type=path, nargs="+")
     it.add_argument("--faults", type=path, help="a file with a line for each: UNIX_TIME HOST_OR_RACK,... WORDS")
@@ -113,7 +113,7 @@ def main():
         case "drop-cache":
             machine.drop_cache(args.bulk)
         case "level":
-            watch.level(Kit(), args.logs, args.rack)
+            watch.level(Kit(), args.logs, args.fill[0], int(args.fill[1]))
         case "report":
             sys.exit(not report(Kit(), args.directories, args.faults.read_text() if args.faults else ""))
         case "watch":

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -50,7 +51,7 @@ def wait_until_green(kit):
     raise SystemExit(outcome.stdout + outcome.stderr)
 
 
-def level(kit, logs, rack):
+def level(kit, logs, rack, programs):
     """Moves programs until all executors have as many, so that each fault hits a full one.
 
     The cluster would do so itself, but at a pace that takes minutes to fill an executor."""
@@ -66,18 +67,15 @@ def level(kit, logs, rack):
     for program in kit.ask("ps", limit_s=30):
         held.get(program["executor"], []).append(program["name"])
 
-    moves = []
-    others = [held.pop(node_name(it, "executor")) for it in kit.having("executor") if rack and kit.host(it).rack != rack]
-    for program in itertools.chain(*others):
-        emptiest = min(held, key=lambda name: len(held[name]))
-        held[emptiest].insert(0, program)
-        moves.append((program, emptiest))
-    while True:
-        emptiest, *_, fullest = sorted(held, key=lambda name: len(held[name]))
-        if len(held[fullest]) - len(held[emptiest]) <= 1:
-            break
-        held[emptiest].append(held[fullest].pop())
-        moves.append((held[emptiest][-1], emptiest))
+    inside = [node_name(it, "executor") for it in kit.having("executor") if kit.host(it).rack == rack]
+    outside = [name for name in held if name not in inside]
+    wanted = {}
+    for names, count in [(inside, programs), (outside, sum(map(len, held.values())) - programs)]:
+        names.sort(key=lambda name: -len(held[name]))
+        wanted |= {name: len(range(index, count, len(names))) for index, name in enumerate(names)}
+    spare = [program for name, count in wanted.items() for program in held[name][count:]]
+    places = sorted((place, name) for name, count in wanted.items() for place in range(count - len(held[name])))
+    moves = [(program, name) for program, (_, name) in zip(random.sample(spare, len(spare)), places)]
 
     began = time.time()
     width = MOVES_AT_ONCE_PER_DESTINATION * max(1, len({to for _, to in moves}))
