@@ -19,3 +19,7 @@ And does that hold when another executor is lost 5 s later? [Twelve executors](h
 | Metadata, controllers | | 3 and 3 of four cores |
 
 That is 138 machines with 624 cores.
+
+## The second question
+
+The first run missed by far, and four changes followed. Do they cure it? Survivors now get eight cores, like any executor, which makes 864 in all. They also carry 300 bystanders.
