@@ -139,6 +139,15 @@ impl Holders {
         self.change(program, |entry| parts.into_iter().for_each(|part| entry.held.chain.add(part)));
     }
 
+    /// The same for a chain that a program is about to go on from. Borrowed drafts rest on parts that have
+    /// yet to arrive, so nothing but a pin keeps them until then.
+    pub fn adopt_opened(&self, program: ProgramId, opened: &mut Opened) {
+        if let (Some(top), None) = (opened.fetched.last(), &opened.pin) {
+            opened.pin = Some(self.change(program, |entry| entry.held.chain.pin(top.label.top)));
+        }
+        self.adopt(program, std::mem::take(&mut opened.fetched));
+    }
+
     /// Reads every byte of the program's files, and drops those that are bad. Returns whether all were good.
     pub async fn verify(&self, program: ProgramId) -> bool {
         let files = self.look(program, |it| {

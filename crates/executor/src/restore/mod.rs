@@ -147,7 +147,7 @@ impl Restorer {
             never = self.holders.prolong_hush(), if was_expected => match never {},
         };
         StopPoint::Replayed.reach("");
-        self.holders.adopt(spec.id, std::mem::take(&mut replica.chain.fetched));
+        self.holders.adopt_opened(spec.id, &mut replica.chain);
         let recovery = &mut replica.restored.recovery;
         recovery.ahead_us = ahead_us.min(recovery.total_us());
         Ok(replica)

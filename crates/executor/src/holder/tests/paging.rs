@@ -55,12 +55,16 @@ async fn from_store(node: &Node, owner: &Owner) -> Result<Source, LayerError> {
 }
 
 async fn from_holder(cluster: &Cluster, node: &Node, owner: &Owner) -> Option<Source> {
+    borrow(cluster, node, owner).await.map(base)
+}
+
+async fn borrow(cluster: &Cluster, node: &Node, owner: &Owner) -> Option<Opened> {
     let (network, lineage) = (cluster.wires.clone() as Arc<dyn Network>, &owner.history.latest);
     let (network, asking) = ((network, Default::default()), CancellationToken::new().drop_guard());
     let lender = timeout(MINUTE / 6, node.holders.find_lender(&network, PROGRAM, lineage, asking))
         .await
         .ok()?;
-    Some(base(node.holders.borrow(PROGRAM, lender, &lineage.checkpoint.layers, |_| true).await?.1))
+    Some(node.holders.borrow(PROGRAM, lender, &lineage.checkpoint.layers, |_| true).await?.1)
 }
 
 fn base(opened: Opened) -> Source {
@@ -249,4 +253,22 @@ async fn few_heaps_come_whole_at_once_and_the_pages_of_the_others_do_not_wait_fo
     until(|| having(6 * MIB) > 0).await;
     assert_eq!(having(MIB), 4);
     until(|| having(6 * MIB) == 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn borrowed_drafts_are_kept_while_the_heap_below_them_is_on_its_way() {
+    for keeps_pin in [true, false] {
+        let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
+        owner.captures = 1;
+        owner.capture(100);
+        heir.holders.own(owner.id, &owner.history);
+        heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
+        let mut opened = borrow(&cluster, &heir, &owner).await.unwrap();
+        assert_eq!(opened.drafts, 1);
+        heir.holders.adopt_opened(PROGRAM, &mut opened);
+        opened.pin.take_if(|_| !keeps_pin);
+        heir.holders.own(owner.id, &owner.history);
+        drop(owner.fail_over(&heir));
+        assert_eq!(owner.ownership.backlog().is_broken, !keeps_pin);
+    }
 }

@@ -273,7 +273,7 @@ pub struct Owner {
     holders: Holders,
     tracker: Tracker,
     state: Vec<u8>,
-    captures: u64,
+    pub captures: u64,
 }
 
 impl Owner {
