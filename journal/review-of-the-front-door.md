@@ -51,7 +51,7 @@ The same workload for 150 s, at low priority, stalled 28 users for over 30 s, an
 Its last eight had all been killed. When the cluster was started again without kills, all 64 programs ran or slept within 10 s. So it is starvation, and no hang.
 
 It does feed itself. It began when three executors died within 0.3 s, and programs lost their drafts before their first checkpoint. And each incarnation that dies unborn leaves an empty span, which the next reads one after another:
-that program's last recovery spent 1.2 s on reading 156 spans, and 0.8 s on replay. Reading ahead across spans should remove most of that. It has not been tried.
+that program's last recovery spent 1.2 s on reading 156 spans, and 0.8 s on replay. Reading ahead across spans should remove most of that. [That has since been built.](three-misses-of-failover.md#empty-spans-made-each-restore-slower)
 
 ## Changed tests
 

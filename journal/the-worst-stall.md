@@ -59,7 +59,7 @@ On the quiet machine, three copies of the rig side by side. The two builds ran 8
 | &emsp;until each has a standby; both | **19; 37** | **17-19; 36-39** | 10; 30 |
 
 **The 8.19 s is a pile-up.** At least five programs with no holder left went to one executor, and shared its link for their heaps and minutes of two logs. None had begun on suspicion. An heir with no copy is
-chosen by its number of programs, which counts such a restore like any other. It should go to whoever has the fewest of those under way. That is not built. These runs cannot tell whether it helps that seeding waits for such a restore.
+chosen by its number of programs, which counts such a restore like any other. It should go to whoever has the fewest of those under way. [It now does.](three-misses-of-failover.md) These runs cannot tell whether it helps that seeding waits for such a restore.
 
 These ran once each on a busy machine, with the first half of the changes to reseeding:
 
@@ -84,4 +84,4 @@ That is one run of a development build, and too short for a pass of the scrub. A
 - Detection takes 250 to 300 ms, since silence is counted in ticks of 50. That is most of the way to the floor of 0.28 s.
 - `slow:12` was not traced. Pauses of over 100 ms count for only that much, which would slow the verdict.
 - In `zone`, the verdict came after 0.9 s, and reading the last entries took 350 ms, with a journal node and a metadata node silent.
-- Once, on a debug build and a very busy machine, an executor was evicted for not reaching the journal, 13 s after 128 programs had started. Its capped link was probably full of first seedings and uploads. Not traced.
+- Once, on a debug build and a very busy machine, an executor was evicted for not reaching the journal, 13 s after 128 programs had started. [A likely cause](three-misses-of-failover.md#a-busy-executor-was-evicted-as-cut-off) has been removed.
