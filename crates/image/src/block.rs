@@ -12,6 +12,8 @@ use crate::{Corrupt, PAGE_BYTES, Source};
 /// better, and restore much more slowly.
 pub(crate) const BLOCK_PAGES: usize = 4;
 pub(crate) const BLOCK_BYTES: usize = BLOCK_PAGES * PAGE_BYTES;
+/// So many stay in a core's cache from their decryption to their check.
+const BLOCKS_PER_READ: usize = 16;
 
 /// The page number of a slot whose contents are not wanted.
 pub(crate) const DEAD: u32 = u32::MAX;
@@ -71,13 +73,34 @@ impl Block {
         layer: &'a Source,
         buffer: &'a mut Vec<u8>,
     ) -> Result<&'a [u8], Corrupt> {
-        let stored = layer.read_into(self.stored.clone(), buffer)?;
+        self.check(layer.read_into(self.stored.clone(), buffer)?)
+    }
+
+    fn check<'a>(&self, stored: &'a [u8]) -> Result<&'a [u8], Corrupt> {
         if xxh3_64(stored) == self.checksum { Ok(stored) } else { Err(self.damaged()) }
     }
 
     fn damaged(&self) -> Corrupt {
         Corrupt::Block { offset: self.stored.start }
     }
+}
+
+/// Checks `blocks` of `layer`. Neighbours are read together, since each read of a file costs a system call,
+/// and decrypts a little of the blocks on both sides.
+pub(crate) fn verify_all(
+    blocks: &[Block],
+    layer: &Source,
+    buffer: &mut Vec<u8>,
+) -> Result<(), Corrupt> {
+    let runs = blocks.chunk_by(|one, next| one.stored.end == next.stored.start);
+    for run in runs.flat_map(|run| run.chunks(BLOCKS_PER_READ)) {
+        let start = run[0].stored.start;
+        let stored = layer.read_into(start..run[run.len() - 1].stored.end, buffer)?;
+        for block in run {
+            block.check(&stored[block.stored.start - start..block.stored.end - start])?;
+        }
+    }
+    Ok(())
 }
 
 /// Decompresses one block at a time.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use driftwood_protocol::FormatLevel;
 
-use crate::block::Block;
+use crate::block::{self, Block};
 use crate::frame::Frame;
 use crate::section::Section;
 use crate::table::Table;
@@ -89,13 +89,10 @@ impl Layer {
         let (layer, mut buffer) = (Self::reopen(source)?, Vec::new());
         for (memory, part) in layer.parts.iter().enumerate() {
             for section in &part.sections {
-                for block in format::v2::read_section(section, &layer, memory)? {
-                    block.verified(&layer.source, &mut buffer)?;
-                }
+                let blocks = format::v2::read_section(section, &layer, memory)?;
+                block::verify_all(&blocks, &layer.source, &mut buffer)?;
             }
-            for block in part.blocks.iter() {
-                block.verified(&layer.source, &mut buffer)?;
-            }
+            block::verify_all(&part.blocks, &layer.source, &mut buffer)?;
             part.lines.verified(&layer.source)?;
         }
         layer.state.verified(&layer.source)?;
