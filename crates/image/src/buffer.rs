@@ -9,7 +9,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
-use memmap2::MmapMut;
+use memmap2::{MmapMut, RemapOptions};
 use parking_lot::Mutex;
 
 /// Smaller results are copied to the heap, as they may be kept for long.
@@ -28,7 +28,7 @@ struct Mapping {
     map: MmapMut,
     /// How much of it has ever been used.
     touched_bytes: usize,
-    /// Whether nobody has wanted it since the last [`Buffer::release_idle`].
+    /// Whether nobody has wanted half of it since the last [`Buffer::release_idle`].
     is_idle: bool,
 }
 
@@ -45,7 +45,7 @@ impl Buffer {
         SPARES.lock().bytes_max = bytes;
     }
 
-    /// Frees the spare buffers that nobody has used since this was last called.
+    /// Frees the spare buffers of which nobody has used half since this was last called.
     pub fn release_idle() {
         let is_idle = |mapping: &mut Mapping| std::mem::replace(&mut mapping.is_idle, true);
         let _unmapped_after_unlocking: Vec<_> = {
@@ -57,7 +57,7 @@ impl Buffer {
     /// An empty one.
     pub fn with_capacity(bytes: usize) -> Self {
         Self::for_overwriting(bytes).map_or_else(
-            |_| handle_alloc_error(Layout::array::<u8>(bytes).expect("a size within the limits")),
+            |_| out_of_memory(bytes),
             |mut buffer| {
                 buffer.len = 0;
                 buffer
@@ -82,6 +82,18 @@ impl Buffer {
         Ok(Self { mapping: Some(mapping), len: bytes })
     }
 
+    /// Makes room for so many `bytes` in all.
+    pub(crate) fn grow_to(&mut self, bytes: usize) {
+        let Some(Mapping { map, .. }) = self.mapping.as_mut().filter(|it| it.map.len() < bytes)
+        else {
+            return;
+        };
+        // SAFETY: the mapping is anonymous, so there is no file for it to outgrow.
+        if unsafe { map.remap(bytes, RemapOptions::new().may_move(true)) }.is_err() {
+            out_of_memory(bytes);
+        }
+    }
+
     /// Appends `bytes`, for which there must be room.
     pub fn extend(&mut self, bytes: &[u8]) {
         let start = self.len;
@@ -99,10 +111,15 @@ impl Buffer {
     }
 }
 
+fn out_of_memory(bytes: usize) -> ! {
+    handle_alloc_error(Layout::array::<u8>(bytes).expect("a size within the limits"))
+}
+
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let Some(Mapping { map, touched_bytes, .. }) = self.mapping.take() else { return };
-        let mapping = Mapping { map, touched_bytes: touched_bytes.max(self.len), is_idle: false };
+        let Some(Mapping { map, touched_bytes, is_idle }) = self.mapping.take() else { return };
+        let is_idle = is_idle && self.len < touched_bytes / 2;
+        let mapping = Mapping { map, touched_bytes: touched_bytes.max(self.len), is_idle };
         let mut spares = SPARES.lock();
         let kept_bytes: usize = spares.mappings.iter().map(|it| it.touched_bytes).sum();
         if kept_bytes + mapping.touched_bytes < spares.bytes_max {
@@ -128,5 +145,19 @@ impl DerefMut for Buffer {
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_that_grows_keeps_its_bytes() {
+        let mut buffer = Buffer::with_capacity(3);
+        buffer.extend(b"old");
+        buffer.grow_to(3 + SMALL_BYTES);
+        buffer.extend(&vec![7; SMALL_BYTES]);
+        assert!(buffer.starts_with(b"old\x07") && buffer.len() == 3 + SMALL_BYTES);
     }
 }

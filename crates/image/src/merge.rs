@@ -8,7 +8,7 @@ use crate::layer::{self, Header};
 use crate::lines::MAX_LINED_PAGES;
 use crate::plan::{Newer, Plan};
 use crate::writer::{Sink, StoredState, Writer};
-use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
+use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source};
 
 /// More than a page can add to a layer: itself, and a frame and an index entry of its own.
 const WORST_PAGE_BYTES: usize = PAGE_BYTES + 128;
@@ -22,47 +22,50 @@ const DEAD_SLOTS_UP_TO_BYTES: usize = 3 << 30;
 ///
 /// A new base is checked against the checksums that its pages were captured with.
 pub fn merge(layers: &[impl Into<Source> + Clone]) -> Result<Bytes, Corrupt> {
-    let layers = open_all(layers, Layer::open)?;
-    let mut fold = Fold::new(&layers)?;
-    let plans = fold.plan(&layers)?;
-    let mut writer = Writer::new(Buffer::with_capacity(fold.bytes_at_most(&plans)));
-    fold.copy(&plans, &mut writer)?;
-    Ok(fold.finish(writer)?.freeze())
+    Merger::begin(&open_all(layers, Layer::open)?)?.finish()
 }
 
 /// A [`merge`] that is given a chain in parts, from the top down, so that no two need be in memory at once.
 /// It reads only the blocks that it needs, once, and verifies each as it does.
 pub struct Merger {
-    writer: Writer<Spool>,
+    writer: Writer<Buffer>,
+    /// The size of the result at most, if no more layers come.
+    bytes_max: usize,
     fold: Fold,
 }
 
 impl Merger {
     /// Begins with the last layers of the chain.
     pub fn new(layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
-        let layers = open_all(layers, Layer::reopen)?;
-        Self { writer: Writer::new(Spool::default()), fold: Fold::new(&layers)? }.copy(&layers)
+        Self::begin(&open_all(layers, Layer::reopen)?)
     }
 
     /// Adds the layers that come just before those so far.
-    pub fn add_below(self, layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
+    pub fn add_below(mut self, layers: &[impl Into<Source> + Clone]) -> Result<Self, Corrupt> {
         let layers = open_all(layers, Layer::reopen)?;
         let (_, last) = layer::ends_of_chain(&layers)?;
         if !layer::builds_on(&self.fold.bottom, &last.headers()) {
             return Err(Corrupt::BrokenChain { index: layers.len() });
         }
-        self.copy(&layers)
-    }
-
-    /// The merged layer, in memory.
-    pub fn finish(self) -> Result<Source, Corrupt> {
-        Ok(self.fold.finish(self.writer)?.finish().share()?)
-    }
-
-    fn copy(mut self, layers: &[Layer]) -> Result<Self, Corrupt> {
-        let plans = self.fold.plan(layers)?;
+        let plans = self.fold.plan(&layers)?;
+        self.bytes_max += self.fold.bytes_at_most(&plans);
+        self.writer.sink().grow_to(self.bytes_max);
         self.fold.copy(&plans, &mut self.writer)?;
         Ok(self)
+    }
+
+    /// The merged layer. It is in a [`Buffer`], so copy one that is to be kept for long.
+    pub fn finish(self) -> Result<Bytes, Corrupt> {
+        Ok(self.fold.finish(self.writer)?.freeze())
+    }
+
+    fn begin(layers: &[Layer]) -> Result<Self, Corrupt> {
+        let mut fold = Fold::new(layers)?;
+        let plans = fold.plan(layers)?;
+        let bytes_max = fold.bytes_at_most(&plans);
+        let mut writer = Writer::new(Buffer::with_capacity(bytes_max));
+        fold.copy(&plans, &mut writer)?;
+        Ok(Self { writer, bytes_max, fold })
     }
 }
 

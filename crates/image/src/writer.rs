@@ -78,6 +78,10 @@ impl<S: Sink> Writer<S> {
         }
     }
 
+    pub fn sink(&mut self) -> &mut S {
+        &mut self.sink
+    }
+
     pub fn compress_state(&mut self, state: &[u8]) -> StoredState {
         StoredState { stored: self.compress(state), bytes: state.len() }
     }

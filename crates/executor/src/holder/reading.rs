@@ -220,7 +220,7 @@ impl Holders {
             };
         }
         let merger = merger.ok_or(LayerError::NotHeld)?;
-        Ok(self.layers.scheduler.run(work, || merger.finish()).await?)
+        Ok(self.layers.scheduler.run(work, || merger.finish()).await?.into())
     }
 
     /// The bytes of each part, which the reader is to check.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use driftwood_checkpoint::Trust;
-use driftwood_image::Source;
+use driftwood_image::{Corrupt, Source};
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::{Layer, ProgramId, Tag};
 use tokio::task::JoinSet;
@@ -98,7 +98,10 @@ impl Holders {
         };
         let label = merged_label(run, &object);
         Ok(match job {
-            Job::Shrink(_) => Some(Part { label, place: Place::Memory(object) }),
+            Job::Shrink(_) => {
+                let shared = self.layers.scheduler.run(Work::Bulk, || object.in_file().share());
+                Some(Part { label, place: Place::Memory(shared.await.map_err(Corrupt::from)?) })
+            }
             Job::Write(_) => {
                 let is_written = self.write(part::key(program, &label), &object).await;
                 is_written.then_some(Part { label, place: Place::Disk })

@@ -37,7 +37,7 @@ fn with_layer(index: usize, layer: Vec<u8>) -> Vec<Bytes> {
 
 #[test]
 fn a_merge_in_parts_refuses_a_flipped_bit_unless_it_has_no_need_of_it() {
-    let merged = |layers: &[Bytes]| Merger::new(layers)?.finish().map(|it| it.read_all().unwrap());
+    let merged = |layers: &[Bytes]| Merger::new(layers)?.finish();
     let sound = merged(&CHAIN).unwrap();
     for (index, layer) in CHAIN.iter().enumerate() {
         for at in 0..layer.len() {

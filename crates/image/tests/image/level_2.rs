@@ -120,7 +120,7 @@ fn a_second_memory_joins_a_chain_is_merged_with_the_first_and_outlives_it() {
             let mut parts = merged.rchunks(1);
             let merger = Merger::new(parts.next().unwrap()).unwrap();
             let merged = parts.try_fold(merger, Merger::add_below).unwrap().finish().unwrap();
-            assert_holds(&[kept, &[merged.read_all().unwrap()]].concat(), &memories, mode);
+            assert_holds(&[kept, &[merged]].concat(), &memories, mode);
         }
     }
 }

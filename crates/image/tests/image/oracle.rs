@@ -89,7 +89,7 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                     Some((top, below)) if number % 2 == 0 => {
                         let merger = Merger::new(std::slice::from_ref(top));
                         let merger = below.rchunks(2).try_fold(merger.unwrap(), Merger::add_below);
-                        merger.unwrap().finish().unwrap().read_all().unwrap()
+                        merger.unwrap().finish().unwrap()
                     }
                     _ => merge(&layers[range.clone()]).unwrap(),
                 };
