@@ -157,7 +157,7 @@ impl Layers {
         let open = move || {
             let mut spool = Spool::default();
             spool.extend(&object);
-            image::Layer::open(spool.finish().share()?)
+            image::Layer::open(spool.share()?)
         };
         Ok(self.scheduler.run(Work::Restore, open).await?)
     }

@@ -44,6 +44,11 @@ pub enum Source {
     Encrypted(Arc<Encrypted>),
 }
 
+/// Fixes the size of a file in memory, and forbids `writes`. It costs nothing if that has been done.
+pub(crate) fn seal(file: &File, writes: SealFlags) -> io::Result<()> {
+    Ok(fcntl_add_seals(file, writes | SealFlags::SHRINK | SealFlags::GROW)?)
+}
+
 impl From<Bytes> for Source {
     fn from(bytes: Bytes) -> Self {
         Self::Memory(bytes)
@@ -77,12 +82,20 @@ impl Source {
     /// trusted. It fails for any other file, and for one with holes, which reading would fill.
     pub fn share(self) -> io::Result<Self> {
         let Self::File { file, bytes } = self else { return Ok(self) };
-        fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW)?;
+        seal(&file, SealFlags::WRITE)?;
         let metadata = file.metadata()?;
         if metadata.len() != bytes as u64 || metadata.blocks() * 512 < metadata.len() {
             return Err(io::Error::other("a layer's file is not of the size that it claims"));
         }
         // SAFETY: the seals keep it from changing.
+        unsafe { Self::map(file) }
+    }
+
+    /// # Safety
+    ///
+    /// Nobody can change `file`.
+    pub(crate) unsafe fn map(file: Arc<File>) -> io::Result<Self> {
+        // SAFETY: the caller's promise.
         let map = unsafe { MmapOptions::new().populate().map_copy_read_only(&*file) }?;
         Ok(Self::Shared { file, contents: Bytes::from_owner(map) })
     }

@@ -5,9 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, memfd_create};
 
 use crate::Source;
+use crate::source::seal;
 use crate::writer::Sink;
 
 /// Less than this is not worth a file. It is also how much is written at once.
@@ -41,11 +42,25 @@ impl Spool {
         }
     }
 
-    /// All the bytes. Whoever keeps them for long should call [`Source::share`].
+    /// All the bytes, to be kept in this process. Nobody else has had the file, so it is enough to forbid
+    /// later writes, which needs no other core's help.
+    pub fn share(mut self) -> io::Result<Source> {
+        self.flush(&[]);
+        let Some(file) = self.file.take() else { return Ok(self.finish()) };
+        seal(&file, SealFlags::FUTURE_WRITE)?;
+        // SAFETY: it has been sealed, and was never mapped.
+        unsafe { Source::map(file.into()) }
+    }
+
+    /// All the bytes. A process that is given them, and keeps them, should call [`Source::share`].
     pub fn finish(mut self) -> Source {
         self.flush(&[]);
         match self.file {
-            Some(file) => Source::File { file: file.into(), bytes: self.file_bytes },
+            Some(file) => {
+                // Only the core that wrote the last pages can do this without interrupting the others.
+                _ = seal(&file, SealFlags::WRITE);
+                Source::File { file: file.into(), bytes: self.file_bytes }
+            }
             None => Source::Memory(Bytes::from(self.rest.into_boxed_slice())),
         }
     }
@@ -104,9 +119,26 @@ impl Sink for Spool {
 
 #[cfg(test)]
 mod tests {
-    use rustix::fs::{SealFlags, fcntl_add_seals};
+    use rustix::fs::{FallocateFlags, fallocate, fcntl_add_seals};
 
     use super::*;
+
+    #[test]
+    fn whoever_is_given_a_shared_file_cannot_change_it() {
+        for share in [Spool::share, |spool: Spool| spool.finish().share()] {
+            let mut spool = Spool::default();
+            spool.extend(&vec![7; 2 * SMALL_BYTES]);
+            let Source::Shared { file, contents } = share(spool).unwrap() else { panic!() };
+            assert!(file.write_at(&[0], 0).is_err() && file.set_len(0).is_err());
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            assert!(fallocate(&file, hole, 0, 4096).is_err());
+            // SAFETY: the mapping would not be used.
+            assert!(unsafe { memmap2::MmapMut::map_mut(&*file) }.is_err());
+            // SAFETY: the same.
+            assert!(unsafe { memmap2::Mmap::map(&*file) }.and_then(|it| it.make_mut()).is_err());
+            assert!(contents == vec![7; 2 * SMALL_BYTES]);
+        }
+    }
 
     #[test]
     fn nothing_is_lost_when_the_file_refuses_to_grow() {

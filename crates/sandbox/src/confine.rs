@@ -108,6 +108,7 @@ fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
     };
     let unsigned = |constant: libc::c_int| u64::from(constant.cast_unsigned());
     let thread = unsigned(libc::CLONE_THREAD);
+    let fcntl = |command| rule(&[(1, Eq, unsigned(command))]);
     let ioctl = |group| rule(&[(1, MaskedEq(0xFF00), u64::from(group) << 8)]);
 
     let mut rules: BTreeMap<_, _> = HARMLESS.iter().map(|call| (*call, Vec::new())).collect();
@@ -115,7 +116,7 @@ fn filter() -> Result<BpfProgram, seccompiler::BackendError> {
         // The flags of `clone3` cannot be inspected. It fails, and libc falls back on this.
         (libc::SYS_clone, vec![rule(&[(0, MaskedEq(thread), thread)])?]),
         (libc::SYS_ioctl, MEMORY_IOCTL_GROUPS.into_iter().map(ioctl).collect::<Result<_, _>>()?),
-        (libc::SYS_fcntl, vec![rule(&[(1, Eq, unsigned(libc::F_GETFD))])?]),
+        (libc::SYS_fcntl, vec![fcntl(libc::F_GETFD)?, fcntl(libc::F_ADD_SEALS)?]),
         (libc::SYS_prctl, vec![rule(&[(0, Eq, unsigned(libc::PR_SET_NAME))])?]),
         // Only for the calling thread.
         (libc::SYS_setpriority, vec![rule(&[(0, Eq, 0), (1, Eq, 0)])?]),

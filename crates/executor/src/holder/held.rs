@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_image::{Source, Spool};
+use driftwood_image::Spool;
 use driftwood_protocol::feed::{Label, Outline, ToOwner};
 use driftwood_protocol::holding::{Holding, Moment, Supply};
 use driftwood_protocol::{Epoch, Layer};
@@ -244,7 +244,7 @@ impl Standby {
     }
 
     /// Returns the whole part, if this was its last piece. A piece that is out of turn is ignored.
-    pub fn handle_piece(&mut self, label: Label, offset: u64, bytes: &Bytes) -> Option<Source> {
+    pub fn handle_piece(&mut self, label: Label, offset: u64, bytes: &Bytes) -> Option<Spool> {
         if offset == 0 {
             self.partial = Some(Box::new((label, Spool::default())));
         }
@@ -253,7 +253,7 @@ impl Standby {
         })?;
         spool.extend(bytes);
         let (_, spool) = *self.partial.take_if(|it| it.1.size() as u64 >= label.bytes)?;
-        (spool.size() as u64 == label.bytes).then(|| spool.finish())
+        (spool.size() as u64 == label.bytes).then_some(spool)
     }
 
     pub fn handle_owner_gone(&mut self, now: Instant) {

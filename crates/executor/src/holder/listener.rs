@@ -144,7 +144,7 @@ impl Holders {
     }
 
     /// A user may soon be waiting for it, so that is urgent.
-    async fn verify_received(&self, object: image::Source) -> Result<image::Source, Corrupt> {
+    async fn verify_received(&self, object: image::Spool) -> Result<image::Source, Corrupt> {
         let is_quick = object.size() <= VERIFIED_IN_PLACE_BYTES_MAX;
         let verify = move || Ok(image::Layer::open(object.share()?)?.source().clone());
         if is_quick { verify() } else { self.layers.scheduler.run(Work::Restore, verify).await }

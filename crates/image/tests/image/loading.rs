@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftwood_image::{Corrupt, Image, Layer, Mode, PAGE_BYTES, Prefetch, Source, Spool};
+use driftwood_image::{Corrupt, Image, Layer, Mode, PAGE_BYTES, Prefetch, Source};
 use memmap2::Mmap;
 
 use crate::memory::Memory;
@@ -124,18 +124,17 @@ fn a_page_that_was_loaded_and_then_evicted_is_prefetched_again() {
 
 #[test]
 fn a_file_that_another_process_could_change_or_that_has_holes_is_not_shared() {
-    let spooled = || {
-        let mut spool = Spool::default();
-        spool.extend(&[1; 1 << 20]);
-        let Source::File { file, bytes } = spool.finish() else { panic!("it has no file") };
+    let unsealed = || {
+        let contents = Source::from(Bytes::from(vec![1; 1 << 20]));
+        let Source::File { file, bytes } = contents.in_file() else { panic!("it has no file") };
         (file, bytes)
     };
-    let (file, bytes) = spooled();
+    let (file, bytes) = unsealed();
     let shared = Source::File { file: file.clone(), bytes }.share().unwrap();
     assert!(file.write_all_at(b"x", 0).is_err() && file.set_len(0).is_err());
     assert_eq!(shared.read_all().unwrap(), [1; 1 << 20][..]);
 
-    let (file, _) = spooled();
+    let (file, _) = unsealed();
     file.set_len(1 << 40).unwrap();
     assert!(Source::File { file, bytes: 1 << 40 }.share().is_err());
     assert!(Source::File { file: module_data(1).into(), bytes: PAGE_BYTES }.share().is_err());
