@@ -4,9 +4,9 @@ use std::fmt::Debug;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Role};
 use crate::wait;
 
 /// Where a cluster's nodes look for requests to stop.
@@ -29,6 +29,20 @@ impl Cluster {
         let request = folder(self.dir()).join(format!("{}.{point:?}", self.node(node)?.pid));
         fs::write(&request, "")?;
         Ok(Stop { cluster: self, node: node.to_owned(), request })
+    }
+
+    /// Kills a program's owner. Returns once its log is sealed, with the only other executor paused
+    /// as it is given the program.
+    ///
+    /// Killing both would not do. A leader that was itself held up just then takes neither for dead,
+    /// and later seals no log whose programs have nowhere to go.
+    pub fn halt_a_failover(&self, program: &str) -> Result<String> {
+        let owner = self.executor_of(program)?;
+        let heir = self.names(Role::Executor)?.into_iter().find(|name| *name != owner);
+        let heir = heir.context("there is no other executor")?;
+        let stop = self.stop_at(&heir, format_args!("Assigned"))?;
+        self.kill(&owner)?;
+        stop.wait().map(|_| heir)
     }
 }
 

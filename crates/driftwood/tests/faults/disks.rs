@@ -62,8 +62,7 @@ fn fail_over_to_a_corrupt_layer(admitted: fn(String) -> Damage) -> Result<()> {
         let fallback = history(&cluster, &program)?.fallback;
         Ok(fallback.is_some_and(|fallback| !fallback.checkpoint.layers.is_empty()))
     })?;
-    cluster.kill_all(&executors)?;
-    wait::until("the failover", || Ok(cluster.program(&program)?.executor.is_none()))?;
+    cluster.kill(&cluster.halt_a_failover(&program)?)?;
 
     let layers = history(&cluster, &program)?.latest.checkpoint.layers;
     let key = layers.last().expect("there is a checkpoint").key(driftwood_protocol::ProgramId(1));

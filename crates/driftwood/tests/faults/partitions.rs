@@ -147,7 +147,9 @@ fn a_program_that_fails_over_to_an_executor_without_the_metadata_store_goes_on_e
         let (name, executors) = (load.program(0), cluster.names(Role::Executor)?);
         island.cut_from(&cluster, Role::Metadata)?;
         cluster.kill_all(&executors)?;
-        wait::until("it to go there", || Ok(cluster.executor_of(&name)? == ISLAND))?;
+        wait::until("it to go there", || {
+            Ok(cluster.program(&name)?.executor.as_deref() == Some(ISLAND))
+        })?;
         cluster.restart(&executors[0])?;
         println!("users were served again after {:.2?}", stall(&load)?);
         assert!(

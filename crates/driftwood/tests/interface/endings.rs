@@ -27,12 +27,14 @@ fn longest_record(journal: &[PathBuf]) -> Result<(PathBuf, Range<usize>)> {
 }
 
 /// Changes one byte of the longest record, which is a program's. A byte chosen from a whole file
-/// may be among those that an idle executor wrote, which nobody reads.
-fn damage_longest_record(journal: &[PathBuf]) -> Result<()> {
+/// may be among those that an idle executor wrote, which nobody reads. Returns the file as it was.
+fn damage_longest_record(journal: &[PathBuf]) -> Result<(PathBuf, Vec<u8>)> {
     let (file, span) = longest_record(journal)?;
-    let mut bytes = std::fs::read(&file)?;
+    let intact = std::fs::read(&file)?;
+    let mut bytes = intact.clone();
     bytes[rand::random_range(span)] ^= rand::random_range(1..=u8::MAX);
-    Ok(std::fs::write(file, bytes)?)
+    std::fs::write(&file, bytes)?;
+    Ok((file, intact))
 }
 
 #[test]
@@ -137,19 +139,17 @@ fn a_program_whose_journal_is_corrupt_never_runs_on_it_and_goes_on_once_that_is_
     let mut user = User::connect(&program, "anchor-0")?;
     assert_eq!(user.ask("count")?, "1");
     let executors = cluster.names(Role::Executor)?;
-    cluster.kill_all(&executors)?;
-    wait::until("the logs to be sealed", || Ok(cluster.program("a")?.executor.is_none()))?;
+    let heir = cluster.halt_a_failover("a")?;
 
     let files = files_under(&cluster.dir().join("embedded/journal"));
-    let intact = files.iter().filter_map(|file| Some((file, std::fs::read(file).ok()?)));
-    let intact: Vec<_> = intact.collect();
     cluster.expect_damage(Damage::StateOf("a".into()));
-    damage_longest_record(&files)?;
+    let (file, intact) = damage_longest_record(&files)?;
+    cluster.kill(&heir)?;
     executors.iter().try_for_each(|executor| cluster.restart(executor))?;
     assert_eq!(user.close_code()?, 1011);
     await_state(&cluster, "a", "diverged")?;
 
-    intact.iter().for_each(|(file, bytes)| _ = std::fs::write(file, bytes));
+    std::fs::write(file, intact)?;
     cluster.cli(&["retry", "a"])?;
     assert_eq!(User::connect(&program, "anchor-0")?.ask("count")?, "2");
     Ok(())

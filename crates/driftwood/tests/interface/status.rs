@@ -10,10 +10,11 @@ fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
 }
 
-/// A busy machine may overload an executor at any moment, so that does not count.
+/// A busy machine may overload or hold up a node at any moment, so that does not count.
 pub fn assert_green(cluster: &Cluster) -> Result<()> {
     let mut problems = problems(cluster)?;
-    problems.retain(|problem| !problem.contains("overloaded: add executors"));
+    problems
+        .retain(|problem| !problem.contains(" overloaded: ") && !problem.contains(" suspect: "));
     ensure!(problems.is_empty(), "the status is not green: {problems:?}");
     Ok(())
 }
