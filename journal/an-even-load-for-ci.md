@@ -46,6 +46,10 @@ Loops at CI's own load had shown nothing, and starved cores show mostly starvati
 | All but the simulation, the runtime and the transform, 16 at a time on 16 shared cores, at a load average of about 300 | 1,744 | 1, from a fixture that was changed during the run |
 | Stalls of up to 0.3 s, about once a second | 84 | 0 |
 | Stalls of up to 1.5 s, about every 4 s | 220 | 2 |
+| The same about every 8 s, in tests of JVMs | 128 | 0 |
+| Up to 0.25 s, five times a second, in tests of single crates | 893 | 0 |
+| Up to 0.12 s, three times a second, in comparisons with Node.js and CPython | 10 | 0 |
+| Up to 0.6 s, about every 15 s, mostly with the shipped timeouts | 32 | 4 |
 
 So a stall must be longer than one of the system's own timeouts to change anything.
 
@@ -55,6 +59,9 @@ So a stall must be longer than one of the system's own timeouts to change anythi
 | `a_long_sleeper_is_on_no_executor…`, and by reading two tests of `status` | One look at `status` found an anchor that had been silent for 0.3 s | That look leaves out nodes that are suspect or overloaded, and nothing else |
 
 Reading every test beforehand had predicted the second only for overload, and the first not at all.
+
+The last four failed because a stall of over 250 ms evicts an executor, as it should: both tests of `partitions`, `an_executor_that_comes_back_empty…` and `handshakes_that_never_end…`.
+They are unchanged. Only their own cores protect them, so they remain the likeliest to fail.
 
 | Not done | Why |
 |---|---|
