@@ -72,6 +72,17 @@ the last ten failovers stalled for 564 to 660 ms. So even a time suggests that a
 They were. With 25,000 files the timelines had 174 to 237 ms of fetching, and the executor's log had a warning for each file, a millisecond after its boot: it verified them before the controller had sent
 the data keys. It now waits for those, and does so from 32 MiB. The rig of the holders' tests has its keys from the start, which is why no test saw it.
 
+| Seven kills with `--files 25000` and no `--wipe`, on a busy machine | Stalls, ms |
+|---|---|
+| Before: a release build, with 20 files in use | 30, 24, **254, 219, 208, 280,** 42 |
+| After: a debug build, with none in use | 25, 34, 35, 71, 45, 19, 27 |
+| The same with no files | 29, 32, 33, 34, 16, 42, 45 |
+
+The first two kills have heirs that never restarted. Fetching now takes 1 ms. That was not run again with 2 GiB.
+
+**The first read after a failover is still slow:** 1.8 to 2.7 s for those 512 MB, against 0.3 to 0.6 natively from the page cache. Its profile is flat: about a quarter is zstd, a third the kernel, and 7% decryption and checksums.
+Reading ahead on the same thread would save only the signals, so it was not built. Three times native would take decompressing on other cores, or loading files that may never be read.
+
 The test of SQLite passed with 100 faults: 40 kills, half with the disk, 40 upgrades and 20 moves. It first found [an old bug](bugs/python-wrote-at-the-wrong-place.md).
 
 ## Upgrades
