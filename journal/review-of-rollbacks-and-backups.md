@@ -17,7 +17,7 @@ A wrong guess was that `[lifetime]` would remove an old backup's programs as soo
 
 ## Rollbacks
 
-In 26 rounds, five programs were upgraded, and in most rounds some were made to fail and all were rolled back or rewound, under faults. Every count, file, hold and key was right, and so was the number of effects that a rewind reported.
+Rollbacks are not in 0.4.0. In 26 rounds, five programs were upgraded, and in most rounds some were made to fail and all were rolled back or rewound, under faults. Every count, file, hold and key was right, and so was the number of effects that a rewind reported.
 What broke was in what the command tells its operator:
 
 | Seen | Why |
