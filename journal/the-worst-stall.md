@@ -77,6 +77,22 @@ ready for ten seconds more. Now it stops at once, if what is on its way is over 
 **Requests.** In 5.2 minutes, 24 busy programs made 103 requests to an S3 server, which is 0.83 a minute each. Listing, deleting and custody made 77 more, so 1.44 in all.
 That is one run of a development build, and too short for a pass of the scrub. A sleeper's turn should cost a write and a read, and was not counted.
 
+## Against 0.3.0, in turns
+
+`a806958` and `9bbbfb91` took turns on a quiet 32-core EPYC. Four copies of the rig ran side by side, on eight cores each, which were about 70% busy. Cells have every run, in seconds.
+Runs of one case sometimes shared a turn, and all three of `holders` did.
+
+| Case | `a806958` | `9bbbfb91` | Aim | Until each has a standby (10) | Both (30) |
+|---|---|---|---|---|---|
+| `rack` | 0.68, 0.63, 0.54 | 0.49, 0.41, 0.49 | 0.5 | 2, 2, 2 | 22, 23, 22 |
+| `pair` | 2.81, 3.27, 2.62 | 0.59, 0.50, 0.60 | 0.6 | 8, 7, 9 | 25, 25, 26 |
+| `second:5` | 3.36, 4.62, 4.14 | 0.48, **0.75**, 0.57 | 0.6 | **16, 15, 19** | **36, 34, 39** |
+| `holders` | 3.47, 2.81, 1.82 | **5.38**, 0.76, 2.73 | 5 | **14, 13, 13** | **47, 48, 45** |
+
+The last two columns are of the later build, and count from the first loss. 0.3.0's one standby took 15 to 27 s.
+Its worst run of `holders` is the better one, probably because its checkpoints are younger. With [restores spread over the heirs](three-misses-of-failover.md), ours fell from 8.19 s to 5.38, but three runs that differ so much prove little.
+Both standbys now take 45 to 48 s there, where they took 36 to 39. [Seeding with idle cores](losing-a-full-rack.md) is the likely cause, though each rig also had fewer cores than before.
+
 ## What is left
 
 - 0.3.0's stall of 1.8 s, which came after all victims were live and with cold disks, is still not traced. Nothing as long came in six faults with cold disks [on twelve machines](holders-on-twelve-executors.md).
