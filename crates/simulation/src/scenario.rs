@@ -164,6 +164,7 @@ impl FromStr for Scenario {
             Self::Random,
             Self::Replacements,
             Self::Resuming,
+            Self::ResumingAnswers,
             Self::Changes,
             Self::ChangesAmidDamage,
             Self::LostHolders,
