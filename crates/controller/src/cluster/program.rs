@@ -33,6 +33,10 @@ impl Cluster {
         for host in std::mem::take(&mut program.record.standbys).into_iter().filter(is_up) {
             program.appoint(host, Readiness::Unknown, self.now);
         }
+        // A standby has been left out. Nothing else may save this record again, and `rm` waits until it is.
+        if program.record.outcome.is_some() && program.saved.is_some() && !program.has_ended() {
+            self.policies.standbys.request(id);
+        }
         // Until its owner says otherwise, so that no sleeper gets a second standby from a new leader.
         program.asleep_since = program.saved.is_some().then_some(self.now);
         self.fleet.add_program(program);

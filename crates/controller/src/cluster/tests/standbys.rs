@@ -1,11 +1,12 @@
 use std::collections::BTreeSet;
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::{Order, Outcome, Recovery, Report, Status};
 use driftwood_protocol::holding::{Standbys, Supply};
 
 use super::world::*;
 use crate::cluster::{Command, TICK};
-use crate::records::{ProgramRecord, decode};
+use crate::records::{Key, ProgramRecord, decode, encode};
 use crate::view::Drain;
 
 const WAITS: &str = "for a standby to get a copy";
@@ -246,6 +247,23 @@ fn an_owner_that_becomes_the_standby_of_its_failed_program_keeps_the_fallback_to
     world.end("p0", Outcome::Failed("trap".into()));
     world.pass(secs(1));
     assert_eq!(world.node("e0").warm[&id], [fallback, latest].concat());
+}
+
+#[test]
+fn a_failed_program_can_be_removed_though_its_saved_record_names_a_standby_that_has_died() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.pass(secs(1));
+    let standby = world.nodes["e1"].hello.boot;
+    let path = Key::Program(world.incarnation("p0").program).path();
+    world.end("p0", Outcome::Failed("trap".into()));
+    world.kill(&["e1"]);
+    // A leader does not always dismiss standbys in the commit that saves the failure.
+    let stored = world.metadata.get_mut(&path).unwrap();
+    let record = ProgramRecord { standbys: vec![standby], ..decode(stored).unwrap() };
+    *stored = encode(FormatLevel::NEWEST, &record);
+    world.elect();
+    world.pass(secs(1));
+    world.command(Command::Remove("p0".into())).unwrap();
 }
 
 #[test]
