@@ -1,7 +1,7 @@
 # A profile of an event, and what each idea gained
 
 2027-01-08. It follows [the first attempt](cost-of-an-event-with-holders.md), after which `tool-loop-dense` cost 714 µs an event, against 683 for 0.3.0 and an aim of 400.
-Three changes took off about 25 µs. **The aim is still missed, and nothing that was tried would reach it.**
+Three changes took off 14 to 24 µs, which is less than runs differ by. **The aim is still missed, and nothing that was tried would reach it.**
 
 ## The profile
 
@@ -58,6 +58,21 @@ The code is on the branch `cost-knobs`. Counts of bytes are from six clusters of
 | Two general threads, and forwarding every 250 ms | About 5 µs together, and 0.09 wake-ups. | Both are on a failover's path, and that price was not measured. |
 | Before a sleep, reading only the files that are new since the last | Not seen apart. 6 µs by calculation. | A program that has loaded all its pages would give up a good copy on trust. |
 | One or two uploads at a time | The first 30 s still had a p99 of 54 to 59 ms with one. With two they had 64, 33 and 20. | The runs without a limit had CPU stolen, so nothing is shown, except that it is not enough. |
+
+## The last run
+
+adbe3a4c on the same kind of machine, with nothing stolen. **It is one run of each, and 0.3.0 did not take turns with it.**
+
+| | |
+|---|---|
+| `tool-loop-dense`, heaps of 5 to 30 MB, from 60 to 165 s | **729 µs** an event: guests 247, captures 62, I/O threads 75, general 129, background 31, journal 87, anchors 45, store 18, metadata 17 |
+| The same run | A p99 of 43 ms over all of it, 23.3 KB an event at the disks, and 11,826 MB |
+| A lone stream | 2.1 ms at p50, and 8.7 at p99 |
+| The template's agents (`languages.py cpu-dense LANGUAGE --replicated`), side by side on eight cores each | Python 1,573 µs, of which its workers took 1,185. TypeScript 1,313 and 959. |
+
+The dense run was its machine's first. The first before these changes took 771 µs, with 122 in general threads and 49 in background ones, and the two after it took 710 and 714.
+So **only the background threads' gain is confirmed, and the total shows none.** `tool-loop` and `crash-at-peak` were not run. Nor have the agents a native figure:
+Python's run was cut short, and `languages.py` cannot bundle the TypeScript template's `index.html` for Node.js.
 
 ## Wrong guesses
 
