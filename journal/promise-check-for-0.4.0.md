@@ -135,6 +135,7 @@ Each language had programs that were awake, asleep, failed, stopped and forked, 
 | 9ad2e0dd | replicated, cold | held, 740 answers |
 | 9ad2e0dd | embedded, cold | held, 702 answers |
 | 998e5f97 | replicated | held, 655 answers |
+| 998e5f97 | embedded | held, 603 answers |
 
 **The refusal was a bug.** The same Wasm, deployed again with more `memory`, is prepared at level 2 and so is another module. `upgrade` took it for new code, and a program with no handler for its state could never get new limits or egress rules.
 
@@ -153,5 +154,5 @@ All 133 scripts were run, nearly all at 9ad2e0dd, with those about security and 
 ## Not covered
 
 - Promise F, about backups.
-- Most of this ran before the last changes to failover and merging. Only the last row of storms and the last drills include them.
+- Most of this ran before the last changes to failover and merging. Only two storms, two drills and one run of promises A to E, at 998e5f97 with the fix above, include them. No partition or fresh seed does.
 - Large heaps, more than 45 programs, zones, five journal copies, S3, skewed clocks and real disks.
