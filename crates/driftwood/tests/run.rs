@@ -82,9 +82,25 @@ fn replay_reports_a_changed_program_and_a_changed_recording() {
 
 #[test]
 fn a_recording_made_at_level_1_still_replays() {
+    replays_hello(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-1.recording"));
+}
+
+#[test]
+fn a_recording_made_at_level_2_still_replays() {
+    let recording = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2.recording");
+    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
+        let dir = tempfile::tempdir().unwrap();
+        write_wasm(&dir, "cat.wasm", CAT);
+        fs::write(dir.path().join("input"), "hello").unwrap();
+        let mut run = driftwood(&dir, &["run", "cat.wasm", "--record", recording, "--", "a", "b"]);
+        run.stdin(fs::File::open(dir.path().join("input")).unwrap()).output().unwrap();
+    }
+    replays_hello(recording);
+}
+
+fn replays_hello(recording: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let current = format!("{}/tests/fixtures/level-1.recording", env!("CARGO_MANIFEST_DIR"));
-    let output = driftwood(&dir, &["replay", &current]).output().unwrap();
+    let output = driftwood(&dir, &["replay", recording]).output().unwrap();
     assert!(output.status.success() && output.stdout == b"hello", "{}", stderr(&output));
     assert!(stderr(&output).contains("replay matches") && stderr(&output).contains("code 3"));
 }

@@ -76,7 +76,15 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::fixtures::check_compact;
+
     use super::*;
+
+    #[test]
+    fn what_is_handed_over_matches_its_fixtures() {
+        check_compact::<State>("handover-state");
+        check_compact::<Visitor>("handover-visitor");
+    }
 
     #[test]
     fn a_state_from_a_later_level_or_of_another_length_is_refused() {

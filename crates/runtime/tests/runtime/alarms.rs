@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::scripted::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-const NINE: &str = r#"{"at": "2027-01-15T10:00:00+01:00", "path": "/wake?x=1"}"#;
+pub const NINE: &str = r#"{"at": "2027-01-15T10:00:00+01:00", "path": "/wake?x=1"}"#;
 
 fn send(guest: &mut ScriptedGuest, line: &str, body: &str) -> u64 {
     let fd = guest.connect("self.driftwood:80").unwrap();
@@ -34,7 +34,7 @@ fn ask(guest: &mut ScriptedGuest, line: &str, body: &str) -> (String, Value) {
     receive(guest, fd)
 }
 
-fn set(guest: &mut ScriptedGuest, id: &str, setting: &str) {
+pub fn set(guest: &mut ScriptedGuest, id: &str, setting: &str) {
     let (head, body) = ask(guest, &format!("PUT /alarms/{id}"), setting);
     assert!(head.starts_with("200"), "{body}");
 }
@@ -52,7 +52,7 @@ fn calls(guest: &mut ScriptedGuest) -> Vec<(u64, String)> {
 }
 
 /// The ids of the alarms that have fired.
-fn rings(guest: &mut ScriptedGuest) -> Vec<String> {
+pub fn rings(guest: &mut ScriptedGuest) -> Vec<String> {
     let ids = calls(guest).into_iter().map(|(fd, request)| {
         guest.write(fd, "HTTP/1.1 500 \r\n\r\n").unwrap();
         guest.close(fd);

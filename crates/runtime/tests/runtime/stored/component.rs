@@ -12,9 +12,9 @@ use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
 
 const HEAD: &str = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
 
-pub fn fixture() -> Fixture {
+pub fn fixture(level: FormatLevel) -> Fixture {
     Fixture::open(
-        FormatLevel::V1,
+        level,
         "component",
         include_str!("../../guests/stored-component.wat"),
         &Files::default(),
@@ -44,7 +44,16 @@ pub fn play(fixture: &Fixture) -> (Rig, StreamId) {
 
 #[test]
 fn a_component_stored_at_level_1_goes_on() {
-    let fixture = fixture();
+    goes_on(FormatLevel::V1);
+}
+
+#[test]
+fn a_component_stored_at_level_2_goes_on() {
+    goes_on(FormatLevel::V2);
+}
+
+fn goes_on(level: FormatLevel) {
+    let fixture = fixture(level);
     let (mut rig, user) = play(&fixture);
     fixture.resume(fixture.history(&rig), &mut rig);
 

@@ -42,7 +42,7 @@ const ENTRY: &str = r#"
         (i32.and (i64.eq (global.get $depth) (i64.const 200)))
         (call $exit (i32.mul (call_indirect $table (result i32) (i32.const 0)))))"#;
 
-const CREATE: u64 = 1;
+pub const CREATE: u64 = 1;
 const READ_WRITE: u64 = 1 << 1 | 1 << 6;
 const REQUEST: &str = "POST /v1 HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi";
 const ANSWER_HEAD: &str =
@@ -60,11 +60,11 @@ pub struct Open {
     pub writing: u64,
 }
 
-pub fn fixture() -> Fixture {
-    Fixture::open(FormatLevel::V1, "core", &scripted::source(ENTRY), &scripted::files())
+pub fn fixture(level: FormatLevel) -> Fixture {
+    Fixture::open(level, "core", &scripted::source(ENTRY), &scripted::files())
 }
 
-fn open(guest: &mut ScriptedGuest, path: &str, how: u64) -> u64 {
+pub fn open(guest: &mut ScriptedGuest, path: &str, how: u64) -> u64 {
     let args = [3, 1, DATA, path.len() as u64, how, READ_WRITE, 0, 0];
     guest.get("path_open", &args, path.as_bytes()).unwrap()
 }
@@ -122,7 +122,16 @@ pub fn play(fixture: &Fixture) -> (ScriptedGuest, Open) {
 
 #[test]
 fn a_core_module_stored_at_level_1_goes_on() {
-    let fixture = fixture();
+    goes_on(FormatLevel::V1);
+}
+
+#[test]
+fn a_core_module_stored_at_level_2_goes_on() {
+    goes_on(FormatLevel::V2);
+}
+
+fn goes_on(level: FormatLevel) {
+    let fixture = fixture(level);
     let (mut guest, fds) = play(&fixture);
     fixture.resume(fixture.history(&guest), &mut guest);
 

@@ -7,6 +7,7 @@
 mod component;
 mod core;
 mod refusals;
+mod workspace;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,14 +19,14 @@ use driftwood_protocol::FormatLevel;
 use driftwood_runtime::{Code, Files, Program, prepare};
 
 use crate::guests::ENGINE;
-use crate::rig::{Rig, spec};
+use crate::rig::Rig;
 
 const ADVICE: &str =
     "a stored program no longer works; see \"Stored and wire formats\" in CONTRIBUTING.md";
 
 /// A scripted guest whose module was prepared at level 1.
 pub fn level_1_guest() -> Code {
-    static CODE: LazyLock<Code> = LazyLock::new(|| core::fixture().code);
+    static CODE: LazyLock<Code> = LazyLock::new(|| core::fixture(FormatLevel::V1).code);
     CODE.clone()
 }
 
@@ -73,14 +74,19 @@ impl Fixture {
     /// stored program's output matches what they have received.
     fn resume(&self, history: History, rig: &mut Rig) {
         let image = Image::open(history.layers.clone()).expect(ADVICE);
-        let mut restored = Program::restore(&self.code, &spec(), image.clone()).expect(ADVICE);
+        let mut restored = Program::restore(&self.code, &rig.spec, image.clone()).expect(ADVICE);
         let (covered, tail) = history.chunks.split_at(history.covered);
-        let mut replayed = Program::new(&self.code, &spec()).unwrap();
-        covered.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);
+        // A time slice may end between the last chunk's last call and the next, where nothing can be saved.
+        let replayed = (0..100).find_map(|_| {
+            let mut program = Program::new(&self.code, &rig.spec).unwrap();
+            covered.iter().try_for_each(|chunk| program.replay(chunk)).expect(ADVICE);
+            program.prepare_checkpoint().then_some(program)
+        });
+        let mut replayed = replayed.expect("no replay ends at a host call");
         assert_eq!(state_of(&mut restored), state_of(&mut replayed), "{ADVICE}");
         tail.iter().try_for_each(|chunk| replayed.replay(chunk)).expect(ADVICE);
 
-        rig.program = Program::restore(&self.code, &spec(), image).unwrap();
+        rig.program = Program::restore(&self.code, &rig.spec, image).unwrap();
         tail.iter().try_for_each(|chunk| rig.program.replay(chunk)).expect(ADVICE);
         rig.reattach().expect(ADVICE);
         rig.program.tap_console();

@@ -112,7 +112,7 @@ fn run_a_while(program: &mut Program) {
 
 #[test]
 fn no_state_of_a_core_module_makes_the_host_panic() {
-    let (mut guest, _) = core::play(&core::fixture());
+    let (mut guest, _) = core::play(&core::fixture(FormatLevel::V1));
     guest.world.advance(std::time::Duration::from_secs(61));
     guest.outcome().unwrap().unwrap();
     assert!(guest.checkpoint());
@@ -136,7 +136,7 @@ fn no_state_of_a_core_module_makes_the_host_panic() {
 
 #[test]
 fn no_state_of_a_component_makes_the_host_panic() {
-    let (mut rig, _) = component::play(&component::fixture());
+    let (mut rig, _) = component::play(&component::fixture(FormatLevel::V1));
     try_changed_states(&mut rig, |program| {
         program.deliver(Input::AnchorLost(ANCHOR));
         run_a_while(program);

@@ -1,0 +1,52 @@
+//! A module with a workspace, an alarm, and a request for another that is half written.
+
+use std::time::Duration;
+
+use driftwood_protocol::{FileLimits, FormatLevel, Spec};
+
+use super::Fixture;
+use super::core::{CREATE, open};
+use crate::alarms::{NINE, rings, set};
+use crate::rig::{Disruption, spec};
+use crate::scripted::{self, DATA, ScriptedGuest};
+
+#[test]
+fn a_workspace_and_alarms_stored_at_level_2_go_on() {
+    let source = scripted::source(r#"(export "_start" (func $run_commands))"#);
+    let fixture = Fixture::open(FormatLevel::V2, "workspace", &source, &scripted::files());
+    let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
+    let guest = &mut ScriptedGuest::running(&fixture.code, spec, Disruption::Nothing);
+    let notes = Vec::from_iter((0..200).map(|it| format!("workspace/notes/{it}")));
+
+    guest.call("path_create_directory", &[3, DATA, 15], b"workspace/notes").unwrap();
+    for path in &notes {
+        let file = open(guest, path, CREATE);
+        guest.write(file, path).unwrap();
+        guest.close(file);
+    }
+    set(guest, "a", NINE);
+    assert!(guest.checkpoint());
+    let sparse = open(guest, "workspace/sparse", CREATE);
+    guest.get("fd_seek", &[sparse, 1 << 30, 0], b"").unwrap();
+    guest.write(sparse, "in a layer").unwrap();
+    let request = guest.connect("self.driftwood:80").unwrap();
+    let head = format!("PUT /alarms/b HTTP/1.1\r\nContent-Length: {}\r\n\r\n", NINE.len());
+    guest.write(request, &head).unwrap();
+    assert!(guest.checkpoint());
+    guest.write(sparse, ", in the journal").unwrap();
+
+    fixture.resume(fixture.history(guest), guest);
+
+    for path in &notes {
+        let file = open(guest, path, 0);
+        assert_eq!(guest.read(file).as_ref(), Ok(path));
+        guest.close(file);
+    }
+    guest.write(sparse, ", and new").unwrap();
+    guest.get("fd_seek", &[sparse, (1 << 30) - 1, 0], b"").unwrap();
+    assert_eq!(guest.read(sparse), Ok("\0in a layer, in the journal, and new".into()));
+    guest.write(request, NINE).unwrap();
+    assert!(rings(guest).is_empty());
+    guest.world.advance(Duration::from_secs(3600));
+    assert_eq!(rings(guest), ["a", "b"]);
+}
