@@ -204,9 +204,9 @@ impl Cluster {
                     to,
                 })
             }
-            Command::Upgrade(name, Upgrade { wait_ms }) => {
+            Command::Upgrade(name, Upgrade { wait_ms, keep_code }) => {
                 let wait_ms = wait_ms.unwrap_or(millis(UPGRADE_WAIT));
-                Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms })
+                Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms, keep_code })
             }
             Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Release(name, release) => self.release_hold(&name, release),

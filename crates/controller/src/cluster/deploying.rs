@@ -94,7 +94,6 @@ impl Cluster {
             deployed_at_ms: it.deployed_at_ms,
             changes: earlier.map(|earlier| changes(&earlier.app, &it.app)).unwrap_or_default(),
             current: it.number == revisions.current().number,
-            rollback_target: Some(it.number) == revisions.back_to(),
         });
         Ok(views.collect())
     }

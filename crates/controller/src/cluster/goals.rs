@@ -46,6 +46,7 @@ pub enum Goal {
     Upgraded {
         id: ProgramId,
         wait_ms: u64,
+        keep_code: bool,
     },
     Fork(Box<PendingFork>),
     Ticket(Box<Ticket>),
@@ -157,7 +158,9 @@ impl Cluster {
             Goal::Moved { id, from_epoch, to } => {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
-            &Goal::Upgraded { id, wait_ms } => self.advance_upgrade(id, wait_ms, waiter.since)?,
+            &Goal::Upgraded { id, wait_ms, keep_code } => {
+                self.advance_upgrade(id, wait_ms, keep_code, waiter.since)?
+            }
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),

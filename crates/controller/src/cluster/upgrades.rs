@@ -57,7 +57,12 @@ pub enum Way {
 
 impl Program {
     /// For a command that was given at `since`. Asking again each time lets it outlast failovers and moves.
-    pub fn next_upgrade_step(&self, apps: &Apps, since: Duration) -> Result<Step, Refusal> {
+    pub fn next_upgrade_step(
+        &self,
+        apps: &Apps,
+        keep_code: bool,
+        since: Duration,
+    ) -> Result<Step, Refusal> {
         let Spec { name, module, edits, args, env, .. } = &*self.spec;
         let cannot = |why: &str| Conflict.because(format!("cannot upgrade `{name}`: {why}"));
         if !self.needs_module() || self.record.stopping || self.removed {
@@ -70,7 +75,11 @@ impl Program {
             Some(State::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
             _ => {}
         }
-        let (spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
+        let (mut spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
+        if keep_code {
+            let Spec { module, edits, args, env, .. } = Spec::clone(&self.spec);
+            spec = Spec { module, edits, args, env, ..spec };
+        }
         let is_at_rest = has_failed || self.long_sleep().is_some();
         if spec == *self.spec {
             return Ok(match is_at_rest {
@@ -151,9 +160,9 @@ impl Program {
         let refusal = match why {
             _ if !is_ours => None,
             NotUpgraded::Interrupted(_) => None,
-            NotUpgraded::NoHandler(_) => {
-                Some(NoHandler.because(error).help("see docs/changing-programs.md"))
-            }
+            NotUpgraded::NoHandler(_) => Some(NoHandler.because(error).help(
+                "`--keep-code` applies only limits and rules; see docs/changing-programs.md",
+            )),
             NotUpgraded::Busy(_) => {
                 Some(Conflict.because(error).help("try again, or raise --wait"))
             }

@@ -19,10 +19,11 @@ impl Cluster {
         &mut self,
         id: ProgramId,
         wait_ms: u64,
+        keep_code: bool,
         since: Duration,
     ) -> Result<(), Refusal> {
         let program = self.surviving(id)?;
-        let (mut spec, way) = match program.next_upgrade_step(&self.apps, since)? {
+        let (mut spec, way) = match program.next_upgrade_step(&self.apps, keep_code, since)? {
             Step::Wait => return Err(Pending.because(self.describe(program))),
             Step::Done => return Ok(()),
             Step::AwaitCommit => return self.check_saved(&Key::Program(id)),

@@ -38,10 +38,6 @@ impl Revisions {
         &self.current
     }
 
-    pub fn back_to(&self) -> Option<u64> {
-        self.back_to.filter(|number| self.get(*number).is_some())
-    }
-
     /// The current one, and then the others, newest first.
     pub fn iter(&self) -> impl Iterator<Item = &Revision> {
         std::iter::once(&self.current).chain(self.others.iter().rev())

@@ -148,8 +148,6 @@ pub struct RevisionView {
     pub changes: Vec<String>,
     /// Whether new programs and upgrades get it.
     pub current: bool,
-    /// Whether a rollback that names no revision goes to it.
-    pub rollback_target: bool,
 }
 
 /// What a program takes, or several together.

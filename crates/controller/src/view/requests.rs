@@ -45,6 +45,9 @@ pub struct Migrate {
 pub struct Upgrade {
     /// How long to wait for the program to be between turns.
     pub wait_ms: Option<u64>,
+    /// Whether to apply only the limits and egress rules.
+    #[serde(default)]
+    pub keep_code: bool,
 }
 
 /// The body of `POST /v1/programs/NAME/fork`.

@@ -82,3 +82,19 @@ fn a_past_revision_whose_module_is_lost_is_dropped_and_is_no_lasting_problem() {
     world.pass(secs(400));
     assert_eq!((numbers(&world), world.cluster.status().problems), (vec![2], vec![]));
 }
+
+#[test]
+fn an_upgrade_that_keeps_the_code_changes_only_limits_and_rules() {
+    let mut world = World::with_programs(2, 2, 1);
+    let before = world.cluster.past("p0").unwrap().spec;
+    world.deploy("new");
+    deploy_with(&mut world, "args = ['new']\nmemory = '5MiB'\negress = [{ to = 'http://a' }]");
+    let upgrade = crate::view::Upgrade { keep_code: true, wait_ms: None };
+    world.command(Command::Upgrade("p0".into(), upgrade)).unwrap();
+    let after = world.cluster.past("p0").unwrap().spec;
+    assert_eq!(
+        (&after.module, &after.args, &after.uid),
+        (&before.module, &before.args, &before.uid)
+    );
+    assert_eq!((after.memory_bytes, after.egress.len()), (5 << 20, 1));
+}

@@ -41,6 +41,9 @@ pub struct Args {
     /// How many seconds to wait for a program to be between turns
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=240))]
     wait: u64,
+    /// Apply only the limits and egress rules, which asks nothing of the program
+    #[arg(long)]
+    keep_code: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -78,7 +81,10 @@ impl Failure {
 
 impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let upgrade = Upgrade { wait_ms: Some(millis(Duration::from_secs(self.wait))) };
+        let upgrade = Upgrade {
+            wait_ms: Some(millis(Duration::from_secs(self.wait))),
+            keep_code: self.keep_code,
+        };
         match (&self.name, &self.app) {
             (Some(name), _) => {
                 let progress = spinner(format!("upgrading {name}"));
