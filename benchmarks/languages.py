@@ -235,7 +235,7 @@ async def native():
     else:
         output("npm", "install", "esbuild@0.25", "ws@8")
         Path("serve.js").write_text(NATIVE_SERVE)
-        output("npx", "esbuild", "main.ts", "--bundle", "--platform=node", "--alias:driftwood=./serve.js", "--outfile=main.cjs")
+        output("npx", "esbuild", "main.ts", "--bundle", "--platform=node", "--loader:.html=text", "--alias:driftwood=./serve.js", "--outfile=main.cjs")
         command = ["node", *options, "main.cjs"]
     with contextlib.ExitStack() as running:
         urls, pids = [], []

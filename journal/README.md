@@ -30,6 +30,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Measuring what users feel](what-users-feel.md)
 - [Deleting modules](deleting-modules.md)
 - [Tokens and the audit log](tokens-and-the-audit-log.md)
+- [Backups](backups.md), and [a review of them and of rollbacks](review-of-rollbacks-and-backups.md), which are unfinished on the branch `undo`
 - [Machines that come and go](spot-machines.md)
 
 **Connections**
@@ -87,6 +88,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
 - [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bugs/the-store-collapsed-under-eight-moves.md)
 - [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
+- [Losing a full rack](losing-a-full-rack.md), [three misses of failover](three-misses-of-failover.md), and [a zone full of sleepers](a-zone-full-of-sleepers.md)
 - [Failing over a slow executor](slow-executors.md)
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
@@ -99,6 +101,7 @@ is written when its decision is made, so its figures are of that day. Current on
 **Cost and scale**
 - [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)
 - What lost: [packing workers on a core](packing-workers-on-a-core.md), and [pacing checkpoints by the journal](pacing-by-the-journal.md)
+- [A profile of an event](profile-of-an-event.md), and [peers on one job](peers-on-one-job.md)
 - [Other waits](other-waits.md), and [the benchmarks up to 0.3.0](benchmarks-up-to-0.3.0.md)
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
 - [Giving Go its branches back](go-control-flow.md)
@@ -121,5 +124,6 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The promise check at format level 2](promise-check-at-level-2.md), [with holders](promise-check-with-holders.md), [with workspaces](promise-check-with-workspaces.md), and [of 0.3.0](promise-check-of-0.3.0.md), with [that release's changes](changes-in-0.3.0.md)
 - Independent reviews of the redesign: [holders](review-of-holders.md), [paging](review-of-paging.md), [attaching and resuming](review-of-attaching-and-resuming.md), and [sleepers, followers and answers](review-of-sleepers-followers-and-answers.md)
 - Later ones: [the seal and slow executors](review-of-the-seal-and-slow-executors.md), [the event's path](review-of-the-event-path.md), [the front door](review-of-the-front-door.md), [the workspace](review-of-the-workspace.md) and [spot machines](review-of-spot-machines.md)
-- [Tests that failed now and then](tests-that-failed-now-and-then.md)
+- [The promise check for 0.4.0](promise-check-for-0.4.0.md), and [a soak of two hours](a-soak-of-two-hours.md)
+- [Tests that failed now and then](tests-that-failed-now-and-then.md), and [an even load for CI](an-even-load-for-ci.md)
 - [Every bug found](bugs/README.md)

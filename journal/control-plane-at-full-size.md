@@ -157,3 +157,60 @@ No answer was wrong. Q was green 13 s after the zone came back. Memory was read 
   An executor's share of a start is 8.5 ms among 60, and 3.2 ms among 15 with a store of files. Why was not profiled again.
 - **No run at a million was repeated.** So neither the third loss nor the scan has been seen to work at that size.
 - P had 6,000 programs where C had 100,000, and Q had 30,000 where F had 100,000. The loss of a zone with sleepers on executors, which missed its aim in G, was not repeated.
+
+## A million, and 300 executors, at their full sizes
+
+Commit 9ad2e0dd, a release build on 32 cores, once each. Hundreds of nodes on one machine start programs too slowly, so `--grow` fills the store with 15 executors, and then starts the rest.
+The virtual CPUs waited 261 s during S's 767, and under 30 s in the others.
+
+    sudo python3 -m sleepers .. --programs 1000000 --rest store --store files --grow --large 6 --calm 7                  # S
+    sudo python3 -m sleepers .. --executors 300 --anchors 100 --rest store --store files --grow --large 0 --wakes 0 --calm 6    # T
+    sudo python3 -m sleepers .. --programs 40000 --large 0 --calm 1 --wakes 10000 --losses                               # U
+    sudo python3 -m sleepers .. --large 6 --wakes 0 --calm 6 --losses zone zone                                          # V
+
+| | S | T | U | V | Aim |
+|---|---|---|---|---|---|
+| Programs | 1,000,000 | 100,000 | 40,000 | 100,000 | |
+| Executors; anchors | 60; 40 | 300; 100 | 60; 40 | 60; 40 | |
+| The leader and a rack: worst stall | 0.76, 0.68, 0.74 s | 1.39, 1.20, 1.25 s | | | 2 s |
+| The leader and a zone: p99 | | | | [**2.77, 3.09 s**](a-zone-full-of-sleepers.md) | 2 s |
+| Starts a second | **1,987**, on 15 | **1,979**, on 15 | **1,666** | **1,221** | 2,000 |
+| Wakes a second | **861** | | **1,737** | | 2,000 |
+| A wake with 100 MB: the worst of 30 | 73 ms | | | 15 ms | 500; 50 ms |
+| Bytes for a sleeper: leader; metadata node | 563; 1,122 | | | | 1 KB; 2 KB |
+| Executors; anchors | **142**; 0 | | | | 0 |
+| Worst of 20: `status`; a page of `ps` | 16; 32 ms | 104; 38 ms | 29; 11 ms | 35; 14 ms | 100 ms for S |
+| That page with a URL for each anchor | **108 ms** | 164 ms | 70 ms | 64 ms | |
+
+No answer was wrong, and no leader changed by itself. In S, `status` named the restarted controller for 43 s each time, and the rig waited for that. So E's 17 s were indeed too few.
+S's 142 bytes are 4.7 MB for each executor, and T's growth was 23 MB for each with a tenth of the programs. That looks like the allocator's slack, and not like a leak.
+S's wakes met 45 executors that had never run a program, and had no connection to each other.
+
+The dashboard's browser test (`table.mjs`) also passed with 100,000 programs that had exited. No answer to the page had 50 kB.
+
+### Where a wake's CPU goes
+
+No function stands out. In U a quarter of all busy samples were where the kernel wakes a thread or switches to one. The more executors share the work, the fewer messages share a wake-up.
+On eight cores with six executors, wakes from the store divided as follows.
+
+| | Share of all samples |
+|---|---|
+| Tokio's threads in all nodes | 35%, of which `futex` 3.6, sending 2.2, and the allocator 3.7 |
+| Workers | 24%, of which page faults 6.6, `fork` 3.3 and seccomp 1.7 |
+| Executors' I/O threads | 8% |
+
+One waste was plain. A long sleeper's new owner dialled both standbys to ask for pages, though they had been appointed in the same commit. With their answers that was about 5% of executors' samples, and the store was not asked meanwhile. The leader now leaves them out.
+
+These took turns on 32 quiet cores, once each, with `--programs 16000 --rest store --store files --wakes 12000`, 60 executors and 40 anchors:
+
+| | Starts a second | CPU for each | Wakes a second | CPU for each | The executors' part |
+|---|---|---|---|---|---|
+| 9e0a2065 | 1,538 | 15.3 ms | 786 | 30.2 ms | 17.5 ms |
+| Without those calls | 1,552 | 15.5 ms | 805 | 28.8 ms | 16.1 ms |
+| The same, with `--cores 2` | 1,981 | 11.3 ms | 929 | 24.3 ms | 12.9 ms |
+
+**Both aims stay missed.** The change's gain is too small for one run to show. The last row changes only the rig: each executor is kept to two cores, and so has fewer threads.
+So a quarter of a start's cost comes of sixty executors each taking the whole machine for its own.
+
+A wake from the store costs twice what one from an executor does, and the guess that S's cold executors explained its rate was wrong. Here it also pays for seeding two standbys, and for being stored, read back and put away again three seconds later.
+The leader's part is under 2 ms, so more machines should help, but that was not measured. Not tried: no standbys until a woken program has stayed awake for a while, and handling small files without a blocking thread, whose hand-offs are a tenth of executors' samples.

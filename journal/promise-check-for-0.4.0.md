@@ -156,3 +156,7 @@ All 133 scripts were run, nearly all at 9ad2e0dd, with those about security and 
 - Promise F, about backups.
 - Most of this ran before the last changes to failover and merging. Only two storms, two drills and one run of promises A to E, at 998e5f97 with the fix above, include them. No partition or fresh seed does.
 - Large heaps, more than 45 programs, zones, five journal copies, S3, skewed clocks and real disks.
+
+## Since then
+
+`upgrade --keep-code` now gives a program that 0.3.0 started new limits and rules alone. It has a unit test, and the drill was not repeated with it.

@@ -32,6 +32,7 @@ COUNTS = {
     "programs": (100_000, "how many there are in all"),
     "awake": (2_700, "how many have a user during the losses"),
     "executors": (60, f"in {RACKS} racks and three zones"),
+    "cores": (0, "how many each executor may use, or 0 for all"),
     "anchors": (40, "at least two"),
     "wakes": (5_000, "how many small programs are woken, for the rate"),
     "large": (20, "how many of 100 MB are each woken five times"),
@@ -54,6 +55,11 @@ def parse() -> argparse.Namespace:
     parser.add_argument(
         "--store", choices=["nodes", "files"], default="nodes", help="files take no znodes"
     )
+    parser.add_argument(
+        "--grow",
+        action="store_true",
+        help="fill the store with one executor in each rack, and only then start the other nodes",
+    )
     losses = ["rack", "zone", "zone+metadata-leader"]
     parser.add_argument("--losses", nargs="*", choices=losses, default=["rack"] * 3)
     return parser.parse_args()
@@ -64,15 +70,20 @@ def lay_out(args: argparse.Namespace, work: Path) -> Loopback:
     counts = {"m": 3, "j": 3, "s": stores, "c": 3, "a": args.anchors, "e": args.executors}
     executor = "--memory-mib 65536 --sleep-after-ms 2000"
     executor += " --store-only-after-ms 1000" if args.rest == "store" else ""
-    topology = Loopback(counts, RACKS, flags={"m": "--heap-mib 8192", "e": executor})
+    flags = {"m": "--heap-mib 8192", "e": executor}
+    topology = Loopback(counts, RACKS, flags=flags, cores=args.cores)
     topology.flags |= {it: f"--zone z{topology.zone(it)}" for it in topology.names("e")}
     if args.store == "files":
         topology.env["DRIFTWOOD_STORE"] = f"file://{work}/data/store"
+    if args.grow:
+        topology.counts |= {"e": RACKS, "a": 2}
     return topology
 
 
 async def measure(run: Run) -> None:
     await run.fill()
+    if run.args.grow:
+        await run.grow()
     await run.time_views()
     if run.args.wakes:
         await run.time_wakes()

@@ -9,6 +9,7 @@ import re
 import signal
 import socket
 import subprocess
+from dataclasses import dataclass
 from pathlib import Path
 
 from namespaces import ROLES, Cluster, Topology
@@ -16,7 +17,11 @@ from namespaces import ROLES, Cluster, Topology
 ZONES = 3
 
 
+@dataclass
 class Loopback(Topology):
+    # How many of the machine's cores each executor may use, or 0 for all.
+    cores: int = 0
+
     def address(self, name: str) -> str:
         high, low = divmod(int(name[1:]), 250)
         return f"127.{1 + list(ROLES).index(name[0])}.{high}.{1 + low}"
@@ -26,8 +31,14 @@ class Loopback(Topology):
 
 
 class LoopbackCluster(Cluster):
+    topology: Loopback
+
     def _inside(self, name: str) -> str:
-        return ""
+        ours, count = sorted(os.sched_getaffinity(0)), self.topology.cores
+        if name[0] != "e" or not count:
+            return ""
+        its = (ours[(int(name[1:]) * count + n) % len(ours)] for n in range(count))
+        return f"taskset --cpu-list {','.join(map(str, its))}"
 
     def _plug_in(self, name: str) -> None:
         pass

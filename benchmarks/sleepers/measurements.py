@@ -129,6 +129,13 @@ class Run:
         await each(start, numbers, self.args.clients)
         watcher.cancel()
 
+    async def grow(self) -> None:
+        self.topology.counts |= {"e": self.args.executors, "a": self.args.anchors}
+        for name in self.topology.names():
+            if name not in self.cluster.nodes:
+                self.cluster.start(name)
+        await self.wait_for("grown", "status", lambda _: self.cluster.is_up())
+
     async def time_views(self) -> None:
         worst = []
         for label, path in [
