@@ -68,7 +68,9 @@ async fn keep_upgrading(operator: &Operator, end: Duration) -> usize {
         for (name, _) in operator.programs() {
             let (operator, wait_ms) = (operator.clone(), Some(chance::within(1..5_000)));
             operator.tasks.clone().spawn(async move {
-                operator.attempt(Command::Upgrade(name, Upgrade { wait_ms })).await;
+                operator
+                    .attempt(Command::Upgrade(name, Upgrade { wait_ms, keep_code: false }))
+                    .await;
             });
         }
         sleep(chance::millis(0..1_500)).await;
