@@ -6,7 +6,7 @@ new modules and programs, and 63 executors that came and went. **It failed in it
 ## The failure
 
 A visiting lab's tool server was given port 36207 by the kernel, and an anchor refused to dial it as "the cluster's own". The turn failed with an error, and nothing was sent.
-The executors that come and go take their ports from the same range, and an executor's ports are reserved on every host. So the likely cause is that a forgotten executor's ports stay reserved. That is not fixed.
+The executors that come and go take their ports from the same range, and an executor's ports are reserved on every host. So the likely cause is that a forgotten executor's ports stay reserved. Their log does not have that port, so this is not confirmed, and it is not fixed.
 
 ## What levelled off
 
