@@ -87,15 +87,7 @@ fn a_recording_made_at_level_1_still_replays() {
 
 #[test]
 fn a_recording_made_at_level_2_still_replays() {
-    let recording = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2.recording");
-    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-        let dir = tempfile::tempdir().unwrap();
-        write_wasm(&dir, "cat.wasm", CAT);
-        fs::write(dir.path().join("input"), "hello").unwrap();
-        let mut run = driftwood(&dir, &["run", "cat.wasm", "--record", recording, "--", "a", "b"]);
-        run.stdin(fs::File::open(dir.path().join("input")).unwrap()).output().unwrap();
-    }
-    replays_hello(recording);
+    replays_hello(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2.recording"));
 }
 
 fn replays_hello(recording: &str) {

@@ -26,10 +26,12 @@ impl FormatLevel {
     pub const V1: Self = Self(1);
     /// The level of Driftwood 0.4.0.
     pub const V2: Self = Self(2);
+    /// The level of Driftwood 0.4.1.
+    pub const V3: Self = Self(3);
     /// The oldest that this build runs at. It is safe to write at any time.
     pub const OLDEST: Self = Self::V2;
     /// The newest that this build runs at, and the level of a cluster that it creates.
-    pub const NEWEST: Self = Self(Self::V2.0 + cfg!(feature = "next-format") as u8);
+    pub const NEWEST: Self = Self(Self::V3.0 + cfg!(feature = "next-format") as u8);
 
     /// Fails unless this build can read what was written at this level.
     pub fn check(self) -> Result<Self, UnsupportedFormat> {

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::contents::{Manifest, Section, Summary};
 use super::transfers::Transfers;
-use crate::records::{decode, encode};
+use crate::records::{decode, encode, split_level};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unavailable};
 
@@ -59,7 +59,7 @@ impl Repository {
         let [data, labels] = ["backups", "labels of backups"]
             .map(|purpose| Secret(hex::encode(hmac::sign(&key, purpose.as_bytes()))));
         let keys = Keys::new(StdRng::from_os_rng());
-        keys.set(&KeyRing::new(data, labels), FormatLevel::NEWEST);
+        keys.set(&KeyRing::new(data, labels), FormatLevel::OLDEST);
         Ok(Self { store: Store::open(url, None, keys).map_err(refusal)? })
     }
 
@@ -113,11 +113,13 @@ impl Archive {
                 .help("give the file that it was made with as --key-file"),
             error => refusal(error),
         })?;
-        decode(&stored).map_err(|why| Invalid.because(format!("cannot read backup {id}: {why}")))
+        split_level(&stored)
+            .and_then(|(level, _)| Ok(Manifest { level, ..decode(&stored)? }))
+            .map_err(|why| Invalid.because(format!("cannot read backup {id}: {why}")))
     }
 
     pub(super) async fn finish(&self, manifest: &Manifest) -> Result<(), Refusal> {
-        self.clone().put(self.manifest_key(), encode(FormatLevel::NEWEST, manifest)).await
+        self.clone().put(self.manifest_key(), encode(manifest.level, manifest)).await
     }
 
     /// Deletes what there is of one that will not be finished.

@@ -14,7 +14,7 @@ use super::archive::Writer;
 use super::contents::{Manifest, SavedProgram, Section, Wanted, pack, unpack};
 use super::logs::{LogCopy, Needs};
 use super::transfers::Transfers;
-use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Repository, Summary};
+use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Repository, Summary, format_level};
 use crate::api::Client;
 use crate::records::Pinned;
 use crate::view::Refusal;
@@ -101,7 +101,8 @@ impl Backup<'_> {
             apps: catalog.apps.len(),
             bytes,
         };
-        Ok(Manifest { summary, catalog, records, logs, objects })
+        let level = format_level(self.client).await?;
+        Ok(Manifest { level, summary, catalog, records, logs, objects })
     }
 
     async fn copy_records(&self, survey: &mut Survey) -> Result<Section, Refusal> {

@@ -20,15 +20,31 @@ mod transfers;
 
 use std::fmt::Display;
 
+use driftwood_protocol::FormatLevel;
+
 pub use self::archive::{Archive, Repository};
 pub use self::contents::Summary;
 pub(crate) use self::contents::{Catalog, Page, SavedProgram};
 pub use self::create::create;
 pub use self::restore::{restore, verify};
 pub(crate) use self::transfers::OBJECTS_AT_ONCE;
+use crate::api::Client;
+use crate::view::{Refusal, RefusalKind};
 
 /// A large object travels in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 4 << 20;
+
+/// Each waits a few seconds for a leader.
+const STATUS_ATTEMPTS: usize = 10;
+
+async fn format_level(client: &Client) -> Result<FormatLevel, Refusal> {
+    for _ in 0..STATUS_ATTEMPTS {
+        if let Some(format) = client.status().await?.format {
+            return Ok(format.level);
+        }
+    }
+    Err(RefusalKind::Unavailable.because("no controller leads"))
+}
 
 /// How far a command has got. It is shown as one line.
 #[derive(Debug, Default)]

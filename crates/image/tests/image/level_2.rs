@@ -141,13 +141,9 @@ fn a_layer_that_lacks_a_memory_or_has_it_from_another_moment_breaks_its_chain() 
 
 #[test]
 fn layers_of_level_2_are_as_in_their_fixtures() {
-    let (fresh, memories) = two_memories(Mode::Portable);
-    let fresh = [("base", merge(&fresh[..3]).unwrap()), ("delta", merge(&fresh[3..]).unwrap())];
-    let layers = fresh.map(|(name, fresh)| {
+    let (_, memories) = two_memories(Mode::Portable);
+    let layers = ["base", "delta"].map(|name| {
         let path = format!("{}/tests/fixtures/level-2-{name}.layer", env!("CARGO_MANIFEST_DIR"));
-        if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-            std::fs::write(&path, fresh).unwrap();
-        }
         Bytes::from(std::fs::read(path).unwrap())
     });
     assert_holds(&layers, &memories, Mode::Fastest);

@@ -6,7 +6,8 @@
 //! whether it is stored.
 //!
 //! A released level never changes. The next one defines the types that differ, and [`stored`]
-//! points at it. [`decode_at`] brings what an earlier level wrote up to date.
+//! points at it. [`decode_at`] brings what an earlier level wrote up to date. Level 3 has the types of
+//! level 2. It may add variants at the ends of their enums, which are written only at that level.
 
 mod convert;
 mod foreign;

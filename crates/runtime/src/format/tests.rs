@@ -89,14 +89,23 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
     assert_same_layout(include_str!("../../tests/fixtures/level-1/layout.txt"), &describe!(v1));
 }
 
+fn newest_layout() -> String {
+    describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change)
+}
+
 #[test]
-fn every_type_of_level_2_has_the_layout_in_its_fixture() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/level-2/layout.txt");
-    let actual = describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change);
-    if std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some() {
-        std::fs::write(path, &actual).unwrap();
+fn every_stored_type_has_the_layout_in_its_fixture() {
+    driftwood_protocol::fixtures::check_text("layout", &newest_layout());
+}
+
+/// What level 2 wrote is read with the newest types, and they write at level 2 until the raise.
+#[test]
+fn the_types_of_level_2_have_gained_nothing_but_variants_at_their_ends() {
+    let newest = newest_layout();
+    for old in include_str!("../../tests/fixtures/level-2/layout.txt").lines() {
+        let mut additions = newest.lines().filter_map(|line| line.strip_prefix(old));
+        assert!(additions.any(|it| it.is_empty() || it.starts_with(" | ")), "changed: {old}");
     }
-    assert_same_layout(&std::fs::read_to_string(path).unwrap(), &actual);
 }
 
 /// Chunks of level 1 are read as those of level 2 are.
