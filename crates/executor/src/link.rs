@@ -1,6 +1,6 @@
 //! The link to one anchor, which all programs share.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -50,8 +50,6 @@ pub struct Links {
     open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
     pub names: Mutex<Names>,
-    /// Those of the programs that have attached anywhere since they were registered.
-    attached: Mutex<BTreeSet<ProgramId>>,
     last_id: AtomicU64,
     has_leader: AtomicBool,
     concurrency: Mutex<Concurrency>,
@@ -84,12 +82,6 @@ impl Links {
     pub fn unregister(&self, program: ProgramId) {
         self.mailboxes.write().remove(&program);
         self.names.lock().forget(program);
-        self.attached.lock().remove(&program);
-    }
-
-    /// Whether any peer can have reached the program's present incarnation.
-    pub fn has_attached(&self, program: ProgramId) -> bool {
-        self.attached.lock().contains(&program)
     }
 
     /// Anchors are told, so that they know whom to ask the leader through.
@@ -220,7 +212,6 @@ impl Dialler {
                 (program, Mail::Frame(stream, frame, self.links.count_event(program, stream)))
             }
             FromAnchor::Attached { program, epoch, seen, used } => {
-                self.links.attached.lock().extend(directory.get(&program).map(|_| program));
                 (program, Mail::Attached { anchor, epoch, seen, used })
             }
             FromAnchor::Seek(programs) => {

@@ -13,7 +13,6 @@ use driftwood_protocol::control::{
     micros,
 };
 use driftwood_protocol::link::ToAnchor;
-use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::{Boot, History, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -164,7 +163,11 @@ impl Supervisor {
             Order::ReadConsole { request, program, from } => {
                 self.read_console(request, program, from);
             }
+            Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {
+                if let Some(slot) = self.slots.get(&program) {
+                    self.idle_times.handle_use(self.now(), slot.id);
+                }
                 self.post(program, Mail::Query(request, Query::Copy(work)));
             }
             Order::ListStreams { request, program } => {
@@ -200,6 +203,7 @@ impl Supervisor {
                 self.roster.handle_status(id, status)
             }
             News::Idle(id, timer) if self.slot(id).is_some() => {
+                self.count_what_was_heard(now, id);
                 self.idle_times.handle_idle(now, id, timer.is_some());
                 return self.idlers.handle_idle(now, id, timer);
             }
@@ -286,12 +290,18 @@ impl Supervisor {
     }
 
     fn report_disuse(&mut self, now: Duration, id: Incarnation, status: &Status) {
-        let idle_ms = self.idle_times.handle_status(now, id);
+        self.count_what_was_heard(now, id);
+        let disuse = self.idle_times.handle_status(now, id);
         if matches!(status, Status::PutAway(..) | Status::Released(_) | Status::Upgraded(..))
             && self.slot(id).is_some()
         {
-            let is_throughout = !self.ports.links.has_attached(id.program);
-            self.report([Report::Unused(id, Disuse { idle_ms, is_throughout })]);
+            self.report(disuse.map(|it| Report::Unused(id, it)));
+        }
+    }
+
+    fn count_what_was_heard(&mut self, now: Duration, id: Incarnation) {
+        if let Some(usage) = self.slot(id).map(|it| it.gauges.get()) {
+            self.idle_times.handle_heard(now, id, usage.opened + usage.events);
         }
     }
 

@@ -263,6 +263,8 @@ pub enum Order {
     Evicted,
     /// After `Leaving`: nothing runs here any more, so the process may exit.
     Dismissed,
+    /// After `Assign`, from level 3 on: the program has had no use for this many milliseconds.
+    WasIdle(Incarnation, u64),
 }
 
 /// One life of a program on one executor.

@@ -37,9 +37,9 @@ pub struct Resting {
 /// How long a program has done without peers, as one of its incarnations ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disuse {
-    /// How long it has been asleep with no stream and no timer.
+    /// How long it has been asleep with no stream and no timer since its last use.
     pub idle_ms: u64,
-    /// Whether that incarnation never attached to an anchor, as when it was woken only to be upgraded.
+    /// Whether that incarnation had no peer, timer or copy, as when it was woken only to be upgraded.
     pub is_throughout: bool,
 }
 

@@ -18,6 +18,7 @@ impl Cluster {
         name: &str,
         work: Encoded,
     ) -> Result<Goal, Refusal> {
+        self.note_use(self.named_program(name)?.id());
         let program = self.named_program(name)?;
         let incarnation = program.incarnation();
         if work.decode::<Request>().is_none() {

@@ -62,7 +62,6 @@ impl Cluster {
         if !self.fleet.program(id).is_some_and(|it| is_whole(it) && it.is_left_alone()) {
             return self.handle_released(owner, id, at);
         }
-        let idle_ms = self.fleet.program(id).map_or(0, |it| it.disuse.idle_ms);
         self.end_incarnation(id, Position(0)..at, Ending::PutAway);
         if self.policies.wakes.was_asked_for(id) {
             return self.reassign(id, None);
@@ -71,7 +70,7 @@ impl Cluster {
         let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now);
         self.fleet.change(id, |program| {
             program.begin_long_sleep(long_sleep);
-            program.note_idle_since(long_sleep.since_ms.saturating_sub(idle_ms));
+            program.note_idle_since(long_sleep.since_ms);
         });
         self.review_standbys(id);
     }
@@ -81,7 +80,10 @@ impl Cluster {
 impl Cluster {
     /// Peers wait for these programs at some anchor.
     pub(super) fn handle_demand(&mut self, programs: &[ProgramId]) {
-        programs.iter().for_each(|&id| self.hasten_failover(id));
+        for &id in programs {
+            self.hasten_failover(id);
+            self.note_use(id);
+        }
         for program in self.fleet.each(programs) {
             self.policies.wakes.handle_demand(program, self.now);
         }

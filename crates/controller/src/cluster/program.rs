@@ -80,6 +80,7 @@ impl Cluster {
         let (boot, log) = (owner.boot, (owner.name.clone(), owner.vitals.watermarks));
         self.policies.races.handle_end(id);
         self.settle_upgrade(id, boot);
+        self.settle_idle_time(id);
         self.fleet.change(id, |program| program.end_incarnation(log, kept, ending, self.now));
         self.unsaved.urgently(Key::Program(id));
     }

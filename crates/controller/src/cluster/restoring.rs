@@ -158,6 +158,8 @@ impl Cluster {
             program.record.hold = Hold::Restored;
             // A long sleeper has no effect under way.
             if program.record.long_sleep.is_none() {
+                // Only its owner knew whether it had been used since.
+                program.record.unused_since_ms = None;
                 program
                     .record
                     .history

@@ -215,6 +215,7 @@ impl Cluster {
                 self.accesses.handle_in_force(id, assignment.permit.access.version);
                 self.order(owner, Order::Assign(assignment));
                 self.introduce_askers(id, owner);
+                self.pass_on_idle_time(id, owner);
                 self.events.handle_committed(self.fleet.program(id)?, self.now);
             } else if old.history != new.history {
                 self.order(owner, Order::Saved(incarnation, new.history.clone()));

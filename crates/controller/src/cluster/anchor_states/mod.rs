@@ -3,10 +3,11 @@
 mod verdicts;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::control::{AnchorReport, Hello};
-use driftwood_protocol::timeouts::{INQUIRIES_SPAN, TICK};
+use driftwood_protocol::timeouts::{INQUIRIES_SPAN, INQUIRY_PERIOD, TICK};
 use driftwood_protocol::{Boot, ProgramId};
 
 use self::verdicts::Absence;
@@ -15,6 +16,8 @@ use super::SessionId;
 use super::presence::Presence;
 
 const BACK_WITHIN: Duration = Duration::from_secs(1);
+/// After a break, an anchor takes a while to name all the programs that its users wait for.
+const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Anchor {
     pub name: String,
@@ -34,6 +37,8 @@ pub struct Anchor {
     pub knows_it_drains: bool,
     /// The programs that it last said turn users away, and when.
     turning_away: (Vec<ProgramId>, Duration),
+    /// From the first to the last report of its latest unbroken series.
+    heard: Range<Duration>,
 }
 
 impl Anchor {
@@ -51,6 +56,7 @@ impl Anchor {
             connections: 0,
             knows_it_drains: false,
             turning_away: Default::default(),
+            heard: Range::default(),
         }
     }
 
@@ -87,6 +93,14 @@ impl AnchorStates {
         self.all.values().filter_map(|anchor| anchor.presence.session)
     }
 
+    /// How long ago a user must have come for the leader to be sure to know, whichever anchor it came to.
+    pub fn lag(&self, now: Duration) -> Option<Duration> {
+        self.all.values().try_fold(Duration::ZERO, |lag, Anchor { heard, .. }| {
+            let has_caught_up = heard.start + ASKS_AGAIN_WITHIN <= heard.end;
+            has_caught_up.then(|| lag.max(now.saturating_sub(heard.end) + INQUIRY_PERIOD))
+        })
+    }
+
     pub fn presence(&mut self, boot: Boot) -> Option<&mut Presence> {
         self.all.get_mut(&boot).map(|anchor| &mut anchor.presence)
     }
@@ -107,6 +121,8 @@ impl AnchorStates {
         let Some(anchor) = self.all.get_mut(&boot) else { return };
         (anchor.presence.is_on_time, anchor.has_dropped) = (true, false);
         anchor.absence.forget_refusals();
+        let is_unbroken = now <= anchor.heard.end + INQUIRIES_SPAN;
+        anchor.heard = if is_unbroken { anchor.heard.start } else { now }..now;
         match report {
             &AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);

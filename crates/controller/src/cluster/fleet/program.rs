@@ -247,9 +247,6 @@ impl Program {
         self.note_sleep(false, now);
         (self.recovery, self.slow_replay, self.releasing) = (None, None, None);
         self.deferred = Deferred::default();
-        if !std::mem::take(&mut self.disuse).is_throughout {
-            self.record.unused_since_ms = None;
-        }
         let ProgramRecord { epoch, history, past, .. } = &mut self.record;
         history.close(kept, watermarks);
         if std::mem::take(&mut self.wrote_nothing) {
@@ -273,7 +270,7 @@ impl Program {
         (self.placement_failure, self.give_ups, self.refusals) = (None, None, None);
     }
 
-    /// It has just become a long sleeper, and had been idle since then at the latest.
+    /// It has just become a long sleeper, and is idle since then at the latest.
     pub fn note_idle_since(&mut self, clock_ms: u64) {
         let ProgramRecord { long_sleep, unused_since_ms, .. } = &mut self.record;
         let is_idle = long_sleep.as_ref().is_some_and(|it| !it.wakes_by_itself());

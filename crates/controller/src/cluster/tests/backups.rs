@@ -231,3 +231,18 @@ fn a_child_that_is_restored_before_its_parent_is_an_orphan_only_if_that_never_co
     assert_eq!(parents, [Some(ProgramId(3)), None]);
     assert_eq!(world.cluster.accesses.saved()[&ProgramId(1)].secrets["K"].value.0, "v");
 }
+
+#[test]
+fn a_program_that_had_been_woken_is_restored_without_the_idle_time_from_before() {
+    let mut original = World::with_programs(2, 2, 1);
+    original.put_away("p0", None);
+    original.command(migrate("p0", "e1")).unwrap();
+    original.pass(secs(60));
+    let (programs, catalog) = original.back_up();
+    assert!(programs[0].record.unused_since_ms.is_some());
+
+    let mut world = World::restoring();
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    assert_eq!(world.cluster.fleet.named("p0").unwrap().record.unused_since_ms, None);
+}

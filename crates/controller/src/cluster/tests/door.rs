@@ -262,3 +262,84 @@ fn a_program_whose_user_waits_for_an_executor_is_not_idle() {
     world.pass(secs(20));
     assert_eq!(world.names(), "chat/a");
 }
+
+#[test]
+fn a_user_who_came_while_the_leader_was_paused_keeps_its_program_and_the_pause_does_not_count() {
+    let mut world = world("lifetime.idle = '20s'");
+    for name in ["unused", "wanted"] {
+        world.start(name).unwrap();
+        world.put_away(name, None);
+    }
+    world.pass(secs(10));
+    world.now += secs(60);
+    world.input(Input::Tick);
+    world.pass(secs(1));
+    world.ask_for("wanted");
+    world.pass(secs(8));
+    assert_eq!(world.names(), "unused wanted");
+    world.pass(secs(3));
+    assert_eq!(world.names(), "wanted");
+}
+
+#[test]
+fn no_program_is_removed_as_idle_while_a_living_anchor_is_not_heard() {
+    let mut world = world("lifetime.idle = '10s'");
+    world.start("a").unwrap();
+    world.put_away("a", None);
+    world.pass(secs(8));
+    world.node("a1").is_paused = true;
+    world.pass(secs(10));
+    assert_eq!(world.names(), "a");
+    world.node("a1").is_paused = false;
+    world.pass(secs(1));
+    assert_eq!(world.names(), "a");
+    world.pass(secs(6));
+    assert_eq!(world.names(), "");
+}
+
+#[test]
+fn a_user_who_gives_up_before_the_program_attaches_has_used_it() {
+    let mut world = world("lifetime.idle = '30s'");
+    world.start("a").unwrap();
+    world.put_away("a", None);
+    world.pass(secs(22));
+    world.ask_for("a");
+    world.pass(secs(2));
+    world.report_disuse("a", 1, true);
+    world.put_away("a", None);
+    world.pass(secs(25));
+    assert_eq!(world.names(), "a");
+}
+
+#[test]
+fn what_an_executor_has_counted_without_a_leader_does_not_count() {
+    let mut world = world("lifetime.idle = '30s'");
+    world.start("other").unwrap();
+    world.pass(secs(60));
+    world.stop_and_remove("other");
+    world.start("a").unwrap();
+    world.elect();
+    world.pass(secs(2));
+    world.report_disuse("a", 32, false);
+    world.put_away("a", None);
+    world.pass(secs(27));
+    assert_eq!(world.names(), "a");
+    world.pass(secs(4));
+    assert_eq!(world.names(), "");
+}
+
+#[test]
+fn a_move_carries_the_idle_time_over() {
+    let mut world = world("lifetime.idle = '100s'");
+    world.start("a").unwrap();
+    world.pass(secs(70));
+    world.report_disuse("a", 60, false);
+    let to = if world.owner("a") == "e1" { "e2" } else { "e1" };
+    world.command(migrate("a", to)).unwrap();
+    let is_told = |it: &Order| matches!(it, Order::WasIdle(_, 60_000..61_000));
+    assert!(world.node(to).received.iter().any(is_told));
+    world.report_disuse("a", 0, true);
+    world.put_away("a", None);
+    world.pass(secs(42));
+    assert_eq!(world.names(), "");
+}

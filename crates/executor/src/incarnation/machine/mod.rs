@@ -97,6 +97,8 @@ pub struct Usage {
     /// The rest count up from the start.
     pub busy: Duration,
     pub events: u64,
+    /// How many streams its peers have begun.
+    pub opened: u64,
     /// How often its worker was given input, and how long in all it took to begin its answers.
     pub answers: u64,
     pub answer_delay: Duration,
@@ -352,6 +354,7 @@ impl Incarnation {
             State::Agreeing(_) | State::Live(_) => {
                 self.handle_sought(stream.anchor);
                 self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
+                self.usage.opened += u64::from(matches!(frame, Frame::Open(_)));
                 let (_, wanted) = self.asked.get_or_insert((now, urgency));
                 *wanted = urgency.max(*wanted);
                 self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
