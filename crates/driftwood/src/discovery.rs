@@ -1,9 +1,10 @@
 //! How a command finds its cluster.
 
-use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use clap::ArgMatches;
+use clap::parser::ValueSource;
 use driftwood_controller::api::Client;
 use driftwood_net::SharedKey;
 use driftwood_tls::{Connector, Role};
@@ -28,6 +29,8 @@ pub struct Discovery {
     /// A folder from `driftwood certs`: a node's own, or for --api any that holds ca.pem
     #[arg(long, global = true, env = "DRIFTWOOD_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
+    #[arg(skip)]
+    dir_overrides_api: bool,
 }
 
 /// Where to send API requests.
@@ -70,7 +73,7 @@ impl Discovery {
     /// The local cluster, which must have been started at some time.
     pub fn local(&self) -> anyhow::Result<ClusterFile> {
         let dir = self.dir()?;
-        let cluster = ClusterFile::read(&dir)?;
+        let cluster = local::read(&dir)?;
         // Only now, or another user could plant one in between.
         local::check_owner(&dir)?;
         cluster.ok_or_else(|| {
@@ -83,12 +86,21 @@ impl Discovery {
 
     /// Whether commands go to the local cluster.
     pub fn is_local(&self) -> bool {
-        self.api.is_empty() || self.dir_flag_overrides_api_variable()
+        self.api.is_empty() || self.dir_overrides_api
     }
 
     /// The API of the local cluster.
     pub fn local_endpoints(&self) -> anyhow::Result<Endpoints> {
         let cluster = self.local()?;
+        if cluster.nodes.iter().all(|node| node.pid == 0) {
+            return Err(failure(
+                format!(
+                    "the cluster in {} has not been started since it was copied or moved there",
+                    self.dir()?.display()
+                ),
+                "start it with `driftwood up`",
+            ));
+        }
         let tls = trust(cluster.certs(&self.dir()?).as_deref())?;
         let node_key = Some(cluster.shared_key());
         let issued = self
@@ -119,10 +131,9 @@ impl Discovery {
     }
 
     /// `--dir DIR` must not reach a production cluster just because the shell knows of one.
-    fn dir_flag_overrides_api_variable(&self) -> bool {
-        let dir_is_flag =
-            self.dir.is_some() && self.dir != env::var_os("DRIFTWOOD_DIR").map(PathBuf::from);
-        dir_is_flag && env::var("DRIFTWOOD_API").is_ok_and(|api| api == self.api.join(","))
+    pub fn rank_flags_above_variables(&mut self, matches: &ArgMatches) {
+        let is_flag = |name| matches.value_source(name) == Some(ValueSource::CommandLine);
+        self.dir_overrides_api = is_flag("dir") && !is_flag("api");
     }
 }
 

@@ -281,3 +281,35 @@ fn a_cluster_of_an_earlier_version_is_refused_and_left_as_it_was_but_can_be_stop
         assert_eq!(cluster.nodes(), before, "no node was started");
     }
 }
+
+#[test]
+fn the_dir_flag_wins_over_the_api_variable_even_if_a_variable_names_the_same_dir() {
+    let cluster = Cluster::new();
+    let other = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut rm = cluster.command("rm precious --dir");
+    rm.arg(cluster.0.path())
+        .env("DRIFTWOOD_API", format!("http://{}", other.local_addr().unwrap()));
+    let complaint = complaint(&mut rm);
+    assert!(complaint.contains("no cluster has been started in"), "{complaint}");
+}
+
+#[test]
+fn a_cluster_and_a_copy_of_its_directory_never_act_on_each_other() {
+    let (original, copy) = (Cluster::new(), Cluster::new());
+    original.run("up --detach --executors 1 --anchors 1");
+    original.run("down");
+    succeed(Command::new("cp").arg("-aT").args([original.0.path(), copy.0.path()]));
+    original.run("up --detach");
+    assert!(complaint(&mut copy.command("up --detach")).contains("same ports"));
+    assert!(complaint(&mut copy.command("cordon executor-0")).contains("copied or moved"));
+    copy.run("down");
+    assert!(original.all_are(State::Running));
+
+    original.run("down");
+    copy.run("up --detach");
+    assert!(complaint(&mut original.command("up --detach")).contains("same ports"));
+    original.run("down");
+    assert!(copy.all_are(State::Running));
+    let key = |it: &Cluster| ClusterFile::read(it.0.path()).unwrap().unwrap().node_key;
+    assert_ne!(key(&original), key(&copy));
+}

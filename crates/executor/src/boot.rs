@@ -205,7 +205,7 @@ impl Node {
                 unreached_ms,
                 paused_ms,
                 store_down: meters.is_store_down(),
-                store_refusal: cache.store().refusal(),
+                store_refusal: cache.store().mismatch().or_else(|| cache.store().refusal()),
                 metadata_down: journal.is_metadata_down(),
                 has_cache: cache.keeps_copies(),
                 disk_hangs: cache.hangs(),

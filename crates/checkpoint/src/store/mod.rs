@@ -238,6 +238,10 @@ impl Store {
         .await
     }
 
+    /// The one reason for a [bar](Self::bar) that an outage explains.
+    pub const UNVERIFIED: &str =
+        "this node has yet to see that it and the metadata store are one cluster's";
+
     /// While there is a `reason`, every call but `owners` and `claim` is [unavailable](Error::Unavailable),
     /// through this handle and its clones. Every cluster counts its programs from 1, so one that
     /// used another's store would overwrite and delete its checkpoints.
@@ -248,6 +252,11 @@ impl Store {
     /// That reason, if there is one.
     pub fn why_barred(&self) -> Option<String> {
         self.barred.lock().clone()
+    }
+
+    /// The same, if the store has answered and is the wrong one.
+    pub fn mismatch(&self) -> Option<String> {
+        self.why_barred().filter(|why| why != Self::UNVERIFIED)
     }
 
     pub(crate) fn objects(&self, key: &str) -> Result<&dyn ObjectStore, Error> {

@@ -195,7 +195,11 @@ impl ClusterSettings {
     /// Long sleepers' records count by the original's clock, and modules' names by its edition.
     pub fn restore(&mut self, catalog: &Catalog, now: Duration, unsaved: &mut Unsaved) {
         (self.record.clock_ms, self.clock_set_at) = (catalog.clock_ms, now);
-        (self.record.edition, self.record.quotas) = (catalog.edition, catalog.quotas.clone());
+        self.record.edition = catalog.edition;
+        // A quota that this cluster was given is the later word.
+        for (app, quota) in catalog.quotas.clone() {
+            self.record.quotas.entry(app).or_insert(quota);
+        }
         unsaved.urgently(Key::Settings);
     }
 }

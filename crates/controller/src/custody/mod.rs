@@ -105,6 +105,7 @@ pub struct Raise {
 
 /// Raises the generation, unless there is a doubt. `tag` was drawn by this leader.
 pub async fn raise(stores: &Stores, tag: Tag) -> Result<Raise, Failure> {
+    follow_disks(stores).await?;
     let look = Look::take(stores).await?;
     let custody = judge(stores, &look).await?;
     let is_piling_up = look.sightings.len() >= GENERATIONS_MAX
@@ -120,6 +121,16 @@ pub async fn raise(stores: &Stores, tag: Tag) -> Result<Raise, Failure> {
     };
     stores.store.set_custody(matches!(custody, Custody::Held { .. }));
     Ok(Raise { custody, failure: rival.err().map(|why| why.to_string()) })
+}
+
+/// Metadata nodes get new disks one at a time, and may do so between two raises or while the store is out.
+async fn follow_disks(stores: &Stores) -> Result<(), Failure> {
+    let disks = disk_ids(stores.metadata_disks.as_ref()).await?;
+    let (mut record, expect) = load(&*stores.metadata).await?;
+    if record.follow(disks) {
+        save(&*stores.metadata, &record, expect).await?;
+    }
+    Ok(())
 }
 
 async fn judge(stores: &Stores, look: &Look) -> Result<Custody, Failure> {
@@ -164,7 +175,7 @@ pub async fn mark(stores: &Stores, tag: Tag) -> Result<(), Failure> {
         save(&*stores.metadata, &record, expect).await?;
         stores.store.mark_generation(next).await?;
     }
-    Ok(())
+    follow_disks(stores).await
 }
 
 /// Takes an operator's word that no other cluster uses the store. The leader's next raise then succeeds.

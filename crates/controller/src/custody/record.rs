@@ -10,13 +10,15 @@ use super::Doubt;
 const NOTED_MAX: usize = 64;
 /// Marks must push no note out, or its generation would pass for a rival's.
 const MARKS_MAX: usize = NOTED_MAX / 4;
+/// Room for a node that is down while the others get new disks, several times over.
+const DISKS_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// No generation up to this number is a rival's: we have confirmed it, or an operator has claimed it.
     floor: u64,
     confirmed: Option<Sighting>,
-    /// Where the metadata was when that was confirmed.
+    /// The disks that the metadata has been seen on, the latest last.
     disks: Vec<String>,
     /// Where its nodes listened then.
     addresses: Vec<String>,
@@ -105,7 +107,25 @@ impl Record {
 
     pub fn confirm(&mut self, sighting: Sighting, disks: Vec<String>, addresses: Vec<String>) {
         let floor = sighting.generation.number;
+        // A copy that has a store of its own must not take the original's disks for its own.
+        if !self.was_on_any(&disks) {
+            self.disks.clear();
+        }
+        self.add_disks(disks);
+        let disks = std::mem::take(&mut self.disks);
         *self = Self { floor, confirmed: Some(sighting), disks, addresses, ..Self::default() };
+    }
+
+    /// Notes new disks that serve beside a known one, and returns whether there are any.
+    pub fn follow(&mut self, disks: Vec<String>) -> bool {
+        let has_news = self.was_on_any(&disks) && disks.iter().any(|it| !self.disks.contains(it));
+        has_news.then(|| self.add_disks(disks)).is_some()
+    }
+
+    fn add_disks(&mut self, disks: Vec<String>) {
+        self.disks.retain(|it| !disks.contains(it));
+        self.disks.extend(disks);
+        self.disks.drain(..self.disks.len().saturating_sub(DISKS_MAX));
     }
 
     fn highest(&self) -> u64 {

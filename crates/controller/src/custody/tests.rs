@@ -101,6 +101,16 @@ async fn a_cold_restore_gets_custody_from_an_operator_and_the_original_then_has_
 }
 
 #[tokio::test]
+async fn metadata_whose_disks_are_all_replaced_in_turn_between_two_raises_keeps_custody() {
+    let (_, mut stores) = original().await;
+    for disks in ["ab", "xc", "xy", "yz"] {
+        stores.metadata_disks = Some(Arc::new(Disks(disks)));
+        mark(&stores, Tag(1)).await.unwrap();
+    }
+    assert_eq!(doubt(&stores, 1).await, None);
+}
+
+#[tokio::test]
 async fn metadata_whose_disks_are_replaced_one_at_a_time_or_copied_with_the_store_keeps_custody() {
     let (_, mut stores) = original().await;
     for disks in ["xbc", "xy", "xyz"] {

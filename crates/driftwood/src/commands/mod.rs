@@ -52,6 +52,15 @@ enum Command {
 }
 
 impl Cli {
+    /// Parses this process's arguments, or exits.
+    pub fn from_args() -> Self {
+        let matches = <Self as clap::CommandFactory>::command().get_matches();
+        let parsed = <Self as clap::FromArgMatches>::from_arg_matches(&matches);
+        let mut cli = parsed.unwrap_or_else(|error| error.exit());
+        cli.cluster.rank_flags_above_variables(&matches);
+        cli
+    }
+
     /// Carries out the command.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self.command {

@@ -110,7 +110,7 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
     }
     let controllers = nodes.iter().filter(|node| node.role == Role::Controller);
     let apis: Vec<_> = controllers.map(|node| format!("{scheme}://{}", node.address(0))).collect();
-    let [token, node_key] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
+    let [token, node_key] = [new_key(), new_key()];
     let api = match &apis[..] {
         [only] => only.clone(),
         _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
@@ -118,6 +118,10 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
     let tls_for_stores_only = shape.replicated && !shape.tls && !shape.insecure;
     let made_at_format = Some(FormatLevel::NEWEST);
     Ok(ClusterFile { made_at_format, api, apis, token, node_key, tls_for_stores_only, nodes })
+}
+
+pub(super) fn new_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }
 
 fn scheme(has_tls: bool) -> &'static str {

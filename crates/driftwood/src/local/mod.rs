@@ -12,6 +12,7 @@
 //!
 //! No process watches over the nodes. Each command finds out afresh which of them are running.
 
+mod copies;
 mod layout;
 mod ports;
 mod process;
@@ -29,6 +30,7 @@ use driftwood_tls::{Authority, Roles};
 use rustix::process::{Signal, geteuid};
 use tokio::time::{sleep, timeout};
 
+pub use self::copies::read;
 pub use self::layout::Shape;
 use self::ports::Ports;
 pub use self::process::{Lifetime, Started, State, state};
@@ -111,7 +113,7 @@ impl Locked {
 
     /// The cluster, if one was ever started here.
     pub fn read(&self) -> anyhow::Result<Option<ClusterFile>> {
-        ClusterFile::read(&self.dir)
+        read(&self.dir)
     }
 
     /// Lays out a new cluster and starts all its nodes.
@@ -160,9 +162,10 @@ impl Locked {
         self.check_format(cluster)?;
         // An empty key is one that anybody has.
         if cluster.node_key.is_empty() {
-            cluster.node_key = format!("{:032x}", rand::random::<u128>());
+            cluster.node_key = layout::new_key();
         }
         find_successors(cluster);
+        copies::check_alone(cluster)?;
         let due = |node: &Node| chosen(node) && process::settled_state(node) == State::Gone;
         let due: Vec<usize> =
             (0..cluster.nodes.len()).filter(|i| due(&cluster.nodes[*i])).collect();

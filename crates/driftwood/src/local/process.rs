@@ -170,7 +170,9 @@ pub(super) fn of_anchor(node: &Node) -> Vec<Node> {
         let args: Vec<_> = line.split(|byte| *byte == 0).map(OsStr::from_bytes).collect();
         let is_anchor = args.get(1..3).is_some_and(|it| it == ["node", "anchor"]);
         let has_dir = args.windows(2).any(|it| it[0] == "--dir" && it[1] == node.dir);
-        let (_, pid_started) = (is_anchor && has_dir).then(|| inspect(pid))??;
+        // Another cluster may have been moved away from this path while it ran.
+        let has_port = args.windows(2).any(|it| it[0] == "--listen" && it[1] == &*node.address(0));
+        let (_, pid_started) = (is_anchor && has_dir && has_port).then(|| inspect(pid))??;
         Some(Node { pid, pid_started, ..node.clone() })
     };
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();

@@ -176,7 +176,7 @@ impl Args {
         let leader = (controller.handle(), controller.control_address());
         // The API answers meanwhile, so that `status` can name the metadata nodes that are down.
         let run = async {
-            let cluster = joining.join_or_found(&*stores.metadata, &stores.store).await?;
+            let cluster = joining.join_or_found(&stores.metadata, &stores.store).await?;
             tokio::spawn(stores.store.clone().keep_trying());
             stores.journal.require_marker(&marks::name(cluster));
             tokio::spawn(stores.journal.clone().warm_up(rand::random()));

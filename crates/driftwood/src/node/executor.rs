@@ -122,7 +122,7 @@ impl Args {
         };
         let run = async {
             // An executor creates its log in the metadata store before any controller could refuse it.
-            let joined = leave.run_until_cancelled(joining.join(&*metadata, &store)).await;
+            let joined = leave.run_until_cancelled(joining.join(&metadata, &store)).await;
             let Some(cluster) = joined.transpose()? else { return Ok(()) };
             tokio::spawn(store.clone().keep_trying());
             journal.require_marker(&marks::name(cluster));

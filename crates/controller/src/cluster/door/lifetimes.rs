@@ -111,7 +111,9 @@ impl Cluster {
                 let Some(for_ms) = for_ms else { continue };
                 let mut unused = self.fleet.unused(name, how).peekable();
                 is_any_counting |= unused.peek().is_some();
-                let due = unused.take_while(|(since, _)| self.door.breaks.worked_ms(*since, millis(until)) >= for_ms);
+                let due = unused.take_while(|(since, _)| {
+                    self.door.breaks.worked_ms(*since, millis(until)) >= for_ms
+                });
                 expired.extend(due.take(REMOVED_PER_TICK - expired.len()).map(|(_, id)| (id, how)));
             }
         }

@@ -246,3 +246,17 @@ fn a_program_that_had_been_woken_is_restored_without_the_idle_time_from_before()
     world.finish_restore(catalog);
     assert_eq!(world.cluster.fleet.named("p0").unwrap().record.unused_since_ms, None);
 }
+
+#[test]
+fn a_restore_keeps_the_quotas_that_the_new_cluster_was_given() {
+    let quota = |programs| crate::view::Quota { programs: Some(programs), ..Default::default() };
+    let (mut original, mut world) = (World::with_programs(2, 2, 1), World::restoring());
+    for (world, app, programs) in [(&mut original, "old", 1), (&mut world, "new", 2)] {
+        for app in [app, "both"] {
+            world.command(Command::SetQuota(app.into(), quota(programs))).unwrap();
+        }
+    }
+    world.finish_restore(original.back_up().1);
+    let expected = [("both", 2), ("new", 2), ("old", 1)].map(|(app, it)| (app.into(), quota(it)));
+    assert_eq!(world.cluster.settings.record().quotas, expected.into());
+}

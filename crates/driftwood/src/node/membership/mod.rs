@@ -13,6 +13,7 @@
 
 mod journal_disk;
 pub mod marks;
+mod ownership;
 mod stores;
 
 use std::path::Path;

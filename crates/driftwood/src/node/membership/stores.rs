@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use driftwood_checkpoint::{self as checkpoint, Generation, Store};
-use driftwood_controller::{StorePace, cluster_format, confirmed_generation, wait_until_raised};
+use driftwood_checkpoint::Store;
+use driftwood_controller::{cluster_format, confirmed_generation, wait_until_raised};
 use driftwood_encryption::Keys;
 use driftwood_metadata::{Metadata, Op};
 use driftwood_protocol::ClusterId;
@@ -15,6 +16,7 @@ use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use super::ownership::{Doubt, Ownership};
 use super::{
     Claim, RETRY_PAUSE, join_or_found, marks, offer, read, read_id, recall, refuse_mismatch,
     remember,
@@ -25,7 +27,6 @@ use crate::security::Security;
 
 /// A node starts while the checkpoint store is down, and leaves it alone until it has answered.
 const STORE_PATIENCE: Duration = Duration::from_secs(1);
-const ASK_STORE_EVERY: Duration = Duration::from_millis(200);
 
 /// A node that has yet to learn its cluster.
 pub struct Joining<'a> {
@@ -48,16 +49,18 @@ impl<'a> Joining<'a> {
     /// Bars `store`, which has just been opened, until it is known to be this cluster's.
     pub fn guard(&self, store: Store) -> Store {
         if self.needs_claim() {
-            store.bar(Some(
-                "this node has yet to see that it and the metadata store are one cluster's"
-                    .to_owned(),
-            ));
+            store.bar(Some(Store::UNVERIFIED.to_owned()));
         }
         store
     }
 
     /// Waits for a controller to have made the cluster, or to have raised an older release's.
-    pub async fn join(&self, metadata: &dyn Metadata, store: &Store) -> anyhow::Result<ClusterId> {
+    pub async fn join(
+        &self,
+        shared: &Arc<dyn Metadata>,
+        store: &Store,
+    ) -> anyhow::Result<ClusterId> {
+        let metadata = &**shared;
         loop {
             let has_been_led = cluster_format(metadata).await?.is_some();
             let claims = self.claims(store).await?;
@@ -66,7 +69,7 @@ impl<'a> Joining<'a> {
             if let Some(cluster) = found.filter(|_| has_been_led) {
                 wait_until_raised(metadata).await?;
                 super::stay_with(cluster);
-                return self.settle(cluster, metadata, store, false).await;
+                return self.settle(cluster, shared, store, false).await;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -75,9 +78,10 @@ impl<'a> Joining<'a> {
     /// For a controller, which makes a new cluster if nothing shows an old one.
     pub async fn join_or_found(
         &self,
-        metadata: &dyn Metadata,
+        shared: &Arc<dyn Metadata>,
         store: &Store,
     ) -> anyhow::Result<ClusterId> {
+        let metadata = &**shared;
         let is_new = async || anyhow::Ok(cluster_format(metadata).await?.is_none());
         let (url, mut was_new) = (&self.urls.metadata, is_new().await?);
         let mut claims = self.claims(store).await?;
@@ -103,7 +107,7 @@ impl<'a> Joining<'a> {
         if was_new {
             self.record_store_url(metadata).await?;
         }
-        self.settle(cluster, metadata, store, true).await
+        self.settle(cluster, shared, store, true).await
     }
 
     /// An empty store has lost its objects if the cluster has used that URL, and is otherwise a typo.
@@ -144,10 +148,11 @@ impl<'a> Joining<'a> {
     async fn settle(
         &self,
         cluster: ClusterId,
-        metadata: &dyn Metadata,
+        shared: &Arc<dyn Metadata>,
         store: &Store,
         is_controller: bool,
     ) -> anyhow::Result<ClusterId> {
+        let metadata = &**shared;
         // Unlike the checkpoint store, the journal cannot be filled again.
         if let Some(journal) = directory(&self.urls.journal)
             && !marks::read(journal)?.contains(&cluster)
@@ -184,6 +189,8 @@ impl<'a> Joining<'a> {
                 is_found: false,
                 last_mount: last_mount.clone(),
                 last_generation,
+                leaders_generation: None,
+                metadata: shared.clone(),
             };
             match timeout(self.store_patience(), ownership.check()).await {
                 Ok(Ok(())) if is_controller => {
@@ -283,97 +290,4 @@ fn directory(url: &str) -> Option<&Path> {
 
 fn claims_of(place: String, clusters: Vec<ClusterId>) -> Vec<Claim> {
     clusters.into_iter().map(|cluster| Claim { place: place.clone(), cluster }).collect()
-}
-
-/// Lets a node use the checkpoint store once that says that it is this cluster's, and no other's.
-struct Ownership {
-    store: Store,
-    cluster: ClusterId,
-    is_controller: bool,
-    /// Whether the store at this URL has ever been the cluster's.
-    is_known: bool,
-    /// Whether this node has found it to be.
-    is_found: bool,
-    /// Where its disk was mounted before this node started, and what it had got to.
-    last_mount: Option<PathBuf>,
-    last_generation: Option<Generation>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-enum Doubt {
-    #[error(transparent)]
-    Silent(#[from] checkpoint::Error),
-    #[error("cluster {0} has not claimed it")]
-    Unclaimed(ClusterId),
-    #[error(
-        "it is empty or an old copy, and no disk is mounted at {}: mount one; to do without, create the \
-         empty file `{lacked}` in the store",
-        mount_point.display()
-    )]
-    Unmounted { lacked: String, mount_point: PathBuf },
-    #[error("it belongs to cluster {theirs}, and not to {ours}")]
-    Foreign { ours: ClusterId, theirs: ClusterId },
-}
-
-impl Ownership {
-    async fn watch(mut self) {
-        let mut last_doubt = None;
-        loop {
-            let doubt = self.check().await.err();
-            if let Some(why) = doubt.as_ref().filter(|_| doubt != last_doubt) {
-                warn!("cannot tell that the checkpoint store is ours: {why}");
-            }
-            match (&doubt, self.is_controller) {
-                (None, false) => return,
-                // A store that loses all its objects loses its claim too.
-                (None, true) => sleep(StorePace::of(&self.store).claim_every).await,
-                (Some(_), _) => sleep(ASK_STORE_EVERY).await,
-            }
-            last_doubt = doubt;
-        }
-    }
-
-    /// An outage changes nothing: what the store last said stands.
-    async fn check(&mut self) -> Result<(), Doubt> {
-        let (store, ours) = (&self.store, self.cluster);
-        let mut pinned = store.pin().await?;
-        let mut owners = pinned.owners().await?;
-        let unmounted = self.find_unmounted(&pinned, &owners).await?;
-        // An executor must not report checkpoints in a store that no controller looks at.
-        if owners.is_empty() && self.is_controller && self.is_known && unmounted.is_none() {
-            store.claim(ours).await?;
-            pinned = store.pin().await?;
-            owners = pinned.owners().await?;
-        }
-        let doubt = match owners.iter().find(|owner| **owner != ours) {
-            Some(&theirs) => Some(Doubt::Foreign { ours, theirs }),
-            None => unmounted.or(owners.is_empty().then_some(Doubt::Unclaimed(ours))),
-        };
-        if doubt.is_none() && !self.is_found {
-            pinned.require_mount().await?;
-            (self.is_known, self.is_found, self.last_mount) = (true, true, None);
-        }
-        store.bar(doubt.as_ref().map(ToString::to_string));
-        doubt.map_or(Ok(()), Err)
-    }
-
-    /// Whether this node has yet to see a disk where the store's used to be mounted, and what lies there
-    /// lacks something that was on that disk. A store that has been moved off its disk lacks nothing.
-    async fn find_unmounted(
-        &self,
-        pinned: &Store,
-        owners: &[ClusterId],
-    ) -> Result<Option<Doubt>, Doubt> {
-        let Some(last) = &self.last_mount else { return Ok(None) };
-        pinned.require_mount().await?;
-        if pinned.mount_point().is_some_and(|now| now == *last || !last.starts_with(now)) {
-            return Ok(None);
-        }
-        let newest = pinned.generations().await?.last().map(|it| it.generation.number);
-        let lacked = match self.last_generation {
-            Some(ours) => (newest < Some(ours.number)).then(|| ours.to_string()),
-            None => owners.is_empty().then(|| format!("cluster/{}", self.cluster)),
-        };
-        Ok(lacked.map(|lacked| Doubt::Unmounted { lacked, mount_point: last.clone() }))
-    }
 }

@@ -5,12 +5,15 @@
 //!           acceptedEpoch    the last that it promised to follow
 //!           snapshot.ZXID    the tree as of about ZXID (hex)
 //!           log.ZXID         transactions from ZXID on
+//! disk-id                    the id of version-2, and the one that it has inherited
 //! set-aside/N/               files that were taken out of use; only an operator deletes them
 //! ```
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+
+use driftwood_metadata::directory_id;
 
 use super::files::without_padding;
 use crate::node::set_aside;
@@ -40,6 +43,22 @@ impl Disk {
         self.dir.parent().expect("it was joined to one")
     }
 
+    /// What tells this disk from a copy of it: the id of the first directory that held its files.
+    pub fn id(&self) -> io::Result<String> {
+        let own = self.own_id()?;
+        let noted = fs::read_to_string(self.id_file()).unwrap_or_default();
+        Ok(noted.strip_prefix(&format!("{own} ")).map_or(own, str::to_owned))
+    }
+
+    fn own_id(&self) -> io::Result<String> {
+        fs::create_dir_all(&self.dir)?;
+        Ok(directory_id(&fs::metadata(&self.dir)?))
+    }
+
+    fn id_file(&self) -> PathBuf {
+        self.data_dir().join("disk-id")
+    }
+
     /// Moves all the files to a new directory beside them, and returns it unless there were none.
     ///
     /// They move atomically, because ZooKeeper would take a subset for a valid history. Nothing
@@ -48,8 +67,10 @@ impl Disk {
         if !self.dir.try_exists()? || fs::read_dir(&self.dir)?.next().is_none() {
             return Ok(None);
         }
-        let aside = set_aside::new_dir(self.data_dir())?;
+        let (id, aside) = (self.id()?, set_aside::new_dir(self.data_dir())?);
         fs::rename(&self.dir, &aside)?;
+        fs::write(self.id_file(), format!("{} {id}", self.own_id()?))?;
+        File::open(self.id_file())?.sync_all()?;
         aside.ancestors().take(3).try_for_each(|dir| File::open(dir)?.sync_all())?;
         Ok(Some(aside))
     }
@@ -118,11 +139,26 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(dir.path());
         let kept = ["1", "2"].map(|epoch| {
-            fs::create_dir(disk.dir()).unwrap();
+            fs::create_dir_all(disk.dir()).unwrap();
             fs::write(disk.dir().join("currentEpoch"), epoch).unwrap();
             disk.set_aside().unwrap().unwrap().join("currentEpoch")
         });
         assert_eq!(kept.map(|file| fs::read_to_string(file).unwrap()), ["1", "2"]);
         assert_eq!(disk.set_aside().unwrap(), None);
+    }
+
+    #[test]
+    fn a_disk_keeps_its_id_when_its_files_are_set_aside_and_a_copy_has_another() {
+        let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let disk = Disk::new(dir.path());
+        let id = disk.id().unwrap();
+        assert_eq!(id, directory_id(&fs::metadata(disk.dir()).unwrap()), "as 0.4.0 noted it");
+        for _ in 0..2 {
+            disk.set_current_epoch(1).unwrap();
+            disk.set_aside().unwrap().unwrap();
+            assert_eq!(disk.id().unwrap(), id);
+        }
+        fs::copy(disk.id_file(), Disk::new(copy.path()).id_file()).unwrap();
+        assert_ne!(Disk::new(copy.path()).id().unwrap(), id);
     }
 }

@@ -19,7 +19,6 @@ mod peers;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use driftwood_metadata::directory_id;
 use driftwood_net::Listener;
 use driftwood_protocol::ClusterId;
 use tracing::{info, warn};
@@ -74,9 +73,7 @@ impl Args {
         block_on(disk_space::wait(&dir))?;
         let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
-        let disk = Disk::new(&dir);
-        std::fs::create_dir_all(disk.dir())?;
-        java.args(peers::java_options(cluster, &directory_id(&std::fs::metadata(disk.dir())?)));
+        java.args(peers::java_options(cluster, &Disk::new(&dir).id()?));
         config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)
