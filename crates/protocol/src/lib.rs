@@ -11,6 +11,7 @@ pub mod console;
 pub mod control;
 pub mod copy;
 pub mod disk_room;
+pub mod duration;
 pub mod edition;
 pub mod egress;
 pub mod envelope;

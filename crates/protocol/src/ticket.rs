@@ -81,7 +81,7 @@ pub struct Ticket {
 impl TicketRequest {
     /// What it asks for, if it is made `now`, or else what is wrong with it.
     pub fn terms(self, now: SystemTime) -> Result<Terms, String> {
-        let ttl = humantime::parse_duration(&self.ttl).ok();
+        let ttl = crate::duration::parse(&self.ttl).ok();
         let ttl = ttl.filter(|ttl| !ttl.is_zero() && *ttl <= TTL_MAX);
         let ttl = ttl.ok_or("`ttl` must be a time such as `15m` or `3d`, of up to ten years")?;
         if self.allow.as_ref().is_some_and(Vec::is_empty) {

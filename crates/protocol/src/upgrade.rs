@@ -18,6 +18,9 @@ use crate::{Layer, Position};
 /// The most state that old code can hand to new.
 pub const STATE_BYTES_MAX: usize = 64 << 20;
 
+/// The most that it can hand over in all: its state, its alarms, and what its streams hold.
+pub const LEGACY_BYTES_MAX: usize = 256 << 20;
+
 /// Marks an answer as a state handler's.
 pub const STATE_HEADER: &str = "driftwood-state";
 

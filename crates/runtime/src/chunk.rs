@@ -20,6 +20,11 @@ use crate::Fault;
 use crate::format::{Convert, convert, stored};
 use crate::record::Record;
 
+/// No chunk is larger. It leaves room for the framing of an entry of the journal.
+pub const CHUNK_BYTES_MAX: usize = (4 << 20) - (20 << 10);
+/// The most that one record may carry. Only readings of the clock share a chunk with such a one.
+pub(crate) const RECORD_BYTES_MAX: usize = CHUNK_BYTES_MAX - (1 << 10);
+
 /// The counts and checksum at the end of the previous chunk.
 #[derive(Clone, Copy)]
 pub(crate) struct Boundary {

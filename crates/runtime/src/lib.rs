@@ -33,7 +33,7 @@ mod ticks;
 mod world;
 
 pub use artifact::Artifact;
-pub use chunk::{begins_with_input, ends_takeover};
+pub use chunk::{CHUNK_BYTES_MAX, begins_with_input, ends_takeover};
 pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};

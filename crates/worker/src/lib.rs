@@ -34,7 +34,7 @@ pub use self::handle::{Lost, Worker};
 pub use self::in_process::InProcess;
 pub use self::launcher::{Connection, Launcher, Template};
 pub use self::messages::{
-    Activity, Anchor, Anchors, ClockReading, Command, Depth, Event, Failure, FailureKind,
-    Inheritance, LinkId, Status,
+    Activity, Anchor, Anchors, ClockReading, Command, Depth, EVENT_BYTES_MAX, Event, Failure,
+    FailureKind, Inheritance, LinkId, Status,
 };
 pub use self::process::{Processes, SystemWorld, serve};

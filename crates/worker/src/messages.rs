@@ -29,10 +29,13 @@ use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
-use driftwood_runtime::Fault;
+use driftwood_runtime::{CHUNK_BYTES_MAX, Fault};
 use serde::{Deserialize, Serialize};
 
 use crate::sent;
+
+/// A worker that sends a longer event is given up. The longest is a chunk, since layers travel as files.
+pub const EVENT_BYTES_MAX: usize = CHUNK_BYTES_MAX + 64;
 
 /// From an executor to a worker. Times are the machine's uptime, which the two share.
 #[derive(Debug, Serialize, Deserialize)]

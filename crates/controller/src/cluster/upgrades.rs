@@ -22,12 +22,19 @@ use super::fleet::Program;
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NoHandler, Pending};
 
+/// An upgrade is refused once so many tries in a row have been interrupted, since it may be the cause.
+const TRIES_MAX: u32 = 5;
+/// The old code serves its users for this long between two tries.
+const PAUSE: Duration = Duration::from_millis(250);
+
 /// How far one program's upgrade has got. Only this module can tell or change that.
 pub struct Upgrade(State);
 
 enum State {
-    /// The present incarnation has been told to make way for this spec.
-    Ordered { spec: Arc<Spec>, wait_ms: u64 },
+    /// The present incarnation has been told to make way for this spec, after so many earlier tries.
+    Ordered { spec: Arc<Spec>, wait_ms: u64, tries: u32 },
+    /// So many tries in a row have been interrupted, the last at this time.
+    Interrupted { at: Duration, tries: u32 },
     /// The last one was called off at this time.
     Refused(Duration, Refusal),
 }
@@ -62,6 +69,7 @@ impl Program {
         apps: &Apps,
         keep_code: bool,
         since: Duration,
+        now: Duration,
     ) -> Result<Step, Refusal> {
         let Spec { name, module, edits, args, env, .. } = &*self.spec;
         let cannot = |why: &str| Conflict.because(format!("cannot upgrade `{name}`: {why}"));
@@ -73,6 +81,7 @@ impl Program {
                 return Err(Pending.because(format!("`{name}` is being upgraded")));
             }
             Some(State::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
+            Some(State::Interrupted { at, .. }) if now < *at + PAUSE => return Ok(Step::Wait),
             _ => {}
         }
         let (mut spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
@@ -107,21 +116,27 @@ impl Program {
     }
 
     pub fn begin_upgrade(&mut self, spec: Spec, wait_ms: u64) {
-        self.upgrade = Some(Box::new(Upgrade(State::Ordered { spec: Arc::new(spec), wait_ms })));
+        let tries = match self.upgrade.as_deref() {
+            Some(Upgrade(State::Interrupted { tries, .. })) => *tries,
+            _ => 0,
+        };
+        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, tries });
+    }
+
+    fn set_upgrade(&mut self, state: State) {
+        self.upgrade = Some(Box::new(Upgrade(state)));
     }
 
     /// The order that its owner is carrying out, if it is to get new code.
     pub fn upgrade_order(&self) -> Option<Order> {
-        let State::Ordered { spec, wait_ms } = &self.upgrade.as_deref()?.0 else { return None };
+        let State::Ordered { spec, wait_ms, .. } = &self.upgrade.as_deref()?.0 else { return None };
         let (incarnation, spec, wait_ms) = (self.incarnation(), spec.clone(), *wait_ms);
         (spec.uid != self.spec.uid).then_some(Order::Upgrade { incarnation, spec, wait_ms })
     }
 
-    pub fn take_ordered_spec(&mut self) -> Option<Arc<Spec>> {
-        match self.upgrade.take_if(|it| matches!(it.0, State::Ordered { .. }))?.0 {
-            State::Ordered { spec, .. } => Some(spec),
-            State::Refused(..) => None,
-        }
+    pub fn ordered_spec(&self) -> Option<Arc<Spec>> {
+        let State::Ordered { spec, .. } = &self.upgrade.as_deref()?.0 else { return None };
+        Some(spec.clone())
     }
 
     /// The history of new code that `owner` has journaled up to `at`, if that is the code which was ordered.
@@ -149,26 +164,32 @@ impl Program {
         (spec.uid == successor.uid).then_some(new)
     }
 
-    /// Its owner has called off the upgrade to `uid`. Returns whether any was under way.
+    /// The upgrade to `uid` has not happened. Returns whether any was under way.
     pub fn handle_not_upgraded(&mut self, uid: &str, why: &NotUpgraded, now: Duration) -> bool {
         if self.upgrade_order().is_none() {
             return false;
         }
         // Our order was ignored if an earlier leader's was under way, and is then given again.
-        let is_ours = self.take_ordered_spec().is_some_and(|spec| spec.uid == uid);
+        let tries = match self.upgrade.take().map(|it| it.0) {
+            Some(State::Ordered { spec, tries, .. }) if spec.uid == uid => tries + 1,
+            _ => return true,
+        };
         let error = format!("`{}` was not upgraded: {why}", self.spec.name);
         let refusal = match why {
-            _ if !is_ours => None,
-            NotUpgraded::Interrupted(_) => None,
-            NotUpgraded::NoHandler(_) => Some(NoHandler.because(error).help(
-                "`--keep-code` applies only limits and rules; see docs/changing-programs.md",
-            )),
-            NotUpgraded::Busy(_) => {
-                Some(Conflict.because(error).help("try again, or raise --wait"))
+            NotUpgraded::Interrupted(_) if tries < TRIES_MAX => {
+                self.set_upgrade(State::Interrupted { at: now, tries });
+                return true;
             }
-            NotUpgraded::Refused(_) => Some(Conflict.because(error)),
+            NotUpgraded::Interrupted(_) => Conflict
+                .because(error)
+                .help(format!("{tries} tries in a row were interrupted; see `driftwood events`")),
+            NotUpgraded::NoHandler(_) => NoHandler
+                .because(error)
+                .help("`--keep-code` applies only limits and rules; see docs/changing-programs.md"),
+            NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
+            NotUpgraded::Refused(_) => Conflict.because(error),
         };
-        self.upgrade = refusal.map(|refusal| Box::new(Upgrade(State::Refused(now, refusal))));
+        self.set_upgrade(State::Refused(now, refusal));
         true
     }
 }

@@ -23,12 +23,13 @@ impl Cluster {
         since: Duration,
     ) -> Result<(), Refusal> {
         let program = self.surviving(id)?;
-        let (mut spec, way) = match program.next_upgrade_step(&self.apps, keep_code, since)? {
-            Step::Wait => return Err(Pending.because(self.describe(program))),
-            Step::Done => return Ok(()),
-            Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
-            Step::Change(spec, way) => (*spec, way),
-        };
+        let (mut spec, way) =
+            match program.next_upgrade_step(&self.apps, keep_code, since, self.now)? {
+                Step::Wait => return Err(Pending.because(self.describe(program))),
+                Step::Done => return Ok(()),
+                Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
+                Step::Change(spec, way) => (*spec, way),
+            };
         let more_bytes = spec.memory_bytes.saturating_sub(program.spec.memory_bytes);
         self.check_quota(&spec.app, 0, more_bytes)?;
         match way {
@@ -60,11 +61,15 @@ impl Cluster {
     /// Called as an incarnation ends, however it does. New limits and rules need only a new incarnation,
     /// which journals them.
     pub(super) fn settle_upgrade(&mut self, id: ProgramId, owner: Boot) {
-        match self.fleet.change(id, Program::take_ordered_spec).flatten() {
+        match self.fleet.program(id).and_then(Program::ordered_spec) {
             Some(spec) if self.fleet.program(id).is_some_and(|it| it.spec.uid == spec.uid) => {
                 self.adopt_spec(id, spec)
             }
-            Some(_) => self.order(owner, Order::Abandon(id)),
+            Some(spec) => {
+                let why = NotUpgraded::Interrupted("its executor lost it or gave it up".into());
+                self.fleet.change(id, |it| it.handle_not_upgraded(&spec.uid, &why, self.now));
+                self.order(owner, Order::Abandon(id));
+            }
             None => {}
         }
     }
@@ -76,14 +81,14 @@ impl Cluster {
         at: Position,
         successor: Successor,
     ) {
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
+        let Some(program) = self.fleet.program(id) else { return };
         let history = program.history_of_successor(owner, at, successor, &self.audit);
-        let upgraded = history.and_then(|history| Some((program.take_ordered_spec()?, history)));
+        let upgraded = history.and_then(|history| Some((program.ordered_spec()?, history)));
         let is_stopping = program.record.stopping;
-        drop(program);
         // Its module may have been replaced and collected while the program was busy.
         let upgraded = upgraded.filter(|(spec, _)| self.may_use_module(&spec.module));
         let ending = if upgraded.is_some() { Ending::Upgraded } else { Ending::GivenUp };
+        self.fleet.change(id, |it| it.upgrade.take_if(|_| upgraded.is_some()));
         self.close_released(owner, id, at, ending);
         self.abandon_replica(id);
         // The log has records of that epoch, which no other incarnation must take for its own.
@@ -125,7 +130,7 @@ impl Cluster {
         self.use_module(&spec.module);
         let Some(mut program) = self.fleet.program_mut(id) else { return };
         let old = std::mem::replace(&mut program.spec, spec.clone());
-        program.is_spec_dirty = true;
+        (program.is_spec_dirty, program.upgrade) = (true, None);
         drop(program);
         self.release_module(&old.module, Key::Program(id));
         self.unsaved.urgently(Key::Program(id));

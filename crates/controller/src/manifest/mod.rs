@@ -263,7 +263,7 @@ fn max_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
 }
 
 fn millis_up_to(most: u64, text: &str) -> Option<u64> {
-    let time = humantime::parse_duration(text).ok()?;
+    let time = driftwood_protocol::duration::parse(text).ok()?;
     u64::try_from(time.as_millis()).ok().filter(|ms| *ms <= most)
 }
 

@@ -12,9 +12,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_journal::MAX_ENTRY_BYTES;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::envelope::{self, Unreadable};
 use driftwood_protocol::{Epoch, FormatLevel, ProgramId};
+use driftwood_worker::EVENT_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
@@ -22,6 +24,18 @@ const UPTIME_BYTES: usize = 8;
 const COMPRESSION_LEVEL: i32 = 1;
 /// Far above any batch that we write, so that a damaged entry cannot inflate without end.
 const BATCH_BYTES_MAX: u64 = 16 << 20;
+/// A batch this large is closed at once.
+pub const FULL_BYTES: usize = 256 << 10;
+/// Chunks share a batch only up to this size. A larger one is alone in its batch.
+const SHARED_BYTES_MAX: usize = 2 << 20;
+/// More than a chunk's header, the uptime, zstd's frame and the envelope take.
+const FRAMING_BYTES: usize = 256;
+
+const _: () = assert!(FULL_BYTES <= SHARED_BYTES_MAX && SHARED_BYTES_MAX <= EVENT_BYTES_MAX);
+const _: () = assert!(
+    EVENT_BYTES_MAX + EVENT_BYTES_MAX / 256 + FRAMING_BYTES <= MAX_ENTRY_BYTES,
+    "whatever a worker sends must fit an entry, though zstd may add one part in 256"
+);
 
 /// The records of one time slice of one program.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +76,10 @@ impl Batch {
         postcard::to_io(&header, &mut self.body).expect("a vector has room");
         self.body.extend_from_slice(records);
         self.chunks += 1;
+    }
+
+    pub fn has_room_for(&self, records: &[u8]) -> bool {
+        self.chunks == 0 || self.bytes() + records.len() <= SHARED_BYTES_MAX
     }
 
     pub fn chunks(&self) -> u32 {

@@ -8,13 +8,11 @@ use driftwood_protocol::Position;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::timeouts::{ANCHOR_LEAVES, EXECUTOR_GATHERS, LOG_REFRESH};
 
-use super::batch::Batch;
+use super::batch::{Batch, FULL_BYTES};
 use super::gate::OutputGate;
 use super::ticks::Ticks;
 use crate::mail::Urgency;
 
-/// A batch this large is closed at once, which keeps entries within the journal's limit.
-const FULL_BYTES: usize = 256 << 10;
 /// Batches are appended while fewer than this are in flight.
 const IN_FLIGHT_MAX: u64 = 4;
 /// ...but not closer together than this, unless nothing is in flight: every entry costs three
@@ -71,11 +69,13 @@ impl<O> GroupCommit<O> {
         sequence: u64,
         records: &[u8],
     ) {
+        if !self.open.has_room_for(records) {
+            self.close_as_full();
+        }
         self.want(now, Urgency::Whenever);
         self.open.push(incarnation, sequence, records);
         if self.open.bytes() >= FULL_BYTES {
-            let batch = self.close();
-            self.full.push_back(batch);
+            self.close_as_full();
         }
     }
 
@@ -177,6 +177,11 @@ impl<O> GroupCommit<O> {
         self.wanted_at = Some(self.wanted_at.map_or(at, |earlier| earlier.min(at)));
     }
 
+    fn close_as_full(&mut self) {
+        let batch = self.close();
+        self.full.push_back(batch);
+    }
+
     fn close(&mut self) -> Batch {
         self.next = self.next.next();
         (self.wanted_at, self.awaits_tick) = (None, false);
@@ -189,6 +194,7 @@ mod tests {
     use driftwood_protocol::{Epoch, ProgramId};
 
     use super::*;
+    use crate::log::batch::Encoder;
 
     const ANYONE: Incarnation = Incarnation { program: ProgramId(1), epoch: Epoch(1) };
     const START: Duration = Duration::ZERO;
@@ -222,6 +228,27 @@ mod tests {
         assert_eq!(commit.poll_release(), None);
         commit.handle_commit(Position(1));
         assert_eq!(commit.poll_release(), Some("answer"));
+    }
+
+    #[test]
+    fn the_largest_chunk_fits_an_entry_whatever_came_before_it() {
+        use rand::{RngCore, SeedableRng};
+
+        let mut noise = vec![0; driftwood_worker::EVENT_BYTES_MAX + FULL_BYTES / 2];
+        rand::rngs::StdRng::seed_from_u64(0).fill_bytes(&mut noise);
+        let (small, large) = noise.split_at(FULL_BYTES / 2);
+        let mut commit = GroupCommit::default();
+        for (sequence, records) in [(0, small), (1, large)] {
+            commit.record(START, ANYONE, sequence, records);
+            commit.hold(START, sequence, Urgency::AtOnce);
+        }
+        for sequence in 0..2 {
+            let mut batch = commit.poll_batch(START).unwrap();
+            let entry = Encoder::default().encode(&mut batch, START, Default::default());
+            assert!(entry.len() <= driftwood_journal::MAX_ENTRY_BYTES);
+            commit.handle_commit(Position(sequence + 1));
+            assert_eq!([commit.poll_release(), commit.poll_release()], [Some(sequence), None]);
+        }
     }
 
     /// A release closes its span at this position, and a zombie must never be given one.

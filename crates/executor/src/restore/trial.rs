@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
+use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded};
 use driftwood_protocol::{Checkpoint, Layer, Position, Spec};
 use driftwood_runtime::FILES_MEMORY;
 use driftwood_worker::{Activity, Command, Event, FailureKind, Inheritance};
@@ -19,7 +19,7 @@ use crate::scheduled_worker::ScheduledWorker;
 /// Users are waiting meanwhile.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(10);
 /// Its records stay in memory until it has passed. They hold the state, the streams and any exported files.
-const RECORD_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
+const RECORD_BYTES_MAX: usize = LEGACY_BYTES_MAX + (80 << 20);
 /// The log's other programs wait behind at most this much of a large state.
 const INSTALMENT_BYTES: usize = 2 << 20;
 /// A fork has survived if it waits, and has not failed, once its timers have had this long.

@@ -68,6 +68,13 @@ pub(crate) fn encode<S: Serialize>(value: &S) -> Vec<u8> {
     postcard::to_stdvec(value).expect("stored types are plain data")
 }
 
+/// The same for something large, unless it would take more than `bytes_max`.
+pub(crate) fn encode_within<S: Serialize>(value: &S, bytes_max: usize) -> Option<Vec<u8>> {
+    let bytes =
+        postcard::experimental::serialized_size(value).ok().filter(|it| *it <= bytes_max)?;
+    postcard::to_io(value, Vec::with_capacity(bytes)).ok()
+}
+
 /// Postcard by itself ignores bytes that are left over, which would hide a field from a later layout.
 pub(crate) fn decode_whole<'a, S: Deserialize<'a>>(bytes: &'a [u8]) -> Result<S, Malformed> {
     let (value, rest) =

@@ -75,16 +75,15 @@ impl Call {
     pub fn body(&self, recorder: &Recorder) -> Result<Option<Vec<u8>>, Malformed> {
         let call = recorder.state.host.net.streams.call(self.key).ok_or(NO_ANSWER)?;
         let Some((head, length)) = final_head(call.answer)? else { return Ok(None) };
-        if call.answer.len() > STATE_BYTES_MAX {
-            return Err(Malformed("it is over 64 MiB"));
-        }
         let (mut framing, mut body) = (head.body(false)?, Vec::new());
         framing
             .decode(&call.answer[length..], usize::MAX, |bytes| body.extend_from_slice(bytes))?;
         match framing {
+            _ if body.len() > STATE_BYTES_MAX => Err(TOO_LONG),
             Body::UntilClose => Ok(call.has_ended.then_some(body)),
             _ if framing.is_complete() => Ok(Some(body)),
             _ if call.has_ended => Err(Malformed("it is cut short")),
+            _ if call.is_full => Err(TOO_LONG),
             _ => Ok(None),
         }
     }
@@ -95,6 +94,7 @@ impl Call {
     }
 }
 
+const TOO_LONG: Malformed = Malformed("it is over 64 MiB");
 const NO_ANSWER: Malformed = Malformed("the connection was closed without one");
 
 /// Many servers answer 200 to every path, so only an answer with this header counts.

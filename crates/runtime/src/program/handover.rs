@@ -12,19 +12,25 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, STATE_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::Program;
 use super::call::{Call, is_about_state};
+use crate::chunk::RECORD_BYTES_MAX;
 use crate::format;
-use crate::host::Carried;
-use crate::recorder::Recorder;
+use crate::host::{ALL_ABSENT_BYTES, Carried};
+use crate::recorder::{ALARMS_BYTES_MAX, Recorder};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// How long users wait for a guest that sits on the question, and for one that computes its answer.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
+const _: () = assert!(
+    STATE_BYTES_MAX + ALARMS_BYTES_MAX + ALL_ABSENT_BYTES + (48 << 20) <= LEGACY_BYTES_MAX,
+    "a program at all these limits must fit, with its handshakes and its console"
+);
 
 /// All that passes from old code to new. Both ends are the same executable.
 #[derive(Serialize, Deserialize)]
@@ -176,10 +182,17 @@ impl Handover {
             return Ok(self.ask_later(recorder, why, now));
         }
         let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
+        if streams.iter().any(|it| it.stream.len() > RECORD_BYTES_MAX) {
+            return Ok(self.ask_later(recorder, "an absent user's buffer is all but full", now));
+        }
         let parents_calls = host.net.streams.carry_parents_calls().into();
         let (state, alarms) = (state.into(), recorder.carry_alarms().into());
         let legacy = Legacy { state, streams, parents_calls, alarms, predecessor };
-        Ok(Some(format::encode(&legacy).into()))
+        let legacy = format::encode_within(&legacy, LEGACY_BYTES_MAX).ok_or_else(|| {
+            let most = LEGACY_BYTES_MAX >> 20;
+            NotUpgraded::Refused(format!("its state, alarms and connections hold over {most} MiB"))
+        })?;
+        Ok(Some(legacy.into()))
     }
 
     fn ask_later(

@@ -71,8 +71,8 @@ impl Takeover {
         }
         self.read_handshakes(recorder)?;
         self.send_handshakes(recorder)?;
-        let has_all = self.waiting.is_empty() && self.resuming.is_empty() && recorder.has_room();
-        match self.predecessor.take_if(|_| has_all) {
+        let has_all = self.waiting.is_empty() && self.resuming.is_empty();
+        match self.predecessor.take_if(|it| has_all && recorder.has_room_for(it.len())) {
             Some(predecessor) => admit(recorder, Record::Predecessor(&predecessor)),
             None => Ok(()),
         }
@@ -110,9 +110,9 @@ impl Takeover {
     }
 
     fn send_handshakes(&mut self, recorder: &mut Recorder) -> Result<(), String> {
-        while let Some(Carried { resumption, stream }) =
-            self.waiting.pop_front_if(|_| recorder.has_room())
-        {
+        while let Some(Carried { resumption, stream }) = self.waiting.pop_front_if(|it| {
+            recorder.has_room_for(it.resumption.as_ref().unwrap_or(&it.stream).len())
+        }) {
             let Some(resumption) = resumption else {
                 admit(
                     recorder,
@@ -131,7 +131,7 @@ impl Takeover {
         for (call, request, stream) in std::mem::take(&mut self.resuming) {
             let head =
                 call.head(recorder).map_err(|why| refusal(format!("no answer came, as {why}")));
-            let Some(head) = head?.filter(|_| recorder.has_room()) else {
+            let Some(head) = head?.filter(|_| recorder.has_room_for(stream.len())) else {
                 self.resuming.push((call, request, stream));
                 continue;
             };

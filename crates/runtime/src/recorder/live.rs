@@ -77,6 +77,12 @@ impl Recorder {
         matches!(&self.mode, Mode::Live(live) if live.writer.len() < SLICE_BYTES)
     }
 
+    /// The same for a record that carries so many `bytes`. A large one gets a chunk to itself.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let Mode::Live(Live { writer, .. }) = &self.mode else { return false };
+        writer.len() == 0 || writer.len() + bytes < SLICE_BYTES
+    }
+
     fn limit_memory(&mut self, bytes: u64) {
         if bytes != self.state.host.memory_limit.bytes {
             self.admit_own(Record::MemoryLimit { bytes });

@@ -17,6 +17,7 @@ use std::time::Duration;
 use driftwood_protocol::{FormatLevel, JournalMode, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::own_host::ALARMS_BYTES_MAX;
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::upgrade::NotUpgraded;
+use driftwood_protocol::stream::{Claim, Opening};
+use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
 use driftwood_protocol::{FileLimits, Spec, StreamId};
-use driftwood_runtime::{Handover, Takeover};
+use driftwood_runtime::{CHUNK_BYTES_MAX, Handover, Takeover};
 
 use crate::rig::{ANCHOR, DISRUPTIONS, egress, spec};
 use crate::scripted::*;
@@ -22,7 +23,7 @@ fn accept_call(guest: &mut ScriptedGuest) -> u64 {
 
 fn write_all_zeros(guest: &mut ScriptedGuest, fd: u64, mut count: u64) {
     while count > 0 {
-        count -= guest.write_zeros(fd, count).unwrap().unwrap();
+        count -= guest.write_zeros(fd, count.min(1 << 20)).unwrap().unwrap();
     }
 }
 
@@ -140,4 +141,57 @@ fn new_code_that_answers_early_gets_all_of_the_state_or_does_not_take_over() {
     takeover.advance(&mut guest.program).unwrap();
     guest.close(fd);
     assert!(takeover.advance(&mut guest.program).unwrap_err().contains("cut short"));
+}
+
+/// What a guest hands over, with a state of so many `bytes`.
+fn hand_over(guest: &mut ScriptedGuest, bytes: u64) -> Result<Option<Bytes>, NotUpgraded> {
+    let mut handover = Handover::new(WAIT);
+    handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+    let fd = accept_call(guest);
+    guest.write(fd, &format!("{ACCEPTED}Content-Length: {bytes}\r\n\r\n")).unwrap();
+    write_all_zeros(guest, fd, bytes);
+    handover.advance(&mut guest.program, true, Duration::ZERO)
+}
+
+#[test]
+fn a_state_may_be_as_large_as_its_limit_and_no_larger() {
+    let most = STATE_BYTES_MAX as u64;
+    assert!(hand_over(&mut ScriptedGuest::new(), most).is_ok_and(|it| it.is_some()));
+    assert!(hand_over(&mut ScriptedGuest::new(), most + 1).is_err());
+}
+
+/// A guest that has written so much for each of some users who have lost their sockets.
+fn with_absent_users(kept_kib: &[u64]) -> ScriptedGuest {
+    let mut guest = ScriptedGuest::new();
+    for (user, kib) in (0..).zip(kept_kib) {
+        let claim = Claim { name: [user; 16], is_new: true, window_ms: 9_000, ..Claim::default() };
+        let request = b"GET / HTTP/1.1\r\n\r\n"[..].into();
+        guest.connect_as(ANCHOR, Opening::Resumable { claim, request });
+        let fd = accept_call(&mut guest);
+        guest.write(fd, "HTTP/1.1 200 OK\r\n\r\n").unwrap();
+        guest.lose_anchor(ANCHOR);
+        write_all_zeros(&mut guest, fd, kib << 10);
+        guest.close(fd);
+    }
+    guest
+}
+
+#[test]
+fn what_waits_for_absent_users_goes_to_new_code_in_chunks_that_the_journal_takes() {
+    let legacy = hand_over(&mut with_absent_users(&[400, 4_070, 100, 4_070]), 0).unwrap().unwrap();
+    let mut guest = ScriptedGuest::new();
+    let mut takeover = Takeover::begin(&mut guest.program, &legacy).unwrap();
+    let fd = accept_call(&mut guest);
+    guest.read(fd).unwrap();
+    guest.write(fd, &format!("{ACCEPTED}Content-Length: 0\r\n\r\n")).unwrap();
+    while !takeover.is_done() {
+        takeover.advance(&mut guest.program).unwrap();
+        guest.step().unwrap();
+    }
+    let sent = guest.program.streams().iter().map(|it| it.sent_bytes >> 10).sum::<u64>();
+    assert_eq!(sent, 8_640);
+    assert!(guest.chunks.iter().all(|chunk| chunk.len() <= CHUNK_BYTES_MAX));
+
+    let too_much = hand_over(&mut with_absent_users(&[4_095]), 0);
+    assert!(too_much.is_ok_and(|it| it.is_none()), "no record has room for that");
 }

@@ -24,10 +24,7 @@ use tokio::runtime::Handle;
 pub use self::serve::serve;
 pub use self::world::SystemWorld;
 use crate::watchdog::{PROBE_EVERY, Watchdog};
-use crate::{Command, Connection, Event, Launcher, Line, Sample, Template};
-
-/// A chunk holds about half a megabyte at most, and layers travel as files.
-const EVENT_BYTES_MAX: usize = 4 << 20;
+use crate::{Command, Connection, EVENT_BYTES_MAX, Event, Launcher, Line, Sample, Template};
 
 /// A zygote's first message: an artifact that the executor has verified, in a file that nobody can
 /// write to. It answers with a `Result<(), String>`.

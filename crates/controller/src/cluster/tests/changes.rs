@@ -1,7 +1,8 @@
 //! Upgrades and forks.
 
-use driftwood_protocol::control::{Order, Outcome, Report};
+use driftwood_protocol::control::{Order, Outcome, Report, Status};
 use driftwood_protocol::fork::Rescue;
+use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Checkpoint, Epoch};
 
 use super::world::*;
@@ -30,6 +31,39 @@ fn an_upgrade_that_its_leader_did_not_save_leaves_the_old_code_and_uses_up_the_t
     assert_eq!((program.module, program.history.latest.checkpoint.layers), (old, layers));
     let epochs = Vec::from_iter(program.history.latest.spans.iter().map(|span| span.epoch));
     assert_eq!(epochs, [Epoch(1), Epoch(3)]);
+}
+
+#[test]
+fn an_upgrade_that_keeps_being_interrupted_or_losing_its_program_ends_with_the_reason() {
+    for (is_lost, reason) in [(false, "no luck"), (true, "gave it up")] {
+        let mut world = World::with_programs(1, 1, 1);
+        world.deploy("new");
+        world.node("e0").defers_orders = true;
+        let request = world.ask(upgrade());
+        let mut tries = 0;
+        for _ in 0..190 {
+            let node = world.node("e0");
+            let order = node.unread.extract_if(.., |it| matches!(it, Order::Upgrade { .. })).last();
+            let at = node.vitals.durable;
+            world.handle_deferred_orders("e0");
+            world.node("e0").defers_orders = true;
+            if let Some(Order::Upgrade { incarnation, spec, .. }) = order {
+                tries += 1;
+                let why = NotUpgraded::Interrupted("no luck".into());
+                let report = match is_lost {
+                    true => Report::Status(incarnation, Status::Released(at)),
+                    false => Report::NotUpgraded(incarnation, spec.uid.clone(), why),
+                };
+                if is_lost {
+                    world.node("e0").programs.insert(incarnation, Status::Released(at));
+                }
+                world.report("e0", report);
+            }
+            world.pass(ms(100));
+        }
+        assert_eq!(tries, 5);
+        assert!(world.wait(request).unwrap_err().error.contains(reason));
+    }
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub enum Token {
         #[arg(long)]
         app: Vec<String>,
         /// How long it lasts, such as 30d [default: until it is revoked]
-        #[arg(long, value_parser = humantime::parse_duration)]
+        #[arg(long, value_parser = driftwood_protocol::duration::parse)]
         ttl: Option<Duration>,
         /// Who or what it is for
         #[arg(long)]

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::Report;
-use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX, Successor};
+use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, Successor};
 use driftwood_protocol::{Layer, Position, Spec};
 use driftwood_worker::{ClockReading, Command, Event, Inheritance};
 
@@ -29,8 +29,6 @@ use super::{Incarnation, State, ending};
 use crate::incarnation::action::{Action, End, SuccessorAction};
 use crate::restore::Start;
 
-/// For the state with the unacknowledged output of every stream, and likewise for exported files.
-const LEGACY_BYTES_MAX: usize = 3 * STATE_BYTES_MAX;
 /// For storing the files, and likewise for starting the new code, while nobody waits.
 const STEP_WITHIN: Duration = Duration::from_secs(60);
 /// The same while users do.
@@ -220,6 +218,7 @@ impl Incarnation {
     }
 }
 
+/// A sound worker refuses the upgrade sooner than hand over more, and has fewer files to export.
 fn has_room(pieces: &[Bytes]) -> bool {
     pieces.iter().map(Bytes::len).sum::<usize>() <= LEGACY_BYTES_MAX
 }

@@ -19,7 +19,9 @@ use driftwood_protocol::{Boot, EgressRule, FormatLevel};
 pub(crate) use self::dialogue::final_head;
 use self::http::Connection;
 use self::keys::EffectKeys;
-pub(crate) use self::streams::{Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams};
+pub(crate) use self::streams::{
+    ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams,
+};
 use super::{Error, Grants, MAX_WRITE_BYTES};
 use crate::format::{Malformed, convert, require, stored};
 

@@ -14,7 +14,7 @@ const ID_BYTES_MAX: usize = 200;
 const PATH_BYTES_MAX: usize = 2048;
 const CRON_BYTES_MAX: usize = 400;
 /// They are in every checkpoint.
-const ALARMS_BYTES_MAX: usize = 8 << 20;
+pub(crate) const ALARMS_BYTES_MAX: usize = 8 << 20;
 /// A page is one record.
 const PAGE_BYTES: usize = 128 << 10;
 

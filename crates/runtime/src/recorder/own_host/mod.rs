@@ -9,6 +9,7 @@ mod ringing;
 use driftwood_http::{Headers, Notice, Request, Response, StatusCode};
 use serde_json::{Value, json};
 
+pub(crate) use self::alarm_routes::ALARMS_BYTES_MAX;
 pub(super) use self::ringing::Trial;
 use super::Recorder;
 use crate::record::Record;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::resumables::Resumable;
 use super::{InvalidArrival, Key, Serials, Streams};
 use crate::format::{self, Convert, stored};
+use crate::host::Error;
 use crate::host::net::dialogue::{Dialogue, final_head};
 use crate::host::net::stream::{Place, Stream};
 
@@ -33,6 +34,8 @@ pub(crate) struct CallState<'a> {
     pub answer: &'a [u8],
     /// Whether the guest has closed its side.
     pub has_ended: bool,
+    /// Whether the host has no room for more of the answer.
+    pub is_full: bool,
 }
 
 /// The host's calls.
@@ -44,10 +47,11 @@ impl Streams {
 
     /// Nothing, once the host has hung up or the guest has exited without accepting it.
     pub fn call(&self, key: Key) -> Option<CallState<'_>> {
-        let Stream { sender, receiver, .. } = self.all.get(&key)?;
+        let stream @ Stream { sender, receiver, .. } = self.all.get(&key)?;
         let (unread_bytes, answer) = (receiver.unread().len(), sender.kept());
         let (is_reading, has_ended) = (!receiver.is_stopped(), !sender.is_open());
-        Some(CallState { unread_bytes, is_reading, answer, has_ended })
+        let is_full = stream.room() == Err(Error::WouldBlock);
+        Some(CallState { unread_bytes, is_reading, answer, has_ended, is_full })
     }
 
     /// The calls that the host has not hung up on.

@@ -24,6 +24,7 @@ use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 pub(crate) use self::handover::Carried;
 use self::parents_calls::ParentsCalls;
 pub(crate) use self::resting::RestingStreams;
+pub(crate) use self::resumables::ALL_ABSENT_BYTES;
 use self::resumables::Resumables;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};

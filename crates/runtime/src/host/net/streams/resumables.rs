@@ -38,7 +38,7 @@ const PRESENT_BUFFER_BYTES: usize = ABSENT_BUFFER_BYTES / 4 * 3;
 /// Once so much is kept for all resuming users together, writes to them block as early as any others.
 const ALL_PRESENT_BYTES: usize = 32 << 20;
 /// Beyond this, the absent user for whom most is kept loses its connection. Slow readers alone stay below it.
-const ALL_ABSENT_BYTES: usize = 128 << 20;
+pub(crate) const ALL_ABSENT_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct Resumables {
