@@ -227,7 +227,8 @@ fn a_roll_reports_a_program_that_fails_after_its_new_code_has_taken_over() -> Re
     let rule = format!("[[egress]]\nto = 'http://{address}'");
     let cluster = cluster(&rule)?;
     cluster.start("probe", "a", &[])?;
-    let mut last = User::connect(&cluster.start("probe", "b", &[])?, "anchor-0")?;
+    let mut last =
+        User::connect(&cluster.start("probe", "b", &[("FAIL_AFTER", String::new())])?, "anchor-0")?;
     last.ask("busy yes")?;
     deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
     let mut roll = cluster.command();
@@ -241,6 +242,24 @@ fn a_roll_reports_a_program_that_fails_after_its_new_code_has_taken_over() -> Re
         !roll.status.success() && report.starts_with("1 up to date\n`a` has failed"),
         "{report}"
     );
+    Ok(())
+}
+
+#[test]
+fn a_roll_loses_only_three_programs_to_code_that_fails_at_its_first_answer() -> Result<()> {
+    let (listener, address) = server()?;
+    let rule = format!("[[egress]]\nto = 'http://{address}'");
+    let cluster = cluster(&rule)?;
+    for name in ["a", "b", "c", "d", "e"] {
+        cluster.start("probe", name, &[])?;
+    }
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    let mut roll = cluster.command();
+    let roll = roll.args(["upgrade", "--app", "probe"]).stderr(Stdio::piped()).spawn()?;
+    let calls = [request(&listener)?, request(&listener)?, request(&listener)?];
+    calls.into_iter().try_for_each(|(socket, _)| answer(socket))?;
+    let complaint = String::from_utf8(roll.wait_with_output()?.stderr)?;
+    assert!(complaint.contains("with 2 programs not tried"), "{complaint}");
     Ok(())
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A roll keeps no state of its own. Upgrading a program that is up to date does nothing, so running
 //! the command again goes on where it stopped.
+//!
+//! New code has no network on its trial, so it most likely fails just after it has taken over. Each program is
+//! therefore on probation for a while, and no more are on probation than have passed it, or than may fail.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,13 +19,20 @@ use driftwood_protocol::control::{Outcome, millis};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::programs::sentence;
 use crate::commands::print::{Format, spinner};
 
 /// A roll stops after this many programs in a row have failed.
 const FAILURES_IN_A_ROW_MAX: usize = 3;
+/// Probation lasts for this many looks after the last that found the new code's first calls unanswered...
+const CALM_LOOKS: u32 = 2;
+/// ...but not for more than this many in all.
+const LOOKS_MAX: u32 = 60;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each look is a command at the leader, which has room for 1,024.
+const UNSETTLED_MAX: usize = 512;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// Bring a program, or all of an app's, up to the app's latest deployment. Users stay connected
@@ -58,6 +68,9 @@ struct Roll {
     not_tried: usize,
     #[serde(skip)]
     failures_in_a_row: usize,
+    /// How many have come through their probation.
+    #[serde(skip)]
+    passed: usize,
     /// Those that are counted as up to date.
     #[serde(skip)]
     upgraded: BTreeSet<ProgramId>,
@@ -111,17 +124,20 @@ impl Args {
         let mut roll = Roll { not_tried: programs.len(), ..Roll::default() };
         let (mut waiting, mut under_way) = (programs.iter(), FuturesUnordered::new());
         let (progress, mut shown_at) = (spinner(format!("upgrading {app}")), Instant::now());
+        let mut on_probation = FuturesUnordered::new();
         loop {
-            let room =
-                if roll.has_stopped() { 0 } else { usize::from(self.at_once) - under_way.len() };
-            under_way.extend(
-                waiting
-                    .by_ref()
-                    .take(room)
-                    .map(async |program| (&program.name, client.upgrade(program, upgrade).await)),
-            );
-            let Some((name, outcome)) = under_way.next().await else { break };
-            roll.record(name, outcome);
+            let room = roll.may_risk().saturating_sub(under_way.len() + on_probation.len());
+            let next = waiting.by_ref().take(room.min(usize::from(self.at_once) - under_way.len()));
+            under_way.extend(next.map(async |it| (it, client.upgrade(it, upgrade).await)));
+            tokio::select! {
+                biased;
+                Some(program) = on_probation.next() => roll.handle_probation(&program),
+                Some((before, outcome)) = under_way.next() => {
+                    let changed = roll.record(before, outcome);
+                    on_probation.extend(changed.map(|it| probation(client, it)));
+                }
+                else => break,
+            }
             let text = format!(
                 "upgrading {app}: {} of {}",
                 programs.len() - roll.not_tried,
@@ -145,6 +161,30 @@ impl Args {
     }
 }
 
+/// Watches a program that has just been upgraded, and returns the last that was seen of it.
+async fn probation(client: &Client, mut program: ProgramView) -> ProgramView {
+    let (mut first_calls, mut calm_looks) = (None, 0);
+    for _ in 0..LOOKS_MAX {
+        if program.outcome.is_some() || calm_looks == CALM_LOOKS {
+            break;
+        }
+        sleep(LOOK_EVERY).await;
+        let streams = client.streams(&program.name).await;
+        let seen = match client.inspect(&program.name).await {
+            Ok(seen) if seen.program.id == program.id => seen,
+            Err(refusal) if refusal.kind != RefusalKind::NotFound => continue,
+            _ => return ProgramView { outcome: Some(Outcome::Stopped), ..program },
+        };
+        program = seen.program;
+        let Ok(streams) = streams else { continue };
+        let calls =
+            BTreeSet::from_iter(streams.into_iter().filter(|it| !it.held).filter_map(|it| it.key));
+        calm_looks +=
+            u32::from(calls.is_disjoint(first_calls.get_or_insert_with(|| calls.clone())));
+    }
+    program
+}
+
 async fn failed_programs(client: &Client, app: &str) -> Result<Vec<ProgramView>, Refusal> {
     let mut failed = Vec::new();
     for state in [ProgramState::Failed, ProgramState::Diverged] {
@@ -163,26 +203,50 @@ impl Roll {
         self.failures_in_a_row >= FAILURES_IN_A_ROW_MAX
     }
 
-    fn record(&mut self, name: &str, outcome: Result<ProgramView, Refusal>) {
+    /// How many programs may be in an upgrade or on probation.
+    fn may_risk(&self) -> usize {
+        let most = self.passed.clamp(FAILURES_IN_A_ROW_MAX, UNSETTLED_MAX);
+        if self.has_stopped() { 0 } else { most - self.failures_in_a_row }
+    }
+
+    /// Returns the program if it is now on probation. One that has not run anew proves nothing.
+    fn record(
+        &mut self,
+        before: &ProgramView,
+        outcome: Result<ProgramView, Refusal>,
+    ) -> Option<ProgramView> {
         self.not_tried -= 1;
+        let name = before.name.clone();
         match outcome {
-            Ok(program) => {
-                self.up_to_date += 1;
-                self.upgraded.insert(program.id);
-                if !self.has_stopped() && Failure::of(&program).is_none() {
-                    self.failures_in_a_row = 0;
-                }
-                self.review(&[program]);
-            }
+            Ok(after) if after.epoch != before.epoch => return Some(after),
+            Ok(after) => self.count_as_up_to_date(&after),
             Err(refusal) if refusal.kind == RefusalKind::NotFound => {}
-            Err(refusal) if refusal.kind == RefusalKind::NoHandler => {
-                self.left_alone.push(name.to_owned())
-            }
-            Err(refusal) => {
-                self.failures_in_a_row += 1;
-                self.failed.push(Failure { name: name.to_owned(), error: refusal.error });
-            }
+            Err(refusal) if refusal.kind == RefusalKind::NoHandler => self.left_alone.push(name),
+            Err(refusal) => self.fail(Failure { name, error: refusal.error }),
         }
+        None
+    }
+
+    fn handle_probation(&mut self, program: &ProgramView) {
+        if let Some(Outcome::Exited(_)) = program.outcome {
+            let error = format!("`{}` has exited just after its upgrade", program.name);
+            return self.fail(Failure { name: program.name.clone(), error });
+        }
+        if program.outcome.is_none() && !self.has_stopped() {
+            (self.passed, self.failures_in_a_row) = (self.passed + 1, 0);
+        }
+        self.count_as_up_to_date(program);
+    }
+
+    fn count_as_up_to_date(&mut self, program: &ProgramView) {
+        self.up_to_date += 1;
+        self.upgraded.insert(program.id);
+        self.review(std::slice::from_ref(program));
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.failures_in_a_row += 1;
+        self.failed.push(failure);
     }
 
     /// New code can take over, and fail a moment later.
@@ -192,8 +256,7 @@ impl Roll {
                 && self.upgraded.remove(&program.id)
             {
                 self.up_to_date -= 1;
-                self.failures_in_a_row += 1;
-                self.failed.push(failure);
+                self.fail(failure);
             }
         }
     }
