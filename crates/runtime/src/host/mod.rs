@@ -157,6 +157,9 @@ impl Host {
         if self.fs.take_workspace_change() {
             self.net.streams.outdate_answer();
         }
+        if self.fs.take_tmp_change() {
+            self.net.streams.note_change_to_tmp();
+        }
         self.net.handle_call(self.clock.now());
     }
 

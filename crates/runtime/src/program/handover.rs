@@ -125,12 +125,17 @@ impl Handover {
     }
 
     fn try_to_ask(&mut self, recorder: &mut Recorder, now: Duration) {
-        self.stage = match recorder.state.host.net.why_busy() {
+        let why_busy = recorder.state.host.net.why_busy().or_else(|| {
+            recorder.refresh_clock(true);
+            recorder.state.host.is_runnable().then_some("its timers never rest")
+        });
+        self.stage = match why_busy {
             Some(why) => {
                 self.why_busy = why;
                 Stage::Waiting { not_before: None }
             }
             None => {
+                recorder.hold_still(true);
                 let call = Call::about_state(recorder, "GET", None);
                 Stage::Asking { call, began_at: now, silence: None }
             }
@@ -175,9 +180,8 @@ impl Handover {
         };
 
         let host = &recorder.state.host;
-        // Its state would not know of what a peer has seen.
-        let has_spoken = host.net.streams.has_spoken_since_answer();
-        let why_stale = has_spoken.then_some("it goes on writing after it has given its state");
+        let why_stale =
+            recorder.is_answer_stale().then_some("it goes on writing while it gives its state");
         if let Some(why) = host.net.why_busy().or(why_stale) {
             return Ok(self.ask_later(recorder, why, now));
         }
@@ -210,6 +214,7 @@ impl Handover {
         let waiting = Stage::Waiting { not_before: Some(now + ASK_AGAIN_AFTER) };
         if let Stage::Asking { call, .. } = std::mem::replace(&mut self.stage, waiting) {
             call.hang_up(recorder);
+            recorder.hold_still(false);
         }
     }
 }

@@ -48,6 +48,7 @@ impl Recorder {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
+            is_still: false,
             trial: None,
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
@@ -123,6 +124,9 @@ impl Recorder {
                 }
                 Input::Stdin { bytes, more } => Ok(Some(Record::Stdin { bytes, more: *more })),
             };
+            if matches!(record, Ok(Some(Record::Network(it))) if !matches!(it, Arrival::Ack(..))) {
+                self.hold_still(false);
+            }
             let admitted =
                 record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
             if let (Err(InvalidArrival), Input::Frame(id, _)) = (admitted, &input)
@@ -171,7 +175,11 @@ impl Recorder {
         // that input.
         let due =
             self.inbox.is_empty() && self.wake_at().is_some_and(|at| at <= live.world.uptime());
-        let awake = due || self.state.host.is_runnable();
+        let is_runnable = self.state.host.is_runnable();
+        if due && !is_runnable {
+            self.hold_still(false);
+        }
+        let awake = due || is_runnable;
         if awake {
             self.refresh_clock(due);
         }
@@ -242,7 +250,8 @@ impl Recorder {
         let Mode::Live(live) = &mut self.mode else { return };
         live.fresh_for_call = Some(self.state.calls);
         let uptime_ns = nanos(live.world.uptime());
-        if !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS {
+        if live.is_still || !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
+        {
             return;
         }
         live.fresh_at_ns = uptime_ns;

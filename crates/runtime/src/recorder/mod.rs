@@ -7,6 +7,7 @@
 
 mod live;
 mod own_host;
+mod question;
 mod replay;
 
 use std::collections::VecDeque;
@@ -131,6 +132,8 @@ struct Live {
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
+    /// See [`Recorder::hold_still`].
+    is_still: bool,
     trial: Option<own_host::Trial>,
 }
 

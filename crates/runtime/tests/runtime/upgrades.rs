@@ -90,6 +90,40 @@ fn a_state_does_not_count_if_the_workspace_has_changed_since_it_began_to_be_give
 }
 
 #[test]
+fn no_timer_can_come_due_while_old_code_works_on_its_answer() {
+    let (mut guest, handover, _) = begin_to_hand_over();
+    let clock = |guest: &mut ScriptedGuest| {
+        guest.world.advance(Duration::from_secs(1));
+        guest.get("clock_time_get", &[1, 0], b"").unwrap()
+    };
+    let asked_at = clock(&mut guest);
+    assert!(clock(&mut guest) < asked_at + 1_000);
+    handover.call_off(&mut guest.program);
+    assert!(clock(&mut guest) >= asked_at + 2_000_000_000);
+}
+
+#[test]
+fn a_handler_may_write_files_before_it_answers_unless_something_else_has_woken_the_guest() {
+    for (path, is_woken) in [("workspace/a", false), ("workspace/a", true), ("tmp/a", true)] {
+        let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
+        let (mut guest, mut handover) =
+            (ScriptedGuest::with(spec, DISRUPTIONS[0]), Handover::new(WAIT));
+        guest.connect("cache:6379").unwrap();
+        handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+        let fd = accept_call(&mut guest);
+        if is_woken {
+            guest.peer(egress(ANCHOR, 1)).sender.write(b"news");
+        }
+        guest
+            .call("path_create_directory", &[3, DATA, path.len() as u64], path.as_bytes())
+            .unwrap();
+        guest.write(fd, &format!("{ACCEPTED}Content-Length: 0\r\n\r\n")).unwrap();
+        let legacy = handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
+        assert_eq!(legacy.is_none(), is_woken, "{path}");
+    }
+}
+
+#[test]
 fn old_code_that_trickles_its_state_does_not_hold_up_its_users_for_ever() {
     let (mut guest, mut handover, fd) = begin_to_hand_over();
     let refusal = (0..60).find_map(|second| {

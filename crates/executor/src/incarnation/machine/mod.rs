@@ -201,7 +201,7 @@ impl Incarnation {
                     self.keeping(|it, _| it.handle_broken_chain(&LayerError::NotHeld));
                 }
             }
-            Input::Stored(top, stored) => self.handle_stored(top, stored),
+            Input::Stored(top, stored) => self.handle_stored(now, top, stored),
             Input::Secured(sleeper) => self.handle_secured(now, sleeper),
             Input::ReadBack(top, is_sound) => self.handle_read_back(now, top, is_sound),
             Input::ConsoleSaved => self.flush(),

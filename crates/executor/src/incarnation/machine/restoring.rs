@@ -196,7 +196,12 @@ impl Incarnation {
         self.actions.push_back(Action::Arrived(checkpointer.tip(), stored));
     }
 
-    pub(super) fn handle_stored(&mut self, top: Moment, stored: Result<Vec<Layer>, LayerError>) {
+    pub(super) fn handle_stored(
+        &mut self,
+        now: Duration,
+        top: Moment,
+        stored: Result<Vec<Layer>, LayerError>,
+    ) {
         // The lineages that it was assigned name logs that may now be deleted.
         match &mut self.state {
             _ if stored.is_err() => {}
@@ -210,7 +215,7 @@ impl Incarnation {
             _ => {}
         }
         self.keeping(|it, actions| it.handle_stored(top, stored, actions));
-        self.start_successor_if_stored();
+        self.start_successor_if_stored(now);
         self.tell_if_storable();
     }
 

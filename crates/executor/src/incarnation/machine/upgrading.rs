@@ -31,7 +31,7 @@ use crate::restore::Start;
 
 /// For storing the files, and likewise for starting the new code, while nobody waits.
 const STEP_WITHIN: Duration = Duration::from_secs(60);
-/// The same while users do.
+/// The same while users do. New code also gets twice as long as its early start took.
 const FROZEN_STEP_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Upgrade {
@@ -41,6 +41,7 @@ pub struct Upgrade {
     step: Step,
     /// The new code's monotonic clock goes on from the old one's.
     clock: ClockReading,
+    early_start_took: Duration,
     /// Whether the old code has handed over, and so no longer runs.
     is_frozen: bool,
     /// What it has said of its files since the last start, and has handed over.
@@ -65,6 +66,7 @@ enum Step {
     },
     Starting {
         has_files: bool,
+        since: Duration,
     },
     Asking,
     TakingOver,
@@ -80,11 +82,13 @@ impl Upgrade {
         if self.is_frozen { FROZEN_STEP_WITHIN } else { STEP_WITHIN }
     }
 
-    fn start(&mut self, layers: Vec<Layer>) -> Action {
+    fn start(&mut self, now: Duration, layers: Vec<Layer>) -> Action {
         let files = std::mem::take(&mut self.exported_files);
-        self.step = Step::Starting { has_files: !files.is_empty() || !layers.is_empty() };
+        self.step =
+            Step::Starting { has_files: !files.is_empty() || !layers.is_empty(), since: now };
         self.layers.clone_from(&layers);
-        let (inheritance, within) = (Inheritance { clock: self.clock, files }, self.step_within());
+        let inheritance = Inheritance { clock: self.clock, files };
+        let within = self.step_within() + 2 * self.early_start_took;
         let start = Start { spec: self.spec.clone(), inheritance, layers, within };
         Action::Successor(SuccessorAction::Start(Box::new(start)))
     }
@@ -98,6 +102,7 @@ impl Incarnation {
                 wait,
                 step: Step::Due,
                 clock: ClockReading::default(),
+                early_start_took: Duration::ZERO,
                 is_frozen: false,
                 has_paged_files: false,
                 exported_files: Vec::new(),
@@ -148,20 +153,20 @@ impl Incarnation {
             _ => return,
         }
         if !std::mem::take(&mut upgrade.has_paged_files) {
-            return self.actions.push_back(upgrade.start(Vec::new()));
+            return self.actions.push_back(upgrade.start(now, Vec::new()));
         }
         let (chunks, is_urgent) = (self.usage.chunks, upgrade.is_frozen);
         upgrade.step = Step::Storing { chunks, until: now + upgrade.step_within() };
         self.checkpointing(|it, _| it.hurry(chunks, is_urgent));
-        self.start_successor_if_stored();
+        self.start_successor_if_stored(now);
     }
 
-    pub(super) fn start_successor_if_stored(&mut self) {
+    pub(super) fn start_successor_if_stored(&mut self, now: Duration) {
         if let (Some(upgrade), State::Live(_)) = (&mut self.upgrade, &self.state)
             && let Step::Storing { chunks, .. } = upgrade.step
             && let Some(checkpoint) = self.checkpointer.as_ref().and_then(|it| it.covering(chunks))
         {
-            self.actions.push_back(upgrade.start(checkpoint.layers.clone()));
+            self.actions.push_back(upgrade.start(now, checkpoint.layers.clone()));
         }
     }
 
@@ -196,9 +201,15 @@ impl Incarnation {
                 let take_over = SuccessorAction::TakeOver(std::mem::take(&mut upgrade.legacy));
                 self.actions.push_back(Action::Successor(take_over));
             }
-            (Step::Starting { .. }, false, started @ Ok(_))
-            | (Step::Starting { has_files: true }, false, started @ Err(NotUpgraded::Refused(_))) =>
-            {
+            (Step::Starting { since, .. }, false, started @ Ok(_))
+            | (
+                Step::Starting { has_files: true, since },
+                false,
+                started @ Err(NotUpgraded::Refused(_)),
+            ) => {
+                if started.is_ok() {
+                    upgrade.early_start_took = now.saturating_sub(since);
+                }
                 let until = now.saturating_add(upgrade.wait);
                 (upgrade.false_start, upgrade.step) = (started.err(), Step::Asking);
                 self.command(Command::HandOver(until));

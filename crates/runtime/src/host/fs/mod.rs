@@ -206,6 +206,11 @@ impl FileSystem {
         }
     }
 
+    /// The same for `/tmp`.
+    pub(super) fn take_tmp_change(&mut self) -> bool {
+        if let Storage::Paged(paged) = &mut self.storage { paged.take_tmp_change() } else { false }
+    }
+
     /// Whether its memory holds any file.
     pub fn has_paged_files(&self) -> bool {
         self.paged().is_some_and(|paged| !paged.is_empty())

@@ -89,6 +89,10 @@ impl Paged {
         std::mem::take(&mut self.volume.has_workspace_changed)
     }
 
+    pub fn take_tmp_change(&mut self) -> bool {
+        std::mem::take(&mut self.volume.has_tmp_changed)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.used.tmp_bytes == 0 && self.used.workspace_bytes == 0
     }

@@ -36,6 +36,7 @@ pub(super) struct Volume {
     pub pages: Pages,
     /// Set whenever a node of the workspace is saved.
     pub has_workspace_changed: bool,
+    pub has_tmp_changed: bool,
     allocated_blocks: u32,
     /// No block below this one is free.
     lowest_free_block: u32,
@@ -66,4 +67,4 @@ impl Volume {
 
 convert!(struct Volume as stored::VolumeHeader {
     pages, allocated_blocks, lowest_free_block, table, issued_nodes, free_node, free_entries,
-} without { has_workspace_changed });
+} without { has_workspace_changed, has_tmp_changed });

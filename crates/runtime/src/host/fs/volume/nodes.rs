@@ -113,6 +113,7 @@ impl Volume {
 
     pub fn save(&mut self, node: &Node) {
         self.has_workspace_changed |= node.area == Area::Workspace;
+        self.has_tmp_changed |= node.area == Area::Tmp;
         let (number, generation) = split(node.inode).expect("it came from the table");
         let mut bytes = [0; NODE_BYTES];
         let mut rest = &mut bytes[..];

@@ -64,12 +64,22 @@ impl Streams {
         self.has_spoken_since_answer
     }
 
-    /// The guest has changed its workspace. Like output, that is missing from a state that it has begun to give.
+    pub fn has_acted_since_question(&self) -> bool {
+        self.has_acted_since_question
+    }
+
+    /// The guest has written to a peer or its workspace. That is missing from a state that it has begun to give.
     pub fn outdate_answer(&mut self) {
-        self.has_spoken_since_answer = true;
+        (self.has_spoken_since_answer, self.has_acted_since_question) = (true, true);
+    }
+
+    /// By itself that outdates no answer, since a server may log each request there once it has answered.
+    pub fn note_change_to_tmp(&mut self) {
+        self.has_acted_since_question = true;
     }
 
     pub(super) fn admit_call(&mut self) {
+        self.has_acted_since_question = false;
         let key = self.insert(Stream::new(Place::Local, None));
         self.backlog.push_back(key);
     }

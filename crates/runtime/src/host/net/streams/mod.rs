@@ -110,6 +110,8 @@ pub(crate) struct Streams {
     final_frames: VecDeque<(StreamId, Frame)>,
     /// Whether the guest has written to any peer since it began to answer the host's call.
     has_spoken_since_answer: bool,
+    /// Whether it has done that, or has changed any file, since the host made its call.
+    has_acted_since_question: bool,
 }
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
@@ -119,7 +121,7 @@ impl Streams {
     }
 
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
-        self.has_spoken_since_answer = true;
+        self.outdate_answer();
         self.make_way();
         let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
         self.place(key);
@@ -193,8 +195,10 @@ impl Streams {
                 user.iter_mut().for_each(|user| user.pings.handle_output(&part));
             });
         }
-        if !is_local || is_first {
-            self.has_spoken_since_answer = !is_local;
+        if !is_local {
+            self.outdate_answer();
+        } else if is_first {
+            self.has_spoken_since_answer = false;
         }
         self.parents_calls.handle_output(key, bytes);
         self.note_resumable_output(key, bytes);
@@ -281,7 +285,9 @@ convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
     all, last_key, serials, route, backlog, refusing, is_held, parents_calls, resumables,
-} without { placed, touched, final_frames, has_spoken_since_answer } then Self::indexed);
+} without {
+    placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question
+} then Self::indexed);
 
 /// Loading.
 impl Streams {
