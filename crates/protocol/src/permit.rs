@@ -36,7 +36,7 @@ pub struct Permit {
 pub struct AccessVersion {
     /// How often its URL has been rotated.
     pub url_generation: u32,
-    /// How often its own secrets have changed.
+    /// How often its own secrets have changed, or it has lost its children.
     pub secrets: u64,
 }
 

@@ -38,7 +38,10 @@ const KNOWN_MAX: usize = 65_536;
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct FullName {
     parent: ProgramId,
-    /// How often the parent has ended. While it was failed, a fork may have taken its children over.
+    /// The leader raises this when a fork takes the parent's children over. It comes before any of the
+    /// parent's frames, so no anchor can miss it.
+    secrets_version: u64,
+    /// How often the parent is known to have ended, which is all that a leader of 0.4.0 tells of that.
     endings: u64,
     app: String,
     name: String,
@@ -90,7 +93,9 @@ pub async fn handle(
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
     let parent = port.with(|stream| stream.program());
     let endings = port.hub.switchboard().endings(port.slot());
-    let full_name = FullName { parent, endings, app: app.to_owned(), name: name.to_owned() };
+    let secrets_version = port.hub.switchboard().secrets_version(port.slot());
+    let full_name =
+        FullName { parent, secrets_version, endings, app: app.to_owned(), name: name.to_owned() };
     let action = match (&*head.method, rest) {
         ("PUT", "") => ChildAction::Start(read_start(body)?.env),
         ("DELETE", "") => ChildAction::Remove,

@@ -475,6 +475,11 @@ impl Switchboard {
         self.programs.get(&self.streams[slot.0].program).map_or(0, |program| program.endings)
     }
 
+    /// The version of its secrets.
+    pub fn secrets_version(&self, slot: Slot) -> u64 {
+        self.programs.get(&self.streams[slot.0].program).map_or(0, |it| it.access.version.secrets)
+    }
+
     pub fn count_refusal(&mut self, slot: Slot) -> u64 {
         let program = self.record(self.streams[slot.0].program);
         program.refusals += 1;

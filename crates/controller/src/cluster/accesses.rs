@@ -105,6 +105,12 @@ impl Accesses {
         self.apply([(fork, Access { secrets, ..Access::default() })].into())
     }
 
+    /// The program's children are another's now. Anchors forget them when they see the new version.
+    pub fn handle_lost_children(&mut self, id: ProgramId) -> Vec<ProgramId> {
+        self.wanted.entry(id).or_default().secrets_version += 1;
+        vec![id]
+    }
+
     /// The program has come from a backup, with this access.
     pub fn handle_restored(&mut self, id: ProgramId, access: Option<Access>) -> Vec<ProgramId> {
         self.apply(access.map(|it| (id, it)).into_iter().collect())

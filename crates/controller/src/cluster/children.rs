@@ -171,6 +171,10 @@ impl Cluster {
             .filter(|(_, id)| self.fleet.program(*id).is_some_and(|it| !it.record.is_dismissed));
         let known = self.remembered(parent).cloned().chain(owned);
         let known = BTreeMap::from_iter(known);
+        if has_failed && !known.is_empty() {
+            let changed = self.accesses.handle_lost_children(parent);
+            self.save_accesses(changed);
+        }
         self.change_record(fork, |it| it.remembered = known.clone().into_iter().collect());
         for (name, id) in known {
             if has_failed && self.families.parent(id).is_some() && self.may_adopt(id, Some(parent))

@@ -217,6 +217,19 @@ fn a_rescue_has_its_parents_children_for_as_long_as_it_exists() {
 }
 
 #[test]
+fn a_parent_that_has_lost_its_children_attaches_with_an_access_that_no_anchor_has_seen() {
+    let mut family = Family::new();
+    family.ask("p", "PUT a/notes");
+    let version = |family: &Family| family.world.cluster.past("p").unwrap().permit.access.version;
+    let before = version(&family);
+    family.world.end("p", Outcome::Failed("it trapped".into()));
+    family.fork("p", "q");
+    family.world.elect();
+    assert!(version(&family).secrets > before.secrets);
+    assert_eq!(version(&family).url_generation, before.url_generation);
+}
+
+#[test]
 fn no_child_is_forgotten_if_the_leader_dies_when_half_of_an_adoption_is_saved() {
     let mut family = Family::new();
     family.ask("p", "PUT a/notes");
