@@ -1,6 +1,6 @@
-//! A roll from this build to one that is a format level ahead.
+//! A roll from the last release to this build, and from this build to one that is a format level ahead.
 //!
-//! The other build has the `next-format` feature. At its new level it writes records, messages, log
+//! That build has the `next-format` feature. At its new level it writes records, messages, log
 //! entries and checkpoints that this build cannot read, so writing any of them early breaks a failover.
 
 use std::path::{Path, PathBuf};
@@ -49,9 +49,9 @@ struct Roll {
 }
 
 impl Roll {
-    fn begin() -> Result<Self> {
-        let next = build_next()?;
-        let cluster = crate::cluster().replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
+    fn begin(old: &Path, next: PathBuf) -> Result<Self> {
+        let cluster = Cluster::builder(old).insecure(true);
+        let cluster = cluster.replicated(true).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "200");
         let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "400").up()?;
         let talkers = Load::start(&cluster, Workload::light(3))?;
         let idle = Workload { think_ms: Range(u32::MAX, u32::MAX), ..Workload::light(2) };
@@ -138,7 +138,17 @@ fn assert_refused(outcome: Result<String>, complaint: &str) {
 
 #[test]
 fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_nodes() -> Result<()> {
-    let roll = Roll::begin()?;
+    play(Roll::begin(DRIFTWOOD.as_ref(), build_next()?)?, FormatLevel::NEWEST, NEXT)
+}
+
+#[test]
+#[ignore = "it needs a build of the last release; `make roll` runs it"]
+fn a_cluster_rolls_from_the_last_release_under_load_and_then_refuses_its_nodes() -> Result<()> {
+    let released = guest::repository().join(".deps/released/driftwood");
+    play(Roll::begin(&released, DRIFTWOOD.into())?, FormatLevel::V2, FormatLevel::NEWEST)
+}
+
+fn play(roll: Roll, from: FormatLevel, to: FormatLevel) -> Result<()> {
     let Roll { cluster, old, new, .. } = &roll;
 
     // One node of each role is upgraded, and the new controller leads.
@@ -173,11 +183,11 @@ fn a_cluster_rolls_to_the_next_format_level_under_load_and_then_refuses_old_node
     // One sleeper will go through a failover after the raise, and the other will wake where it is.
     cluster.migrate(&roll.sleepers.program(0), Some("executor-0"))?;
     roll.wait_for_checkpoints()?;
-    assert_eq!(roll.format()?.level, FormatLevel::NEWEST);
+    assert_eq!(roll.format()?.level, from);
 
     new.cli(&["raise-format"])?;
-    assert_eq!(roll.format()?.level, NEXT);
-    let too_new = format!("format level {NEXT}");
+    assert_eq!(roll.format()?.level, to);
+    let too_new = format!("format level {to}");
     roll.fail_over("executor-1")?;
     assert_refused(old.cli(&["replay", &roll.talkers.program(0)]), &too_new);
 
