@@ -1,13 +1,14 @@
 //! Commands and questions for the controller in this process.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use driftwood_protocol::control::{Assignment, Outcome};
+use driftwood_protocol::control::Assignment;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cluster::{Caller, Cluster};
 use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
-use crate::view::{Grant, ProgramQuery, Refusal, StatusView, TokenRole};
+use crate::view::{Grant, ProgramQuery, Refusal, StatusView};
 use crate::{Answer, Command};
 
 /// Who leads, as far as this controller knows.
@@ -31,12 +32,12 @@ pub enum Leadership {
 pub struct Calls(pub(crate) mpsc::Sender<Call>);
 
 pub(crate) enum Call {
-    Command(Box<Command>, oneshot::Sender<Result<Answer, Refusal>>),
+    Command(Box<Command>, Respond<Answer>),
     Read(Respond),
 }
 
 /// Answers a caller, once it is known whether the cluster was still this leader's when the call came.
-pub(crate) type Respond = Box<dyn FnOnce(&Cluster, Result<(), Refusal>) + Send>;
+pub(crate) type Respond<T = ()> = Box<dyn FnOnce(&Cluster, Result<T, Refusal>) + Send>;
 
 /// Reaches the controller in this process. Every call is refused as unavailable unless it leads, which it
 /// confirms with the metadata store before it answers: it may have been deposed without knowing.
@@ -44,16 +45,17 @@ pub(crate) type Respond = Box<dyn FnOnce(&Cluster, Result<(), Refusal>) + Send>;
 pub struct Handle {
     leadership: watch::Receiver<Leadership>,
     caller: Option<Arc<Caller>>,
+    stamp: Arc<AtomicU64>,
 }
 
 impl Handle {
     pub(crate) fn new(leadership: watch::Receiver<Leadership>) -> Self {
-        Self { leadership, caller: None }
+        Self { leadership, caller: None, stamp: Arc::default() }
     }
 
-    /// One that does and shows only what the caller's token allows.
+    /// One that does only what the caller's token allows, and answers only while that is valid.
     pub(crate) fn for_caller(self, caller: Arc<Caller>) -> Self {
-        Self { caller: Some(caller), ..self }
+        Self { caller: Some(caller), stamp: Arc::default(), ..self }
     }
 
     pub(crate) fn grant(&self) -> &Grant {
@@ -61,14 +63,21 @@ impl Handle {
         self.caller.as_ref().map_or(&EVERYTHING, |it| &it.grant)
     }
 
-    /// A URL is a credential, and a failure is told with the program's own words.
-    fn redact(&self, program: &mut ProgramView) {
-        if self.grant().role == TokenRole::Read {
-            program.urls.clear();
-            if let Some(Outcome::Failed(why) | Outcome::Diverged(why)) = &mut program.outcome {
-                "a `read` token is not told why".clone_into(why);
-            }
-        }
+    /// The caller's id for its command.
+    pub(crate) fn call_id(&self) -> Option<u64> {
+        self.caller.as_ref()?.id
+    }
+
+    /// The leader's stamp at its last answer.
+    pub(crate) fn stamp(&self) -> u64 {
+        self.stamp.load(Relaxed)
+    }
+
+    /// Runs on the leader's task, as it answers.
+    fn vouch(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        self.caller.as_ref().map_or(Ok(()), |it| cluster.check_token(it))?;
+        self.stamp.store(cluster.stamp(), Relaxed);
+        Ok(())
     }
 
     /// Who leads, now and from now on.
@@ -79,10 +88,25 @@ impl Handle {
     /// Carries out a command, and waits a while for its effect.
     pub async fn command(&self, command: Command) -> Result<Answer, Refusal> {
         let command = match self.caller.clone() {
-            Some(caller) => Command::By(caller, Box::new(command)),
+            Some(caller) => {
+                command.subject().inspect(|it| _ = caller.subject.set((*it).to_owned()));
+                Command::By(caller, Box::new(command))
+            }
             None => command,
         };
-        self.call(|reply| Call::Command(Box::new(command), reply)).await?
+        let this = self.clone();
+        let vouched = move |cluster: &Cluster, answer| match (this.vouch(cluster), answer) {
+            // This shows nothing, and a token may revoke itself.
+            (_, Ok(Answer::Done)) => Ok(Answer::Done),
+            (vouched, answer) => vouched.and(answer),
+        };
+        self.call(|reply| {
+            Call::Command(
+                command.into(),
+                Box::new(move |it, answer| _ = reply.send(vouched(it, answer))),
+            )
+        })
+        .await?
     }
 
     /// The programs that `query` asks for. The leader does other work between its pages.
@@ -96,7 +120,6 @@ impl Handle {
             if query.urls != Some(false) {
                 page.programs.iter_mut().for_each(|program| url_builder.fill_in(program));
             }
-            page.programs.iter_mut().for_each(|program| self.redact(program));
             (query.after, query.limit) =
                 (page.more_after, query.limit.map(|it| it - page.programs.len()));
             programs.append(&mut page.programs);
@@ -112,17 +135,14 @@ impl Handle {
         let (inspection, url_builder) =
             self.read(move |it| (it.inspect(&name), it.url_builder())).await?;
         let mut inspection = inspection?;
-        self.grant().check(&inspection.program.app)?;
         url_builder.fill_in(&mut inspection.program);
-        self.redact(&mut inspection.program);
         Ok(inspection)
     }
 
     /// What it takes to rebuild a program as it was a moment ago.
     pub async fn past(&self, name: &str) -> Result<Assignment, Refusal> {
         let name = name.to_owned();
-        let grant = self.grant().clone();
-        self.read(move |it| it.check_program(&grant, &name).and_then(|()| it.past(&name))).await?
+        self.read(move |it| it.past(&name)).await?
     }
 
     /// Every node.
@@ -137,16 +157,12 @@ impl Handle {
 
     /// Every app.
     pub async fn apps(&self) -> Result<Vec<AppView>, Refusal> {
-        let apps = self.read(Cluster::apps).await?.into_iter();
-        Ok(apps.filter(|it| self.grant().covers(&it.name)).collect())
+        self.read(Cluster::apps).await
     }
 
     /// The secrets, without their values.
     pub async fn secrets(&self) -> Result<Vec<SecretView>, Refusal> {
-        let (grant, secrets) = (self.grant(), self.read(Cluster::secrets).await?.into_iter());
-        Ok(secrets
-            .filter(|it| !grant.is_limited() || !it.binding.apps.is_disjoint(&grant.apps))
-            .collect())
+        self.read(Cluster::secrets).await
     }
 
     /// The keys, without their values, and what the last [`Command::CountKeys`] found.
@@ -180,10 +196,13 @@ impl Handle {
         &self,
         respond: impl FnOnce(&Cluster, Result<(), Refusal>) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        let this = self.clone();
         self.call(|reply| {
-            Call::Read(Box::new(|cluster, confirmed| _ = reply.send(respond(cluster, confirmed))))
+            Call::Read(Box::new(move |cluster, confirmed| {
+                _ = reply.send(this.vouch(cluster).map(|()| respond(cluster, confirmed)));
+            }))
         })
-        .await
+        .await?
     }
 
     async fn call<T>(&self, call: impl FnOnce(oneshot::Sender<T>) -> Call) -> Result<T, Refusal> {

@@ -1,13 +1,14 @@
 //! The routes from which a backup is read, and the client's calls to them.
 
+use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::IntoResponse;
-use axum::{Extension, Json};
 use bytes::Bytes;
 use driftwood_protocol::{Boot, Position, ProgramId};
 use http::Method;
 use serde::Deserialize;
 
+use super::filter::Filtered;
 use super::replay::{check_key, store_refusal};
 use super::routes::{Done, Reply, parse};
 use super::{Api, Client};
@@ -37,23 +38,23 @@ pub async fn programs(
     Extension(api): Extension<Api>,
     Path((id, from)): Path<(String, ProgramId)>,
 ) -> Reply<Page> {
-    api.handle.read(move |it| it.backup_page(&id, from)).await?.map(Json)
+    api.handle.read(move |it| it.backup_page(&id, from)).await?.map(Filtered)
 }
 
 pub async fn catalog(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<Catalog> {
-    api.handle.read(move |it| it.backup_catalog(&id)).await?.map(Json)
+    api.handle.read(move |it| it.backup_catalog(&id)).await?.map(Filtered)
 }
 
 pub async fn log_end(Extension(api): Extension<Api>, Path(log): Path<Boot>) -> Reply<Position> {
     if let Answer::Located(end) =
         api.handle.command(Command::Backup(BackupStep::Locate(log))).await?
     {
-        return Ok(Json(end));
+        return Ok(Filtered(end));
     }
     // Its executor's end is saved, so the log is sealed or about to be, and every seal finds the same end.
     let kept = api.stores.journal.seal(log).await.map_err(journal_refusal)?;
     match api.stores.journal.has_log(log).await.map_err(journal_refusal)? {
-        true => Ok(Json(kept.end)),
+        true => Ok(Filtered(kept.end)),
         false => Err(NotFound.because(format!("log {log} has been deleted"))),
     }
 }

@@ -1,7 +1,9 @@
 //! Calls the API through whichever controller answers, and repeats a call until its result is
-//! known.
+//! known. Every try has the call's id and the last stamp that a leader gave, so that only one takes effect.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
-use super::{END_HEADER, ENDED_HEADER, OFFSET_HEADER, Upload};
+use super::{CALL_HEADER, END_HEADER, ENDED_HEADER, OFFSET_HEADER, STAMP_HEADER, Upload};
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{
@@ -42,6 +44,7 @@ const HELD_FOR_MIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const HEALTH_CHECK_EVERY: Duration = Duration::from_millis(500);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const MAY_BE_DONE: &str = "an earlier try, whose answer was lost, may have removed it";
 
 /// A client of one cluster's controllers.
 #[derive(Clone, Debug)]
@@ -49,6 +52,7 @@ pub struct Client {
     apis: Vec<String>,
     token: Option<String>,
     transport: Transport,
+    stamp: Arc<AtomicU64>,
 }
 
 /// A stretch of a program's stdout and stderr.
@@ -88,7 +92,12 @@ impl Client {
     /// For the controllers at these base URLs, of which there is at least one.
     pub fn new(apis: Vec<String>, token: Option<String>) -> Self {
         assert!(!apis.is_empty(), "a client needs a controller");
-        Self { apis, token, transport: Transport::new(&Connector::default()) }
+        Self {
+            apis,
+            token,
+            transport: Transport::new(&Connector::default()),
+            stamp: Arc::default(),
+        }
     }
 
     /// Verifies the certificates of `https://` controllers with `tls`. Without it, none is trusted.
@@ -225,6 +234,8 @@ impl Client {
     /// Returns once every live executor can run the app.
     pub async fn deploy(&self, upload: &Upload) -> Result<AppView, Refusal> {
         let body = postcard::to_stdvec(upload).expect("an upload is plain data");
+        // Any answer brings a stamp, without which the upload would be sent twice.
+        self.quotas().await?;
         parse(&self.call(Method::POST, "/v1/apps", body.into()).await?)
     }
 
@@ -291,10 +302,22 @@ impl Client {
         parse(&self.call(Method::POST, &program_path(name, "/tickets")?, to_json(asked)).await?)
     }
 
+    /// Revokes the tickets of a name that had no program when the caller looked. If it has one by now, that
+    /// gets a new URL.
+    pub async fn revoke_tickets(&self, name: &str) -> Result<(), Refusal> {
+        self.call(Method::POST, &program_path(name, "/rotate-url")?, Bytes::new()).await.map(drop)
+    }
+
     /// Removes a program that has ended.
     pub async fn remove(&self, program: impl Into<Target<'_>>) -> Result<(), Refusal> {
         let path = self.path_to(program.into(), "").await?;
-        self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
+        match self.call(Method::DELETE, &path, Bytes::new()).await {
+            // It has been seen, so this is no mistyped name.
+            Err(gone) if gone.kind == NotFound && gone.help.as_deref() == Some(MAY_BE_DONE) => {
+                Ok(())
+            }
+            answer => answer.map(drop),
+        }
     }
 
     /// The program's output from an offset on. It waits while the program is between executors.
@@ -422,30 +445,39 @@ impl Client {
     ) -> Result<Response<Bytes>, Refusal> {
         let began_at = Instant::now();
         let (mut turn, mut failing_since) = (self.first_to_answer().await, None);
-        let mut may_have_arrived = false;
+        let (id, mut may_have_arrived) = (rand::random::<u64>(), false);
+        let mut may_have_acted = false;
         loop {
             let api = &self.apis[turn % self.apis.len()];
-            let request = self.request(&method, api, path, body.clone())?;
+            let mut request = self.request(&method, api, path, body.clone())?;
+            let stamp = self.stamp.load(Relaxed);
+            request.headers_mut().insert(CALL_HEADER, id.into());
+            request.headers_mut().insert(STAMP_HEADER, stamp.into());
             let sent_at = Instant::now();
             let answer = self.exchange_while_alive(api, request).await;
             let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);
+            answer.iter().for_each(|response| self.note_stamp(response));
             let refusal = match answer {
                 Ok(response) if response.status().is_success() => return Ok(response),
-                Ok(response) => match refusal_in(&response) {
-                    // An earlier attempt did the deleting.
-                    gone if gone.kind == NotFound
-                        && method == Method::DELETE
-                        && may_have_arrived =>
-                    {
-                        return Ok(response);
+                Ok(response) => {
+                    may_have_arrived = true;
+                    match refusal_in(&response) {
+                        // A leader of 0.4.0 kept no receipt for that try.
+                        gone if gone.kind == NotFound
+                            && method == Method::DELETE
+                            && may_have_acted =>
+                        {
+                            gone.help(MAY_BE_DONE)
+                        }
+                        refusal => {
+                            may_have_acted |= !refusal.is_stale();
+                            refusal
+                        }
                     }
-                    refusal => {
-                        may_have_arrived = true;
-                        refusal
-                    }
-                },
+                }
                 Err(Broken { is_in_doubt, why }) => {
                     may_have_arrived |= is_in_doubt;
+                    may_have_acted |= is_in_doubt;
                     Unavailable
                         .because(format!(
                             "cannot reach a controller at {}: {why}",
@@ -479,7 +511,16 @@ impl Client {
             if !may_go_on {
                 return Err(refusal);
             }
-            sleep(RETRY_AFTER).await;
+            if !refusal.is_stale() || self.stamp.load(Relaxed) == stamp {
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    fn note_stamp(&self, response: &Response<Bytes>) {
+        let header = response.headers().get(STAMP_HEADER);
+        if let Some(stamp) = header.and_then(|it| it.to_str().ok()?.parse().ok()) {
+            self.stamp.store(stamp, Relaxed);
         }
     }
 

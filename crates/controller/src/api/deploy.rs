@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use axum::Extension;
-use axum::Json;
 use bytes::Bytes;
 use driftwood_protocol::ModuleHash;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
+use super::filter::Filtered;
 use crate::cluster::Cluster;
 use crate::view::{AppView, Refusal, RefusalKind};
 use crate::{App, Command, Manifest};
@@ -44,14 +44,14 @@ pub struct Upload {
 pub(super) async fn deploy(
     Extension(api): Extension<Api>,
     body: Bytes,
-) -> Result<Json<AppView>, Refusal> {
+) -> Result<Filtered<AppView>, Refusal> {
     let Upload { manifest, wasm, files } = postcard::from_bytes(&body)
         .map_err(|error| RefusalKind::Invalid.because(format!("this is not an upload: {error}")))?;
     drop(body);
     let manifest: Manifest = manifest.parse()?;
     // The deploy itself is checked too, but only after a compile.
     let (grant, asked) = (api.handle.grant().clone(), manifest.clone());
-    api.record_denial(api.handle.read(move |it| it.check_manifest(&grant, &asked)).await?).await?;
+    api.handle.read(move |it| it.check_manifest(&grant, &asked)).await??;
     // A separate task keeps its turn and stores the result even if the caller disconnects.
     let stored = tokio::spawn(store_module(api.clone(), manifest.name.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
@@ -61,7 +61,7 @@ pub(super) async fn deploy(
     let view = api.handle.apps().await?.into_iter().find(|view| view.name == name);
     let view =
         view.ok_or_else(|| RefusalKind::NotFound.because("the app was removed meanwhile"))?;
-    Ok(Json(AppView { module, ..view }))
+    Ok(Filtered(AppView { module, ..view }))
 }
 
 /// Puts the module in the store, and its machine code unless that is there.

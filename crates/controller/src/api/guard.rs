@@ -1,16 +1,16 @@
-//! Stands before each handler on the leader: checks the query and the token's role, and tells the handler
-//! who calls.
+//! Stands around each handler on the leader. It checks the query and the token's role, tells the handler who
+//! calls, has the answer filtered, and records a refusal or a reading from that answer.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use http::Method;
 
-use super::Api;
+use super::{Api, CALL_HEADER, STAMP_HEADER, filter};
 use crate::Command;
-use crate::cluster::{Caller, Ring};
+use crate::cluster::{Caller, Ring, digest};
 use crate::view::RefusalKind::{Forbidden, Invalid};
 use crate::view::{Grant, Refusal, TokenRole};
 
@@ -29,6 +29,8 @@ pub enum Reach {
     /// The same, and it shows what a program has seen or said.
     Conversation,
     Cluster,
+    /// As `Cluster`, and it shows what programs have seen or said.
+    Past,
 }
 
 pub async fn guard(
@@ -38,38 +40,68 @@ pub async fn guard(
 ) -> Result<Response, Refusal> {
     let token = api.access.admit(&request)?;
     let grant = match token.clone() {
-        Some(id) if rule.reach == Reach::Cluster => {
-            api.handle.read(move |it| it.grant_of(&id)).await?
-        }
+        Some(id) if rule.is_for_cluster() => api.handle.read(move |it| it.grant_of(&id)).await?,
         // These handlers find out themselves whether we still lead, and `status` must answer if that is unknown.
         Some(id) => api.handle.respond(move |it, _| it.grant_of(&id)).await?,
         None => Ok(Grant::EVERYTHING),
     };
     let refusal = grant.as_ref().map_or_else(|it| Some(it.clone()), |it| rule.refusal_of(it));
-    let (method, uri) = (request.method(), request.uri());
-    let (call, ring) = match rule.reach {
-        Reach::Conversation => (format!("{method} {}", uri.path()), None),
-        _ if method == Method::GET => (format!("{method} {uri}"), None),
-        _ if uri.path().starts_with("/v1/programs") => {
-            (format!("{method} {uri}"), Some(Ring::Programs))
-        }
-        _ => (format!("{method} {uri}"), Some(Ring::Cluster)),
-    };
+    let refusal = refusal.or(rule.check_query(request.uri().query().unwrap_or_default()).err());
     // A call that is refused only gets as far as the audit log.
-    let grant = grant.unwrap_or(Grant::EVERYTHING);
-    api.handle = api.handle.for_caller(Arc::new(Caller { token, grant, call, ring }));
-    let query = rule.check_query(uri.query().unwrap_or_default());
-    api.record_denial(refusal.map_or(Ok(()), Err)).await.and(query)?;
-    if rule.reach == Reach::Conversation {
-        api.handle.command(Command::Record(None)).await?;
-    }
+    let caller = Arc::new(rule.caller(&request, token, grant.unwrap_or(Grant::EVERYTHING))?);
+    api.handle = api.handle.for_caller(caller.clone());
+    let handle = api.handle.clone();
     request.extensions_mut().insert(api);
-    Ok(next.run(request).await)
+    let mut response = match refusal {
+        Some(refusal) => refusal.into_response(),
+        None => filter::answer_for(caller.grant.clone(), next.run(request)).await,
+    };
+    if let Some(denial) = response.extensions_mut().remove::<Refusal>().filter(Refusal::is_denial) {
+        _ = handle.command(Command::Record(Some(denial))).await;
+    } else if response.status().is_success()
+        && matches!(rule.reach, Reach::Conversation | Reach::Past)
+    {
+        handle.command(Command::Record(None)).await?;
+    }
+    if caller.id.is_some() || caller.stamp.is_some() {
+        response.headers_mut().insert(STAMP_HEADER, handle.stamp().into());
+    }
+    Ok(response)
 }
 
 impl Rule {
+    fn is_for_cluster(self) -> bool {
+        matches!(self.reach, Reach::Cluster | Reach::Past)
+    }
+
+    fn caller(
+        self,
+        request: &Request,
+        token: Option<String>,
+        grant: Grant,
+    ) -> Result<Caller, Refusal> {
+        let (method, uri) = (request.method(), request.uri());
+        let is_for_program = uri.path().starts_with("/v1/programs");
+        let call = match (self.reach, request.extensions().get::<MatchedPath>()) {
+            // An entry for each object of a backup would push out every other reading.
+            (Reach::Past, Some(route)) if route.as_str().ends_with("{*key}") => {
+                format!("{method} {}", route.as_str().replace("{*key}", "*"))
+            }
+            (Reach::Conversation | Reach::Past, _) => format!("{method} {}", uri.path()),
+            _ => format!("{method} {uri}"),
+        };
+        let ring = if is_for_program { Ring::Programs } else { Ring::Cluster };
+        let ring = (method != Method::GET).then_some(ring);
+        let header = |name| Some(String::from_utf8_lossy(request.headers().get(name)?.as_bytes()));
+        let id =
+            header(CALL_HEADER).map(|id| digest(&[token.as_deref().unwrap_or(""), &call, &id]));
+        let stamp = header(STAMP_HEADER).map(|it| it.parse()).transpose();
+        let stamp = stamp.map_err(|_| Invalid.because("`Driftwood-Stamp` must be a number"))?;
+        Ok(Caller { token, grant, call, ring, id, stamp, subject: OnceLock::new() })
+    }
+
     fn refusal_of(self, grant: &Grant) -> Option<Refusal> {
-        let is_beyond = self.reach == Reach::Cluster && grant.is_limited();
+        let is_beyond = self.is_for_cluster() && grant.is_limited();
         require_role(grant, self.role)
             .err()
             .or_else(|| is_beyond.then(|| grant.refuse("act on the whole cluster")))
@@ -91,15 +123,8 @@ impl Rule {
 
 impl Api {
     /// For a route that needs more for some of its calls.
-    pub(super) async fn require_role(&self, role: TokenRole) -> Result<(), Refusal> {
-        self.record_denial(require_role(self.handle.grant(), role)).await
-    }
-
-    pub(super) async fn record_denial(&self, verdict: Result<(), Refusal>) -> Result<(), Refusal> {
-        if let Err(refusal) = &verdict {
-            _ = self.handle.command(Command::Record(Some(refusal.clone()))).await;
-        }
-        verdict
+    pub(super) fn require_role(&self, role: TokenRole) -> Result<(), Refusal> {
+        require_role(self.handle.grant(), role)
     }
 }
 

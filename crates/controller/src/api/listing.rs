@@ -4,7 +4,6 @@
 //! So neither holds the whole list, and it can go on under a new leader.
 
 use axum::Extension;
-use axum::Json;
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
@@ -15,14 +14,15 @@ use http::header::CONTENT_TYPE;
 use http::request::Parts;
 
 use super::Api;
+use super::filter::Filtered;
 use crate::view::RefusalKind::{Invalid, Unavailable};
 use crate::view::{ProgramQuery, ProgramView, Refusal};
 
 pub(super) async fn page(
     Extension(api): Extension<Api>,
     uri: Uri,
-) -> Result<Json<Vec<ProgramView>>, Refusal> {
-    api.handle.programs(parse(&uri)?).await.map(Json)
+) -> Result<Filtered<Vec<ProgramView>>, Refusal> {
+    api.handle.programs(parse(&uri)?).await.map(Filtered)
 }
 
 fn parse(uri: &Uri) -> Result<ProgramQuery, Refusal> {

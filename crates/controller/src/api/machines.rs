@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::Path;
-use axum::{Extension, Json};
 use bytes::Bytes;
 use driftwood_protocol::naming::escape;
 use driftwood_tls::{Authority, Folder, check_host};
 use http::Method;
 
+use super::filter::Filtered;
 use super::routes::{Done, Reply};
 use super::{Api, Client, client};
 use crate::view::RefusalKind::{Conflict, Invalid};
@@ -16,7 +17,7 @@ use crate::view::{Capacity, Refusal};
 use crate::{Command, check_name};
 
 pub async fn capacity(Extension(api): Extension<Api>) -> Reply<Capacity> {
-    api.handle.capacity().await.map(Json)
+    api.handle.capacity().await.map(Filtered)
 }
 
 pub async fn cordon(Extension(api): Extension<Api>, Path(name): Path<String>) -> Done {
@@ -39,7 +40,7 @@ pub async fn enrol(
             .help("start every controller with --authority")
     })?;
     api.handle.command(Command::Enrol).await?;
-    authority.enrol(&host).map(Json).map_err(|error| Conflict.because(error.to_string()))
+    authority.enrol(&host).map(Filtered).map_err(|error| Conflict.because(error.to_string()))
 }
 
 impl Client {

@@ -9,6 +9,7 @@ mod client;
 mod compile_queue;
 mod dashboard;
 mod deploy;
+mod filter;
 mod forward;
 mod guard;
 mod listing;
@@ -53,6 +54,10 @@ const OFFSET_HEADER: &str = "driftwood-offset";
 const END_HEADER: &str = "driftwood-next-offset";
 /// Whether the program has ended, so that no more will follow.
 const ENDED_HEADER: &str = "driftwood-ended";
+/// Any unique text, the same in every try of one command.
+const CALL_HEADER: &str = "driftwood-call";
+/// In an answer to a request with that header: what the next try should carry under this name.
+const STAMP_HEADER: &str = "driftwood-stamp";
 const UPLOAD_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone)]
@@ -115,6 +120,7 @@ pub fn router(
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        (self.kind.status(), Json(self)).into_response()
+        // The guard finds it there.
+        (self.kind.status(), Extension(self.clone()), Json(self)).into_response()
     }
 }

@@ -1,7 +1,6 @@
 //! What `driftwood replay` downloads. It is decrypted, and otherwise passed on unread.
 
 use axum::Extension;
-use axum::Json;
 use axum::extract::{Path, Query};
 use bytes::Bytes;
 use driftwood_protocol::control::Assignment;
@@ -9,6 +8,7 @@ use driftwood_protocol::{Boot, Position};
 use serde::Deserialize;
 
 use super::Api;
+use super::filter::Filtered;
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unavailable};
 
@@ -18,8 +18,8 @@ pub const ENTRIES_MAX: u64 = 128;
 pub async fn past(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
-) -> Result<Json<Assignment>, Refusal> {
-    api.handle.past(&name).await.map(Json)
+) -> Result<Filtered<Assignment>, Refusal> {
+    api.handle.past(&name).await.map(Filtered)
 }
 
 pub async fn object(

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use axum::Extension;
 use axum::extract::{Path, Query};
-use axum::{Extension, Json};
 use bytes::Bytes;
 use driftwood_image::Buffer;
 use driftwood_journal::{LogWriter, MAX_ENTRY_BYTES};
@@ -12,6 +12,7 @@ use http::{Method, StatusCode};
 use serde::Deserialize;
 
 use super::backups::journal_refusal;
+use super::filter::Filtered;
 use super::replay::{check_key, store_refusal};
 use super::routes::{Done, Reply, parse};
 use super::{Api, Client};
@@ -105,7 +106,7 @@ impl Api {
 }
 
 pub async fn check(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<bool> {
-    api.handle.read(move |it| it.check_may_restore(&id)).await?.map(Json)
+    api.handle.read(move |it| it.check_may_restore(&id)).await?.map(Filtered)
 }
 
 pub async fn begin(Extension(api): Extension<Api>, Path(id): Path<String>) -> Done {

@@ -1,8 +1,9 @@
 //! The routes for an app's revisions, and the client's calls to them.
 
+use axum::Extension;
 use axum::extract::Path;
-use axum::{Extension, Json};
 
+use super::filter::Filtered;
 use super::routes::Reply;
 use super::{Api, Client};
 use crate::check_name;
@@ -12,8 +13,8 @@ pub async fn list(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
 ) -> Reply<Vec<RevisionView>> {
-    api.record_denial(api.handle.grant().check(&name)).await?;
-    api.handle.read(move |it| it.revisions(&name)).await?.map(Json)
+    api.handle.grant().check(&name)?;
+    api.handle.read(move |it| it.revisions(&name)).await?.map(Filtered)
 }
 
 impl Client {

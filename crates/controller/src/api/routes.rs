@@ -3,8 +3,8 @@
 use std::time::SystemTime;
 
 use axum::Extension;
-use axum::Json;
 use axum::extract::{Path, Query};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
@@ -15,12 +15,13 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Api;
+use super::filter::Filtered;
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
 use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
-use crate::view::{StatusView, StreamView, TokenRole};
+use crate::view::{StreamView, TokenRole};
 use crate::{Answer, Command, Leadership};
 
-pub type Reply<T> = Result<Json<T>, Refusal>;
+pub type Reply<T> = Result<Filtered<T>, Refusal>;
 pub type Done = Result<StatusCode, Refusal>;
 
 /// No body at all stands for `{}`.
@@ -59,9 +60,13 @@ impl Api {
 
     async fn carry_out_on(&self, name: &str, which: Which, command: Command) -> Reply<ProgramView> {
         self.handle.command(which.only(command)).await?;
+        self.program(name, which).await
+    }
+
+    async fn program(&self, name: &str, which: Which) -> Reply<ProgramView> {
         let program = self.handle.inspect(name).await?.program;
         let is_same = which.id.is_none_or(|id| id == program.id);
-        is_same.then_some(Json(program)).ok_or_else(|| Refusal::replaced(name))
+        is_same.then_some(Filtered(program)).ok_or_else(|| Refusal::replaced(name))
     }
 }
 
@@ -71,11 +76,6 @@ pub async fn health(Extension(api): Extension<Api>) -> &'static str {
         Leadership::Following { .. } => "following\n",
         Leadership::Unknown => "leaderless\n",
     }
-}
-
-pub async fn status(Extension(api): Extension<Api>) -> Reply<StatusView> {
-    let status = api.handle.status().await?;
-    Ok(Json(if api.handle.grant().is_limited() { status.without_names() } else { status }))
 }
 
 #[derive(Deserialize)]
@@ -88,17 +88,11 @@ pub async fn events(
     Extension(api): Extension<Api>,
     Query(query): Query<After>,
 ) -> Reply<Vec<Event>> {
-    let mut events = api.handle.events(query.after).await?;
-    // What follows a colon may be a program's own words.
-    let hidden = events
-        .iter_mut()
-        .filter(|it| api.handle.grant().role == TokenRole::Read && it.failover.is_none());
-    hidden.for_each(|it| it.text.truncate(it.text.find(':').unwrap_or(it.text.len())));
-    Ok(Json(events))
+    api.handle.events(query.after).await.map(Filtered)
 }
 
 pub async fn apps(Extension(api): Extension<Api>) -> Reply<Vec<AppView>> {
-    api.handle.apps().await.map(Json)
+    api.handle.apps().await.map(Filtered)
 }
 
 pub async fn remove_app(Extension(api): Extension<Api>, Path(name): Path<String>) -> Done {
@@ -109,7 +103,7 @@ pub async fn start(Extension(api): Extension<Api>, body: Bytes) -> Reply<Program
     let start: Start = parse(&body)?;
     // Edits are code.
     if !start.edits.is_empty() {
-        api.require_role(TokenRole::Deploy).await?;
+        api.require_role(TokenRole::Deploy)?;
     }
     api.carry_out_on(&start.name.clone(), Which { id: None }, Command::Start(start)).await
 }
@@ -118,14 +112,14 @@ pub async fn inspect(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
 ) -> Reply<Inspection> {
-    api.handle.inspect(&name).await.map(Json)
+    api.handle.inspect(&name).await.map(Filtered)
 }
 
 pub async fn streams(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
 ) -> Reply<Vec<StreamView>> {
-    api.streams(Which { id: None }, &name).await.map(Json)
+    api.streams(Which { id: None }, &name).await.map(Filtered)
 }
 
 pub async fn copy(
@@ -178,7 +172,7 @@ pub async fn fork(
     let rescue = history.parent().and_then(|parent| parent.rescue.clone());
     let (effects, unlisted_effects, inputs_left_out) =
         rescue.map(|it| (it.effects, it.unlisted_effects, it.inputs_left_out)).unwrap_or_default();
-    Ok(Json(Forked { program, effects, unlisted_effects, inputs_left_out }))
+    Ok(Filtered(Forked { program, effects, unlisted_effects, inputs_left_out }))
 }
 
 pub async fn release(
@@ -218,8 +212,15 @@ pub async fn rotate_url(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
-) -> Reply<ProgramView> {
-    api.carry_out_on(&name, which, Command::RotateUrl(name.clone())).await
+) -> Result<Response, Refusal> {
+    let done = api.carry_out(which.only(Command::RotateUrl(name.clone()))).await?;
+    match api.program(&name, which).await {
+        // The name had only tickets.
+        Err(none) if none.kind == RefusalKind::NotFound && which.id.is_none() => {
+            Ok(done.into_response())
+        }
+        program => Ok(program.into_response()),
+    }
 }
 
 pub async fn ticket(
@@ -231,7 +232,7 @@ pub async fn ticket(
     let terms = parse::<TicketRequest>(&body)?.terms(SystemTime::now());
     let terms = terms.map_err(|problem| RefusalKind::Invalid.because(problem))?;
     match api.handle.command(which.only(Command::Ticket(name, terms))).await? {
-        Answer::Ticket(ticket) => Ok(Json(ticket)),
+        Answer::Ticket(ticket) => Ok(Filtered(ticket)),
         _ => Err(RefusalKind::Unavailable.because("the leader answered another question")),
     }
 }
@@ -246,7 +247,7 @@ pub async fn retry(
 }
 
 pub async fn nodes(Extension(api): Extension<Api>) -> Reply<Vec<NodeView>> {
-    api.handle.nodes().await.map(Json)
+    api.handle.nodes().await.map(Filtered)
 }
 
 pub async fn drain(Extension(api): Extension<Api>, Path(name): Path<String>, body: Bytes) -> Done {
@@ -262,7 +263,7 @@ pub async fn forget(Extension(api): Extension<Api>, Path(name): Path<String>) ->
 }
 
 pub async fn claim_store(Extension(api): Extension<Api>) -> Done {
-    api.handle.command(Command::Record(None)).await?;
+    api.handle.command(Command::ClaimStore).await?;
     let refuse = |why| RefusalKind::Unavailable.because(format!("cannot claim the store: {why}"));
     crate::custody::claim(&api.stores).await.map(|()| StatusCode::NO_CONTENT).map_err(refuse)
 }
@@ -273,24 +274,24 @@ pub async fn raise_format(Extension(api): Extension<Api>) -> Done {
 
 pub async fn keys(Extension(api): Extension<Api>) -> Reply<KeysView> {
     api.handle.command(Command::CountKeys).await?;
-    api.handle.keys().await.map(Json)
+    api.handle.keys().await.map(Filtered)
 }
 
 pub async fn rotate_key(Extension(api): Extension<Api>) -> Reply<KeyView> {
     api.handle.command(Command::RotateKey).await?;
     let mut keys = api.handle.keys().await?.keys.into_iter();
     let current = keys.find(|key| key.state == KeyState::Current);
-    current.map(Json).ok_or_else(|| RefusalKind::Pending.because("no key has been saved yet"))
+    current.map(Filtered).ok_or_else(|| RefusalKind::Pending.because("no key has been saved yet"))
 }
 
 pub async fn retire_keys(Extension(api): Extension<Api>) -> Reply<KeysView> {
     api.handle.command(Command::CountKeys).await?;
     api.handle.command(Command::RetireKeys).await?;
-    api.handle.keys().await.map(Json)
+    api.handle.keys().await.map(Filtered)
 }
 
 pub async fn secrets(Extension(api): Extension<Api>) -> Reply<Vec<SecretView>> {
-    api.handle.secrets().await.map(Json)
+    api.handle.secrets().await.map(Filtered)
 }
 
 pub async fn set_secret(
@@ -314,7 +315,6 @@ pub async fn set_secret(
         Some(program) => Command::SetProgramSecret(program, name, Secret(value), binding),
         None => api
             .require_role(TokenRole::Deploy)
-            .await
             .map(|()| Command::SetSecret(name, Secret(value), binding))?,
     };
     api.carry_out(which.only(command)).await
@@ -334,7 +334,7 @@ pub async fn remove_secret(
 ) -> Done {
     let command = match program {
         Some(program) => Command::RemoveProgramSecret(program, name),
-        None => api.require_role(TokenRole::Deploy).await.map(|()| Command::RemoveSecret(name))?,
+        None => api.require_role(TokenRole::Deploy).map(|()| Command::RemoveSecret(name))?,
     };
     api.carry_out(Which { id }.only(command)).await
 }

@@ -5,18 +5,21 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures::future::BoxFuture;
 use tokio::time::timeout;
 
 use super::Api;
+use super::filter::Filtered;
 use super::forward::FORWARDED_HEADER;
-use crate::view::{Problem, ProblemKind, StatusView};
+use crate::view::{Problem, ProblemKind, Refusal, StatusView};
 
+/// Says that a controller which is sure to lead has found the token good for the whole cluster.
+const VOUCHED_HEADER: &str = "driftwood-vouched";
 const LEADER_WAIT: Duration = Duration::from_secs(3);
 const NO_LEADER: &str = "no controller leads: programs run on, but none can be started, moved or \
     failed over; an election takes a few seconds, and needs two metadata nodes that serve";
@@ -27,12 +30,24 @@ pub trait StoreHealth: Send + Sync + 'static {
     fn problems(&self) -> BoxFuture<'_, Vec<Problem>>;
 }
 
+pub(super) async fn of_leader(Extension(api): Extension<Api>) -> Result<Response, Refusal> {
+    let grant = api.handle.grant().clone();
+    let answer = api.handle.respond(move |cluster, confirmed| {
+        (confirmed.is_ok() && !grant.is_limited(), cluster.status_for(&grant))
+    });
+    let (is_vouched, status) = answer.await?;
+    Ok((is_vouched.then_some([(VOUCHED_HEADER, "true")]), Filtered(status)).into_response())
+}
+
+/// Only a leader knows what an issued token is good for. Without its word, one is told only the kinds.
 pub(super) async fn complete(State(api): State<Api>, request: Request, next: Next) -> Response {
     if request.headers().contains_key(FORWARDED_HEADER) {
         return next.run(request).await;
     }
+    let is_clusters_token = api.access.admit(&request) == Ok(None);
     let (answer, of_stores) =
         tokio::join!(timeout(LEADER_WAIT, next.run(request)), api.store_health.problems());
+    let is_vouched = answer.as_ref().is_ok_and(|it| it.headers().contains_key(VOUCHED_HEADER));
     let body = match answer {
         Ok(denial) if denial.status().is_client_error() => return denial,
         Ok(answer) => to_bytes(answer.into_body(), usize::MAX).await.ok(),
@@ -41,5 +56,7 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
     let status = body.and_then(|body| serde_json::from_slice::<StatusView>(&body).ok());
     let leaderless =
         || StatusView::default().caused_by(ProblemKind::NoLeader.of([NO_LEADER.into()]));
-    Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()
+    let status = status.unwrap_or_else(leaderless).caused_by(of_stores);
+    Json(if is_clusters_token || is_vouched { status } else { status.without_names() })
+        .into_response()
 }

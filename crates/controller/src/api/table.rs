@@ -3,10 +3,10 @@
 use axum::extract::DefaultBodyLimit;
 use axum::routing::{MethodRouter, delete, get, post, put};
 
-use super::guard::Reach::{self, Apps, Cluster, Conversation};
+use super::guard::Reach::{self, Apps, Cluster, Conversation, Past};
 use super::{
     UPLOAD_BYTES_MAX, backups, deploy, listing, logs, machines, replay, restores, revisions,
-    routes, teams,
+    routes, status, teams,
 };
 use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
@@ -19,7 +19,7 @@ const ID: &[&str] = &["id"];
 pub fn status_and_listing() -> [Route; 2] {
     let listing = &["app", "state", "label", "search", "after", "limit", "urls", "usage"];
     [
-        ("/v1/status", get(routes::status), Read, Apps, &[]),
+        ("/v1/status", get(status::of_leader), Read, Apps, &[]),
         ("/v1/programs", get(listing::page), Read, Apps, listing),
     ]
 }
@@ -46,9 +46,9 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
         ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),
         ("/v1/programs/{name}/migrate", post(routes::migrate), Admin, Apps, ID),
-        ("/v1/programs/{name}/past", get(replay::past), Admin, Conversation, &[]),
-        ("/v1/objects/{*key}", get(replay::object), Admin, Cluster, &[]),
-        ("/v1/journal/{log}", get(replay::entries), Admin, Cluster, &["from", "to"]),
+        ("/v1/programs/{name}/past", get(replay::past), Admin, Past, &[]),
+        ("/v1/objects/{*key}", get(replay::object), Admin, Past, &[]),
+        ("/v1/journal/{log}", get(replay::entries), Admin, Past, &["from", "to"]),
         ("/v1/secrets", get(routes::secrets), Deploy, Apps, &[]),
         // `start` is enough for one program's own.
         ("/v1/secrets/{name}", put(routes::set_secret), Start, Apps, &["app", "host", "program", "id"]),
@@ -70,7 +70,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/backups/{id}/programs/{from}", get(backups::programs), Admin, Cluster, &[]),
         ("/v1/backups/{id}/catalog", get(backups::catalog), Admin, Cluster, &[]),
         ("/v1/journal/{log}/end", get(backups::log_end), Admin, Cluster, &[]),
-        ("/v1/pieces/{*key}", get(backups::piece), Admin, Cluster, &["from"]),
+        ("/v1/pieces/{*key}", get(backups::piece), Admin, Past, &["from"]),
         ("/v1/restores/{id}", get(restores::check), Admin, Cluster, &[]),
         ("/v1/restores/{id}", put(restores::begin), Admin, Cluster, &[]),
         ("/v1/restores/{id}/objects/{*key}", large(put(restores::piece)), Admin, Cluster, &["upload", "from", "size"]),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use axum::Extension;
 use axum::extract::{Path, Query};
-use axum::{Extension, Json};
 use bytes::Bytes;
 use http::Method;
 
+use super::filter::Filtered;
 use super::routes::{After, Done, Reply, parse};
 use super::{Api, Client, client};
 use crate::cluster::Cluster;
@@ -15,16 +16,17 @@ use crate::view::{AuditEntry, IssuedToken, Quota, Refusal, RefusalKind, Token, T
 use crate::{Command, check_name};
 
 pub async fn tokens(Extension(api): Extension<Api>) -> Reply<Vec<Token>> {
-    api.handle.read(Cluster::tokens).await.map(Json)
+    api.handle.read(Cluster::tokens).await.map(Filtered)
 }
 
 pub async fn create_token(Extension(api): Extension<Api>, body: Bytes) -> Reply<IssuedToken> {
-    let id = format!("{:016x}", rand::random::<u64>());
+    // Every try of one call makes the same token.
+    let id = format!("{:016x}", api.handle.call_id().unwrap_or_else(rand::random));
     api.handle.command(Command::CreateToken(id.clone(), parse(&body)?)).await?;
     let details = api.handle.read(Cluster::tokens).await?.into_iter().find(|it| it.id == id);
     let issued =
         api.access.issue(&id).zip(details).map(|(token, details)| IssuedToken { token, details });
-    issued.map(Json).ok_or_else(|| RefusalKind::Conflict.because("it was revoked meanwhile"))
+    issued.map(Filtered).ok_or_else(|| RefusalKind::Conflict.because("it was revoked meanwhile"))
 }
 
 pub async fn revoke_token(Extension(api): Extension<Api>, Path(id): Path<String>) -> Done {
@@ -35,13 +37,13 @@ pub async fn audit(
     Extension(api): Extension<Api>,
     Query(query): Query<After>,
 ) -> Reply<Vec<AuditEntry>> {
-    api.handle.read(move |cluster| cluster.audit_entries(query.after)).await.map(Json)
+    api.handle.read(move |cluster| cluster.audit_entries(query.after)).await.map(Filtered)
 }
 
 pub async fn quotas(Extension(api): Extension<Api>) -> Reply<BTreeMap<String, Quota>> {
     let mut quotas = api.handle.read(Cluster::quotas).await?;
     quotas.retain(|app, _| api.handle.grant().covers(app));
-    Ok(Json(quotas))
+    Ok(Filtered(quotas))
 }
 
 pub async fn set_quota(
@@ -64,7 +66,7 @@ impl Client {
         client::parse(&self.call(Method::POST, "/v1/tokens", to_json(asked)).await?)
     }
 
-    /// No call that begins afterwards is let in with that token.
+    /// That token does nothing afterwards, even in a call that it had begun.
     pub async fn revoke_token(&self, id: &str) -> Result<(), Refusal> {
         // The token itself would end up in the audit log.
         if u64::from_str_radix(id, 16).is_err() {

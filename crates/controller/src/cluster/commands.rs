@@ -1,8 +1,8 @@
 //! What operators ask for. Each command changes what is wanted, then waits for a goal.
 //!
-//! All are safe to repeat, because a caller whose leader died cannot know how far it got. At worst a
-//! URL is rotated twice. A name may be another program's by the time of a repeat, so such a caller
-//! also gives [the id](Command::On).
+//! A caller whose leader died cannot know how far it got, and tries again. `teams/once.rs` sees that no
+//! command is carried out twice. A name may be another program's by then, so such a caller also gives
+//! [the id](Command::On).
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -65,6 +65,8 @@ pub enum Command {
     Uncordon(String),
     /// Only put in the audit log that an executor gets a certificate.
     Enrol,
+    /// Only put in the audit log that the checkpoint store is claimed.
+    ClaimStore,
     /// Stop counting a node that is down as part of the cluster. It may join again.
     Forget(String),
     /// Raise the cluster's format level to the newest that any node reads, if all do.
@@ -112,6 +114,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Without the id that it may be [wrapped](Self::On) in.
+    pub(super) fn inner(&self) -> &Self {
+        if let Self::On(_, command) = self { command } else { self }
+    }
+
     /// The name of the program that it acts on or reads.
     pub(super) fn program(&self) -> Option<&str> {
         match self {
@@ -155,8 +162,10 @@ pub enum Answer {
 
 impl Cluster {
     pub(super) fn handle_command(&mut self, request: RequestId, command: Command) {
+        let caller =
+            if let Command::By(caller, _) = &command { Some(caller.clone()) } else { None };
         match self.check_capacity().and_then(|()| self.begin(request, command)) {
-            Ok(goal) => self.await_goal(request, goal),
+            Ok(goal) => self.await_goal(request, goal, caller),
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
     }
@@ -177,7 +186,6 @@ impl Cluster {
                 self.begin(request, *command)
             }
             Command::By(caller, command) => self.begin_for(request, &caller, *command),
-            Command::Record(refusal) => refusal.map_or(Ok(Goal::Confirmed), Err),
             Command::CreateToken(id, asked) => self
                 .teams
                 .tokens
@@ -196,14 +204,7 @@ impl Cluster {
             Command::Start(start) => {
                 check_env(&start.env).and_then(|()| self.start(start)).map(Goal::Live)
             }
-            Command::Migrate(name, Migrate { to, from_epoch }) => {
-                let program = self.named_program(&name)?;
-                Ok(Goal::Moved {
-                    id: program.id(),
-                    from_epoch: from_epoch.unwrap_or(program.record.epoch),
-                    to,
-                })
-            }
+            Command::Migrate(name, migrate) => self.migrate(&name, migrate),
             Command::Upgrade(name, Upgrade { wait_ms, keep_code }) => {
                 let wait_ms = wait_ms.unwrap_or(millis(UPGRADE_WAIT));
                 Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms, keep_code })
@@ -211,6 +212,9 @@ impl Cluster {
             Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Release(name, release) => self.release_hold(&name, release),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
+            Command::Remove(name) | Command::RotateUrl(name) if self.has_only_tickets(&name) => {
+                Ok(self.revoke_tickets_of(&name))
+            }
             Command::Remove(name) => self.remove(&name).map(Goal::Gone),
             Command::Retry(name, retry) => self.retry(&name, retry.from_epoch).map(Goal::Live),
             Command::Drain(name, Drain { deadline_ms, force }) => {
@@ -225,7 +229,7 @@ impl Cluster {
             }
             Command::Cordon(name) => self.set_cordon(name, true),
             Command::Uncordon(name) => self.set_cordon(name, false),
-            Command::Enrol => Ok(Goal::Confirmed),
+            Command::Enrol | Command::ClaimStore | Command::Record(_) => Ok(Goal::Confirmed),
             Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
             Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
             Command::RotateKey => self
@@ -267,7 +271,11 @@ impl Cluster {
         }
     }
 
-    fn check_name_is_its(&self, id: ProgramId, command: &Command) -> Result<(), Refusal> {
+    pub(super) fn check_name_is_its(
+        &self,
+        id: ProgramId,
+        command: &Command,
+    ) -> Result<(), Refusal> {
         let Some(name) = command.program() else { return Ok(()) };
         // A fork that has been made needs its parent no more.
         let is_done = matches!(command, Command::Fork(_, Fork { name, request, .. })
@@ -390,8 +398,16 @@ impl Cluster {
         self.unsaved.urgently(Key::Program(id));
     }
 
+    fn migrate(&self, name: &str, Migrate { to, from_epoch }: Migrate) -> Result<Goal, Refusal> {
+        let program = self.named_program(name)?;
+        check_has_reached(program, from_epoch)?;
+        let from_epoch = from_epoch.unwrap_or(program.record.epoch);
+        Ok(Goal::Moved { id: program.id(), from_epoch, to })
+    }
+
     fn retry(&mut self, name: &str, from_epoch: Option<Epoch>) -> Result<ProgramId, Refusal> {
         let program = self.named_program(name)?;
+        check_has_reached(program, from_epoch)?;
         let (id, is_unassigned) = (program.id(), program.needs_owner_at.is_some());
         if from_epoch.is_some_and(|seen| seen < program.record.epoch || is_unassigned) {
             return Ok(id);
@@ -582,6 +598,15 @@ impl Cluster {
         }
         Ok(id)
     }
+}
+
+fn check_has_reached(program: &Program, from_epoch: Option<Epoch>) -> Result<(), Refusal> {
+    let (name, epoch) = (&program.spec.name, program.record.epoch);
+    from_epoch.filter(|seen| *seen > epoch).map_or(Ok(()), |seen| {
+        Err(Conflict
+            .because(format!("`from_epoch` is {seen}, and `{name}` is only in epoch {epoch}"))
+            .help(format!("give the epoch that `driftwood inspect {name}` shows")))
+    })
 }
 
 /// An app's JWTs open whatever has a name of the form `APP/NAME`, so only its own programs may.

@@ -1,7 +1,7 @@
 //! Passes a request of `driftwood cp` to a program's owner. A `Pending` refusal has the caller send it again.
 
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::copy::{Encoded, Request};
+use driftwood_protocol::copy::{Change, Encoded, Request, Work};
 
 use super::goals::{Goal, require};
 use super::{Answer, Cluster, RequestId};
@@ -10,6 +10,12 @@ use crate::view::RefusalKind::{Conflict, Invalid, Pending, Unavailable};
 
 /// Bounds what a failover's orders may have to wait behind.
 const COPIES_MAX: usize = 8;
+
+/// Whether the request puts anything in place, which a large file's pieces do not until the last.
+pub fn changes_a_path(work: &Encoded) -> bool {
+    let Some(Request { work: Work::Write(changes), .. }) = work.decode() else { return false };
+    changes.iter().any(|(_, it)| !matches!(it, Change::Piece(piece) if piece.next().is_some()))
+}
 
 impl Cluster {
     pub(super) fn copy(

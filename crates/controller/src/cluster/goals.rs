@@ -1,5 +1,7 @@
 //! Commands that wait for their effect.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
@@ -7,10 +9,10 @@ use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
-use super::fleet::Program;
+use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::pending_fork::PendingFork;
 use super::policies::{evacuation, requests};
-use super::{Answer, Cluster, Output, RequestId};
+use super::{Answer, Caller, Cluster, Output, RequestId};
 use crate::records::{Key, NameDigest};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
@@ -25,6 +27,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Waiter {
     goal: Goal,
+    caller: Option<Arc<Caller>>,
     since: Duration,
     /// The commit that must succeed first. A leader that has been deposed without knowing it may
     /// find a goal met already, when its successor has long since changed that.
@@ -71,6 +74,16 @@ impl Waiter {
 }
 
 impl Goal {
+    /// For a name that has no program.
+    pub fn tickets_revoked(name: &str) -> Self {
+        Self::AllSaved(vec![Key::NextId, Key::Reservation(NameDigest::of(name))])
+    }
+
+    /// Whether its command still makes changes while it waits.
+    fn acts(&self) -> bool {
+        matches!(self, Self::Moved { .. } | Self::Upgraded { .. } | Self::Fork(_))
+    }
+
     fn is_reading(&self) -> bool {
         matches!(self, Self::Console(..) | Self::Streams(_) | Self::Copied(_) | Self::Located)
     }
@@ -94,9 +107,14 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn await_goal(&mut self, request: RequestId, goal: Goal) {
+    pub(super) fn await_goal(
+        &mut self,
+        request: RequestId,
+        goal: Goal,
+        caller: Option<Arc<Caller>>,
+    ) {
         let confirmation = (!goal.is_reading()).then(|| self.unsaved.confirm_leadership());
-        self.waiters.insert(request, Waiter { goal, since: self.now, confirmation });
+        self.waiters.insert(request, Waiter { goal, caller, since: self.now, confirmation });
         self.progressed = true;
     }
 
@@ -121,29 +139,47 @@ impl Cluster {
             _ => None,
         });
         let Some((request, pending)) = asker else { return };
-        self.waiters.remove(&request);
-        match make(self, &pending) {
-            Ok(child) => self.await_goal(request, Goal::Live(child)),
+        let Some(waiter) = self.waiters.remove(&request) else { return };
+        match self.check_may_act(&waiter).and_then(|()| make(self, &pending)) {
+            Ok(child) => self.await_goal(request, Goal::Live(child), waiter.caller),
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
     }
 
     pub(super) fn check_goals(&mut self) {
-        let mut waiters = std::mem::take(&mut self.waiters);
+        let (mut waiters, mut moved) = (std::mem::take(&mut self.waiters), BTreeMap::new());
         waiters.retain(|&request, waiter| {
             let reply = self.check_goal(waiter);
             let is_pending = reply.as_ref().is_err_and(|refusal| refusal.kind == Pending);
             let waits_on = is_pending && self.since(waiter.since) < waiter.goal.timeout();
+            if let (&Goal::Moved { id, .. }, Ok(_)) = (&waiter.goal, &reply) {
+                moved.insert(id, request);
+            }
             if !waits_on {
                 self.outputs.push_back(Output::Reply(request, reply));
             }
             waits_on
         });
+        // A move that a later one has overtaken goes on only if its caller is still there to ask again.
+        waiters.retain(|&request, waiter| match waiter.goal {
+            Goal::Moved { id, .. } if moved.get(&id) > Some(&request) => {
+                let refusal = Pending.because("another move came first");
+                self.outputs.push_back(Output::Reply(request, Err(refusal)));
+                false
+            }
+            _ => true,
+        });
         self.waiters = waiters;
+    }
+
+    fn check_may_act(&self, waiter: &Waiter) -> Result<(), Refusal> {
+        let caller = waiter.caller.as_ref().filter(|_| waiter.goal.acts());
+        caller.map_or(Ok(()), |it| self.check_token(it))
     }
 
     /// The reply if it had to be given now.
     fn check_goal(&mut self, waiter: &Waiter) -> Result<Answer, Refusal> {
+        self.check_may_act(waiter)?;
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
@@ -252,9 +288,16 @@ impl Cluster {
         let is_long_sleeper = program.long_sleep().is_some();
         require(program.is_movable() || is_long_sleeper, || self.describe(program))?;
         let owner = self.fleet.owner_of(program);
-        if to.map_or(program.record.epoch > from_epoch, |to| owner.is_some_and(|it| it.name == to))
-        {
+        let past = &program.record.past;
+        let has_been_on = |to| {
+            owner.is_some_and(|it| it.name == to)
+                || past.iter().any(|it| it.epoch > from_epoch && it.executor == to)
+        };
+        if to.map_or(program.record.epoch > from_epoch, has_been_on) {
             return Ok(());
+        }
+        if past.len() >= PAST_INCARNATIONS_MAX && past[0].epoch > from_epoch.next() {
+            return Err(cannot(&format!("it has moved many times since epoch {from_epoch}")));
         }
         if let Some(failure) =
             program.placement_failure.as_ref().filter(|failure| failure.at >= since)
@@ -270,6 +313,9 @@ impl Cluster {
                 })?;
                 if named.is_retiring() {
                     return Err(cannot(&format!("`{to}` is drained")).help("undrain it first"));
+                }
+                if named.is_cordoned {
+                    return Err(cannot(&format!("`{to}` is cordoned")).help("uncordon it first"));
                 }
                 Some(named.boot)
             }

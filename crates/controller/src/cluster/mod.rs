@@ -110,7 +110,7 @@ use self::policies::Policies;
 use self::restatements::Restatements;
 pub use self::restoring::RestoreStep;
 use self::settings::ClusterSettings;
-pub use self::teams::{Caller, Ring};
+pub use self::teams::{Caller, Ring, digest};
 use self::unsaved::{Outdated, Unsaved};
 use self::witnesses::Witnesses;
 use crate::detector::Detector;

@@ -86,7 +86,7 @@ impl Cluster {
             }
             &Key::Calls(page) => (
                 self.teams.audit_log.record(page).map(|it| self.leader.encrypt_compactly(it)),
-                Copy::Unneeded,
+                Copy::Calls(page, self.teams.audit_log.last_serial()),
             ),
             Key::Tokens => (Some(self.leader.encrypt(&self.teams.tokens.record())), Copy::Unneeded),
             Key::Secrets => (Some(self.leader.encrypt(self.secrets.record())), Copy::Unneeded),
@@ -143,6 +143,7 @@ impl Cluster {
                 Copy::Access(id, access) => self.access_saved(id, access),
                 Copy::Format(level) => self.format_saved(level),
                 Copy::Keys(ring) => self.keys_saved(ring),
+                Copy::Calls(page, serial) => self.teams.audit_log.handle_saved(page, serial),
                 Copy::Unneeded => {}
             }
         }

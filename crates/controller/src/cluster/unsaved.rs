@@ -71,6 +71,8 @@ impl Outdated {
 pub enum Copy {
     Format(FormatLevel),
     Keys(KeyRing),
+    /// A page of the audit log, and the last serial at that time.
+    Calls(u32, u64),
     Boot(Boot, Option<BootRecord>),
     /// The record is the program's `saving`, and there is none if it is being deleted.
     Program(ProgramId),

@@ -17,7 +17,7 @@ use driftwood_checkpoint::Loss;
 use driftwood_net::{Listener, Network};
 use driftwood_protocol::control::Down;
 use driftwood_protocol::{Boot, ClusterId, Term};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -30,7 +30,6 @@ pub use self::tasks::Failure;
 use crate::cluster::{Cluster, DisconnectReason, Input, Output, RequestId, SessionId, TICK};
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
-use crate::view::Refusal;
 use crate::{Answer, Leadership, Stores};
 
 const CALLS_MAX: usize = 256;
@@ -76,7 +75,7 @@ pub struct LeaderTerm {
     background: JoinSet<Done>,
     sessions: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
     /// Each caller, and the commit that will show that we led when it called.
-    replies: BTreeMap<RequestId, (u64, oneshot::Sender<Result<Answer, Refusal>>)>,
+    replies: BTreeMap<RequestId, (u64, Respond<Answer>)>,
     /// Answers that wait for such a commit. None waits for longer than it takes to notice an outage.
     unconfirmed: Vec<(u64, Respond)>,
     last_id: u64,
@@ -313,7 +312,7 @@ impl LeaderTerm {
             Output::Reply(request, reply) => {
                 let Some((commit, to)) = self.replies.remove(&request) else { return Ok(()) };
                 // Even "there is no such program" may be out of date.
-                let respond: Respond = Box::new(|_, confirmed| _ = to.send(confirmed.and(reply)));
+                let respond: Respond = Box::new(|it, confirmed| to(it, confirmed.and(reply)));
                 self.unconfirmed.push((commit, respond));
             }
             Output::Commit(format, writes) => {

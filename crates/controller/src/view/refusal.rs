@@ -4,6 +4,7 @@ use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 const LEADER_LOST: &str = "the leader did not answer: ";
+const STALE: &str = "this try's `Driftwood-Stamp` is out of date, so it did nothing";
 
 /// Why a request was not carried out: the body of every error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -75,6 +76,20 @@ impl Refusal {
 
     pub(crate) fn is_leader_lost(&self) -> bool {
         self.error.starts_with(LEADER_LOST)
+    }
+
+    /// For a try that may have been sent before the last change to its target.
+    pub(crate) fn stale() -> Self {
+        RefusalKind::Pending.because(STALE).help("send it again with this answer's stamp")
+    }
+
+    pub(crate) fn is_stale(&self) -> bool {
+        self.error == STALE
+    }
+
+    /// Whether it is the token that was refused.
+    pub(crate) fn is_denial(&self) -> bool {
+        matches!(self.kind, RefusalKind::Forbidden | RefusalKind::Unauthorized)
     }
 
     /// Adds advice.

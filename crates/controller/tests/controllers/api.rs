@@ -12,7 +12,8 @@ use axum::routing::post;
 use bytes::Bytes;
 use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
 use driftwood_controller::view::{
-    PAGE_MAX, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, Start, Upgrade,
+    PAGE_MAX, ProblemKind, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, Start,
+    Upgrade,
 };
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
@@ -51,15 +52,25 @@ impl Compiler for Counting {
     }
 }
 
-struct Healthy;
+struct Health(Option<&'static str>);
 
-impl StoreHealth for Healthy {
+impl StoreHealth for Health {
     fn problems(&self) -> BoxFuture<'_, Vec<driftwood_controller::view::Problem>> {
-        Box::pin(async { Vec::new() })
+        Box::pin(async { ProblemKind::Metadata.of(self.0.map(Into::into)) })
     }
 }
 
 pub async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, String) {
+    serve_with(rig, name, compiler, None).await
+}
+
+/// `problem` is what the stores' nodes say.
+pub async fn serve_with(
+    rig: &Rig,
+    name: &str,
+    compiler: Arc<Counting>,
+    problem: Option<&'static str>,
+) -> (Running, String) {
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
     let running = rig.controller(name, &url).await;
@@ -67,7 +78,7 @@ pub async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, 
     let router = router(
         running.handle.clone(),
         rig.stores(),
-        Arc::new(Healthy),
+        Arc::new(Health(problem)),
         compiler,
         access.clone(),
         &Connector::default(),

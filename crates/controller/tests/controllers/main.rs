@@ -9,5 +9,6 @@ mod heartbeats;
 mod leadership;
 mod lost_records;
 mod membership;
+mod once;
 mod rig;
 mod teams;

@@ -10,6 +10,7 @@ use driftwood_metadata::Memory;
 use driftwood_net::{Uplink, UplinkEvent};
 use driftwood_protocol::audit::{Check, Condition, Findings, OwnCopy};
 use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
+use driftwood_protocol::copy::{Encoded, Reply};
 use driftwood_protocol::holding::{Holding, Supply};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, Position};
 use rand::SeedableRng;
@@ -163,6 +164,13 @@ fn answer(order: Order) -> Vec<Report> {
         Order::Modules(driftwood_protocol::Page { items, is_first, is_last }) => {
             let items = items.into_iter().map(|(module, _)| module).collect();
             vec![Report::Modules(driftwood_protocol::Page { items, is_first, is_last })]
+        }
+        Order::Permit(id, permit) => vec![Report::AccessKnown(id, permit.access.version)],
+        Order::Copy { request, .. } => {
+            vec![Report::Copied(
+                request,
+                Some(Encoded::new(&Reply { id: 1, outcome: Ok(Vec::new()) })),
+            )]
         }
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;

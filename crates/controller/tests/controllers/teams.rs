@@ -8,11 +8,12 @@ use driftwood_controller::view::RefusalKind::{Forbidden, Overloaded, Unauthorize
 use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Join, Read, Start as Starter};
 use driftwood_controller::view::{Fork, IssuedToken, ProgramQuery, Quota, Start, TokenRequest};
 use driftwood_protocol::control::Binding;
+use driftwood_protocol::copy::{Change, Request, Work};
 use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::api::{client, serve, upload};
+use crate::api::{client, serve, serve_with, upload};
 use crate::rig::{Rig, until};
 
 /// Each call, the least role that may make it, and whether a token that is limited to another app may.
@@ -65,7 +66,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("GET /v1/pieces/x", Admin, false),
     ("GET /v1/restores/x", Admin, false),
     ("PUT /v1/restores/x", Admin, false),
-    ("PUT /v1/restores/x/objects/x", Admin, false),
+    ("PUT /v1/restores/x/objects/modules/x/module", Admin, false),
     ("PUT /v1/restores/x/journal/1", Admin, false),
     ("POST /v1/restores/x/programs", Admin, false),
     ("PUT /v1/restores/x/catalog", Admin, false),
@@ -82,7 +83,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("DELETE /v1/programs/p", Starter, false),
 ];
 
-async fn call(url: &str, token: &str, request: &str) -> (u16, String) {
+pub async fn call(url: &str, token: &str, request: &str) -> (u16, String) {
     let (line, body) = request.split_at(request.find('{').unwrap_or(request.len()));
     let head = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
     let request = format!("{} HTTP/1.0\r\n{head}\r\n\r\n{body}", line.trim());
@@ -93,16 +94,16 @@ async fn call(url: &str, token: &str, request: &str) -> (u16, String) {
     (answer[9..12].parse().unwrap(), answer)
 }
 
-async fn token(root: &Client, role: TokenRole, apps: &[&str]) -> IssuedToken {
+pub async fn token(root: &Client, role: TokenRole, apps: &[&str]) -> IssuedToken {
     let apps = apps.iter().map(ToString::to_string).collect();
     root.create_token(&TokenRequest { role, apps, name: None, ttl_ms: None }).await.unwrap()
 }
 
-fn start(app: &str, name: &str) -> Start {
+pub fn start(app: &str, name: &str) -> Start {
     Start { app: app.into(), name: name.into(), ..Start::default() }
 }
 
-fn manifest(app: &str, more: &str) -> Upload {
+pub fn manifest(app: &str, more: &str) -> Upload {
     Upload { manifest: format!("name = '{app}'\nmodule = 'm.wasm'\n{more}"), ..upload("m") }
 }
 
@@ -144,6 +145,123 @@ async fn every_route_lets_in_exactly_the_roles_that_it_should() {
     assert_eq!(call(&url, &tokens[4].token, "GET /v1/temporary-token").await.0, 403);
     let tested = BTreeSet::from_iter(ROUTES.iter().filter_map(|it| it.0.split(['?', '{']).next()));
     assert_eq!(tested.len(), include_str!("../../src/api/table.rs").matches("(\"/v1/").count());
+}
+
+/// The server says `100 Continue` once the guard has let the call in, and its handler wants the body.
+#[tokio::test]
+async fn no_route_acts_or_answers_for_a_token_that_was_revoked_before_its_body_came() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let mut waited_for_bodies = 0;
+    for &(request, ..) in ROUTES {
+        let (line, body) = request.split_at(request.find(" {").unwrap_or(request.len()));
+        let (line, body): (_, Vec<u8>) = match line {
+            "POST /v1/apps" => (line.into(), postcard::to_stdvec(&upload("n")).unwrap()),
+            "POST /v1/tokens" => (line.into(), r#"{"role":"admin"}"#.into()),
+            "POST /v1/backups/x/renew" => (line.into(), r#""Store""#.into()),
+            "POST /v1/restores/x/programs" => (line.into(), "[]".into()),
+            "PUT /v1/restores/x/catalog" => {
+                call(&url, "token", "PUT /v1/backups/y").await;
+                let (_, answer) = call(&url, "token", "GET /v1/backups/y/catalog").await;
+                (line.into(), answer.split_once("\r\n\r\n").unwrap().1.into())
+            }
+            _ if line.starts_with("PUT /v1/restores/x/") => {
+                (format!("{line}?from=0&size=1"), vec![0])
+            }
+            _ => (line.to_owned(), if body.is_empty() { "{}" } else { body }.into()),
+        };
+        let leaked = token(&root, Admin, &[]).await;
+        let head = format!(
+            "{line} HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\
+             Expect: 100-continue\r\nConnection: close\r\n\r\n",
+            leaked.token,
+            body.len()
+        );
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut start = [0; 25];
+        stream.read_exact(&mut start).await.unwrap();
+        root.revoke_token(&leaked.details.id).await.unwrap();
+        let revoked_at = root.audit(0).await.unwrap().pop().unwrap().serial;
+        let waits = &start == b"HTTP/1.1 100 Continue\r\n\r\n";
+        if waits {
+            stream.write_all(&body).await.unwrap();
+            let mut answer = String::new();
+            stream.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with("HTTP/1.1 401"), "{request} {answer}");
+            waited_for_bodies += 1;
+        }
+        assert_eq!(call(&url, &leaked.token, request).await.0, 401, "{request}");
+        let entries = root.audit(revoked_at).await.unwrap();
+        assert_eq!(entries.len(), 1 + usize::from(waits), "{entries:#?}");
+        assert!(
+            entries.iter().all(|it| it.refusal.as_ref().is_some_and(|it| it.contains("revoked")))
+        );
+    }
+    assert!(waited_for_bodies >= 19, "{waited_for_bodies}");
+}
+
+#[tokio::test]
+async fn no_route_shows_a_team_anothers_app_and_the_audit_log_has_each_refusal() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let shared = Binding { apps: ["chat".into(), "other".into()].into(), ..Binding::default() };
+    root.set_secret("K", "x".into(), &shared).await.unwrap();
+    root.set_quota("chat", Quota { programs: Some(9), memory_bytes: None }).await.unwrap();
+    for role in [Read, Starter, Deploy, Admin] {
+        let team = token(&root, role, &["other"]).await;
+        let mut refusals = 0;
+        for &(request, ..) in ROUTES {
+            let (status, answer) = call(&url, &team.token, request).await;
+            assert!(
+                !answer.contains("chat") && !answer.contains("\"running\""),
+                "{request} {answer}"
+            );
+            refusals += usize::from(status == 403);
+        }
+        let mut entries = root.audit(0).await.unwrap();
+        entries.retain(|it| it.token == team.details.id);
+        assert_eq!(entries.len(), refusals);
+        assert!(entries.iter().all(|it| it.refusal.is_some()), "{entries:#?}");
+    }
+}
+
+#[tokio::test]
+async fn an_issued_token_is_told_only_the_kinds_of_problem_unless_a_leader_vouches_for_it() {
+    let rig = Rig::new();
+    let (leader, url) = serve_with(&rig, "c0", Arc::default(), Some("journal-1 is down")).await;
+    let root = client(&[&url]);
+    let (reader, team) = (token(&root, Read, &[]).await, token(&root, Read, &["a"]).await);
+    let is_told =
+        async |token: &str| call(&url, token, "GET /v1/status").await.1.contains("journal-1");
+    until("the leader vouches", async || is_told(&reader.token).await).await;
+    assert!(!is_told(&team.token).await);
+    root.revoke_token(&reader.details.id).await.unwrap();
+    leader.task.abort();
+    assert_eq!(tokio::join!(is_told(&reader.token), is_told("token")), (false, true));
+}
+
+#[tokio::test]
+async fn the_audit_log_has_readings_of_the_stores_and_each_copy_into_a_program() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let program = root.inspect("p").await.unwrap().program;
+    let before = root.audit(0).await.unwrap().pop().unwrap().serial;
+    root.object("modules/m/module").await.unwrap();
+    let write = Work::Write(vec![("/tmp/a".into(), Change::Directory)]);
+    for work in [Work::Read(Vec::new()), write.clone(), write] {
+        root.copy(&program, &Request { id: 1, work }).await.unwrap();
+    }
+    let entries = root.audit(before).await.unwrap();
+    let entries = Vec::from_iter(entries.iter().map(|it| (&*it.call, it.subject.as_deref())));
+    let (copy, files) = ("POST /v1/programs/p/copy", Some("files"));
+    assert_eq!(entries, [("GET /v1/objects/*", None), (copy, None), (copy, files), (copy, files)]);
 }
 
 #[tokio::test]

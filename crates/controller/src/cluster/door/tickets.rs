@@ -53,12 +53,28 @@ impl Cluster {
         Ok(self.url_builder().issue(&self.ticket_for(id, terms)?))
     }
 
-    /// A program id is left unused, so that no later reservation has the tenure of one that has gone.
+    pub(in crate::cluster) fn has_only_tickets(&self, name: &str) -> bool {
+        self.fleet.named(name).is_none() && self.door.reservations.tenure(name).is_some()
+    }
+
+    /// For a name that has no program.
+    pub(in crate::cluster) fn revoke_tickets_of(&mut self, name: &str) -> Goal {
+        self.door.reservations.handle_removal(name, &mut self.unsaved);
+        self.skip_tenure();
+        self.record_event(name.to_owned(), "had its tickets revoked");
+        Goal::tickets_revoked(name)
+    }
+
     pub(in crate::cluster) fn revoke_unused_tickets(&mut self, app: &str) {
         if self.door.reservations.remove_all_of(app, &mut self.unsaved) {
-            self.fleet.raise_next_id(self.fleet.next_id().next());
-            self.unsaved.urgently(Key::NextId);
+            self.skip_tenure();
         }
+    }
+
+    /// A program id is left unused, so that no later reservation has the tenure of one that has gone.
+    fn skip_tenure(&mut self) {
+        self.fleet.raise_next_id(self.fleet.next_id().next());
+        self.unsaved.urgently(Key::NextId);
     }
 
     fn ticket_for(&self, id: ProgramId, terms: Terms) -> Result<Ticket, Refusal> {

@@ -35,7 +35,7 @@ pub use self::fitness::Fitness;
 pub use self::give_ups::{BACK_OFF, PlacementFailure};
 use self::indexes::{Indexes, Links};
 use self::packed::Packed;
-pub use self::program::{Activity, Deferred, Program};
+pub use self::program::{Activity, Deferred, PAST_INCARNATIONS_MAX, Program};
 pub use self::replica::{NextStep, Purpose, ROUND_TIMEOUT, Replica};
 pub use self::site::{Exposure, Extent, Site};
 pub use self::standbys::{HEIRS_PER_EXECUTOR, Readiness, Standby};

@@ -18,7 +18,7 @@ use crate::cluster::upgrades::Upgrade;
 use crate::records::{LongSleep, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
 
-const PAST_INCARNATIONS_MAX: usize = 8;
+pub const PAST_INCARNATIONS_MAX: usize = 8;
 
 pub struct Program {
     pub spec: Arc<Spec>,

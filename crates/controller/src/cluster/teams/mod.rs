@@ -1,14 +1,22 @@
 //! Who may ask for what, and the record of who did.
 
 mod audit_log;
+mod once;
 mod quotas;
+mod receipts;
 mod scope;
 mod tokens;
 
+use std::sync::OnceLock;
+
 pub use self::audit_log::Ring;
+use self::once::Course;
+pub use self::once::digest;
+use self::receipts::Receipt;
+use super::copies::changes_a_path;
 use super::goals::Goal;
 use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
-use crate::view::{AuditEntry, Grant, Refusal, RefusalKind, Token};
+use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Start, Token};
 
 #[derive(Default)]
 pub struct Teams {
@@ -25,6 +33,48 @@ pub struct Caller {
     pub(crate) call: String,
     /// Where its commands are recorded, if they are.
     pub(crate) ring: Option<Ring>,
+    /// The same for all tries of one command.
+    pub(crate) id: Option<u64>,
+    /// A saved serial of the audit log, from before this try was sent.
+    pub(crate) stamp: Option<u64>,
+    /// What the call is to make, once that is known.
+    pub(crate) subject: OnceLock<String>,
+}
+
+impl Command {
+    /// What it is to make, if a call's path does not say.
+    pub(crate) fn subject(&self) -> Option<&str> {
+        match self.inner() {
+            Self::Start(Start { name, .. }) | Self::Fork(_, Fork { name, .. }) => Some(name),
+            Self::Deploy(app) => Some(&app.manifest.name),
+            Self::CreateToken(id, _) => Some(id),
+            Self::Copy(_, work) => changes_a_path(work).then_some("files"),
+            _ => None,
+        }
+    }
+
+    fn is_recorded(&self) -> bool {
+        match self.inner() {
+            Self::Reserve(..)
+            | Self::CountKeys
+            | Self::ListStreams(_)
+            | Self::Backup(BackupStep::Renew(..) | BackupStep::Locate(_))
+            | Self::Restore(_, RestoreStep::Programs(_)) => false,
+            Self::Copy(_, work) => changes_a_path(work),
+            _ => true,
+        }
+    }
+
+    /// Has a new program remember the call that made it.
+    fn name_request(&mut self, id: u64) {
+        match self {
+            Self::On(_, command) => command.name_request(id),
+            Self::Start(Start { request, .. }) | Self::Fork(_, Fork { request, .. }) => {
+                request.get_or_insert_with(|| format!("{id:016x}"));
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Cluster {
@@ -35,37 +85,65 @@ impl Cluster {
         caller: &Caller,
         mut command: Command,
     ) -> Result<Goal, Refusal> {
-        let (ring, subject) = match &command {
-            Command::Reserve(..) | Command::CountKeys | Command::ListStreams(_) => (None, None),
-            Command::Backup(BackupStep::Renew(..) | BackupStep::Locate(_))
-            | Command::Restore(_, RestoreStep::Programs(_)) => (None, None),
-            Command::Record(None) => (Some(Ring::Readings), None),
-            Command::Start(start) => (caller.ring, Some(start.name.clone())),
-            Command::Fork(_, fork) => (caller.ring, Some(fork.name.clone())),
-            Command::Deploy(app) => (caller.ring, Some(app.manifest.name.clone())),
-            Command::CreateToken(id, _) => (caller.ring, Some(id.clone())),
-            _ => (caller.ring, None),
+        if let Command::Record(Some(denial)) = &command {
+            self.record_call(Ring::Denials, caller, Some(denial), Receipt::default());
+            return Ok(Goal::Confirmed);
+        }
+        self.check_token(caller)?;
+        if let Command::Record(None) = command {
+            self.record_call(Ring::Readings, caller, None, Receipt::default());
+            return Ok(Goal::Confirmed);
+        }
+        self.check_scope(&caller.grant, &mut command)?;
+        caller.id.inspect(|id| command.name_request(*id));
+        let ring = caller.ring.filter(|_| command.is_recorded());
+        let receipt = Self::receipt_for(caller, &command);
+        let goal = match self.course_of(caller, &command)? {
+            Course::Join(goal) => return Ok(goal),
+            Course::Begin => self.begin_as(&caller.grant, request, command),
+            Course::Redo(goal) => match self.begin_as(&caller.grant, request, command) {
+                Err(gone) if gone.kind == RefusalKind::NotFound => return Ok(goal),
+                other => other,
+            },
         };
-        let token_name = caller.token.as_ref().and_then(|id| self.teams.tokens.name_of(id));
-        let goal = self
-            .check_scope(&caller.grant, &mut command)
-            .and_then(|()| self.begin_as(&caller.grant, request, command));
-        let refusal = goal.as_ref().err();
-        let is_denial =
-            |it: &&Refusal| matches!(it.kind, RefusalKind::Forbidden | RefusalKind::Unauthorized);
-        if let Some(ring) = refusal.filter(is_denial).map(|_| Ring::Denials).or(ring) {
-            let entry = AuditEntry {
-                serial: 0,
-                at_ms: self.now_ms(),
-                token: caller.token.clone().unwrap_or_else(|| "cluster".into()),
-                token_name,
-                call: format!("{:.400}", caller.call),
-                subject: subject.map(|it| format!("{it:.300}")),
-                refusal: refusal.map(|it| format!("{:.300}", it.error)),
-            };
-            self.teams.audit_log.append(ring, entry, &mut self.unsaved);
+        if let Some(ring) = ring {
+            let made = goal.as_ref().map_or(0, |goal| self.made_for(goal));
+            self.record_call(ring, caller, goal.as_ref().err(), Receipt { made, ..receipt });
         }
         goal
+    }
+
+    fn record_call(
+        &mut self,
+        ring: Ring,
+        caller: &Caller,
+        refusal: Option<&Refusal>,
+        receipt: Receipt,
+    ) {
+        let entry = AuditEntry {
+            serial: 0,
+            at_ms: self.now_ms(),
+            token: caller.token.clone().unwrap_or_else(|| "cluster".into()),
+            token_name: caller.token.as_ref().and_then(|id| self.teams.tokens.name_of(id)),
+            call: format!("{:.400}", caller.call),
+            subject: caller
+                .subject
+                .get()
+                .filter(|_| ring != Ring::Readings)
+                .map(|it| format!("{it:.300}")),
+            refusal: refusal.map(|it| format!("{:.300}", it.error)),
+        };
+        self.teams.audit_log.append(ring, entry, receipt, &mut self.unsaved);
+    }
+
+    /// A token's grant never changes, but the token may end at any time during a call.
+    pub fn check_token(&self, caller: &Caller) -> Result<(), Refusal> {
+        caller.token.as_ref().map_or(Ok(()), |id| self.grant_of(id).map(drop))
+    }
+
+    /// What a caller's next try should carry.
+    pub fn stamp(&self) -> u64 {
+        self.teams.audit_log.saved_serial()
     }
 
     pub fn grant_of(&self, token: &str) -> Result<Grant, Refusal> {

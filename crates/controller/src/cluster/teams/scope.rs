@@ -3,7 +3,7 @@
 use crate::Manifest;
 use crate::cluster::goals::Goal;
 use crate::cluster::{Cluster, Command, RequestId};
-use crate::view::{Grant, Refusal};
+use crate::view::{Grant, Refusal, StatusView};
 
 impl Cluster {
     /// It is checked here, and not by the API, since a name may be another app's program's a moment later.
@@ -11,7 +11,7 @@ impl Cluster {
         match command {
             _ if !grant.is_limited() => Ok(()),
             Command::On(_, command) => self.check_scope(grant, command),
-            Command::Reserve(..) | Command::Record(_) => Ok(()),
+            Command::Reserve(..) => Ok(()),
             Command::Start(start) => {
                 grant.check(&start.app).and(self.check_program(grant, &start.name))
             }
@@ -54,7 +54,19 @@ impl Cluster {
         Ok(if has_changed { self.save_secrets(true) } else { goal })
     }
 
-    pub fn check_program(&self, grant: &Grant, name: &str) -> Result<(), Refusal> {
+    /// It counts only the programs of the grant's apps.
+    pub fn status_for(&self, grant: &Grant) -> StatusView {
+        let mut status = self.status();
+        if grant.is_limited() {
+            status.programs.clear();
+            for (state, count) in grant.apps.iter().flat_map(|app| self.fleet.states_of(app)) {
+                *status.programs.entry(state).or_default() += count;
+            }
+        }
+        status
+    }
+
+    fn check_program(&self, grant: &Grant, name: &str) -> Result<(), Refusal> {
         let app = self.fleet.named(name).map(|it| &*it.spec.app);
         app.or(name.split_once('/').map(|(app, _)| app)).map_or(Ok(()), |app| grant.check(app))
     }

@@ -36,6 +36,9 @@ impl Tokens {
     }
 
     pub fn create(&mut self, id: String, asked: TokenRequest, now_ms: u64) -> Result<(), Refusal> {
+        if self.0.iter().any(|it| it.id == id) {
+            return Ok(());
+        }
         let TokenRequest { role, apps, name, ttl_ms } = asked;
         apps.iter().try_for_each(|app| check_name("an app", app))?;
         if role == TokenRole::Join && !apps.is_empty() {

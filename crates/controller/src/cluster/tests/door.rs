@@ -114,6 +114,22 @@ fn a_ticket_neither_creates_nor_opens_a_later_program_of_its_name() {
 }
 
 #[test]
+fn a_ticket_can_be_revoked_before_it_has_made_its_program() {
+    for revoke in [Command::RotateUrl, Command::Remove] {
+        let mut world = world(CREATING);
+        let [old, other] = ["chat/a", "chat/b"].map(|it| world.ticket(it).unwrap());
+        world.command(revoke("chat/a".into())).unwrap();
+        world.elect();
+        let new = world.ticket("chat/a").unwrap();
+        assert_eq!(
+            [old, new, old].map(|it| world.visit("chat/a", it).err()),
+            [Some(401), None, Some(401)]
+        );
+        world.visit("chat/b", other).unwrap();
+    }
+}
+
+#[test]
 fn an_unused_ticket_goes_with_its_app() {
     let mut world = world(CREATING);
     let old = world.ticket("chat/a").unwrap();

@@ -38,4 +38,5 @@ mod standbys;
 mod status;
 mod succession;
 mod takeover;
+mod tokens;
 mod world;

@@ -310,3 +310,29 @@ fn a_program_released_just_as_every_executor_begins_to_leave_is_not_left_unassig
         (ProgramState::Running, Epoch(2))
     );
 }
+
+fn migrate_from(epoch: u32, to: Option<&str>) -> Command {
+    let migrate = Migrate { to: to.map(Into::into), from_epoch: Some(Epoch(epoch.into())) };
+    Command::Migrate("p0".into(), migrate)
+}
+
+#[test]
+fn a_repeated_move_does_not_undo_later_ones() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.command(migrate_from(1, Some("e1"))).unwrap();
+    for (moves, later) in (2..12).zip(["e2", "e0"].into_iter().cycle()) {
+        world.command(migrate("p0", later)).unwrap();
+        let repeat = world.command(migrate_from(1, Some("e1")));
+        assert_eq!((world.owner("p0"), repeat.is_ok()), (later.into(), moves < 10));
+    }
+}
+
+#[test]
+fn an_epoch_that_the_program_has_not_reached_and_a_cordoned_destination_are_refused() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.command(Command::Cordon("e1".into())).unwrap();
+    for command in [migrate_from(5, None), migrate_from(1, Some("e1"))] {
+        assert_eq!(world.command(command).unwrap_err().kind, RefusalKind::Conflict);
+    }
+    assert_eq!(world.incarnation("p0").epoch, Epoch(1));
+}

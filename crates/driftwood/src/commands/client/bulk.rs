@@ -47,7 +47,10 @@ impl Args {
             (Verb::Retry, Some(name)) => {
                 format.print(&client.retry(&client.inspect(name).await?.program).await?, sentence)
             }
-            (Verb::Remove, Some(name)) => Ok(client.remove(name).await?),
+            (Verb::Remove, Some(name)) => match client.remove(name).await {
+                Ok(()) => Ok(()),
+                Err(refusal) => super::ticket::revoke_unused(client, name, refusal).await,
+            },
             (_, None) => verb.apply_to_all(client, selector.query(), format).await,
         }
     }

@@ -138,9 +138,10 @@ impl Command {
             Self::Ticket(args) => args.run(client).await,
             Self::Stop(it) => it.run(bulk::Verb::Stop, client).await,
             Self::Retry(it) => it.run(bulk::Verb::Retry, client).await,
-            Self::RotateUrl(it) => {
-                it.format.print(&client.rotate_url(&it.name).await?, programs::sentence_and_urls)
-            }
+            Self::RotateUrl(it) => match client.rotate_url(&it.name).await {
+                Ok(program) => it.format.print(&program, programs::sentence_and_urls),
+                Err(refusal) => ticket::revoke_unused(client, &it.name, refusal).await,
+            },
             Self::Rm(it) => it.run(bulk::Verb::Remove, client).await,
             Self::Nodes(format) => format.print(&client.nodes().await?, |it| nodes::table(it)),
             Self::Capacity(format) => format.print(&client.capacity().await?, machines::capacity),

@@ -1,6 +1,7 @@
 //! `driftwood ticket`.
 
 use driftwood_controller::api::Client;
+use driftwood_controller::view::{Refusal, RefusalKind};
 use driftwood_protocol::ticket::TicketRequest;
 
 use crate::commands::assignment;
@@ -34,4 +35,14 @@ impl Args {
             format!("These open {name} for {}\n{}", request.ttl, print::columns(urls))
         })
     }
+}
+
+/// For a command that revokes tickets and got this refusal: a name with no program may still have some.
+pub async fn revoke_unused(client: &Client, name: &str, refusal: Refusal) -> anyhow::Result<()> {
+    if refusal.kind != RefusalKind::NotFound || client.inspect(name).await.is_ok() {
+        return Err(refusal.into());
+    }
+    client.revoke_tickets(name).await?;
+    eprintln!("revoked the tickets of `{name}`, which had no program");
+    Ok(())
 }

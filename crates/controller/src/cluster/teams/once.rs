@@ -1,0 +1,186 @@
+//! Carries a command out once, however often it is sent and however late a try arrives.
+//!
+//! Each try has the command's id, and a **stamp**: the last serial of the audit log that a leader had saved
+//! when the caller last heard from one.
+//!
+//! - A try whose stamp is older than the last try at its target does nothing. Its caller, if it still waits,
+//!   sends another with the new stamp. So a try that was given up cannot undo what came after it.
+//! - A try whose command has a [receipt](super::receipts) waits for the same goal. It acts only to make up
+//!   for a change that was lost with a leader, whose receipt may have been saved a commit earlier.
+
+use driftwood_protocol::{KeyId, ProgramId};
+use sha2::{Digest, Sha256};
+
+use super::Caller;
+use super::receipts::{Begun, Receipt};
+use crate::cluster::goals::Goal;
+use crate::cluster::{BackupStep, Cluster, Command, RestoreStep};
+use crate::records::Key;
+use crate::view::RefusalKind::Conflict;
+use crate::view::{Fork, Refusal, Start};
+
+/// One team must not be able to choose a name that has the digest of another's.
+pub fn digest(parts: &[&str]) -> u64 {
+    u64::from_be_bytes(*Sha256::digest(parts.join("\0")).first_chunk().expect("it is longer"))
+}
+
+impl Command {
+    /// What it changes, unless a late or a second try is harmless.
+    fn target(&self) -> Option<u64> {
+        Some(match self {
+            Self::On(_, command) | Self::By(_, command) => return command.target(),
+            Self::Deploy(app) => digest(&["app", &app.manifest.name]),
+            Self::RemoveApp(app) => digest(&["app", app]),
+            Self::SetQuota(app, _) => digest(&["quota", app]),
+            Self::Start(Start { name, .. })
+            | Self::Fork(_, Fork { name, .. })
+            | Self::Stop(name)
+            | Self::Retry(name, _)
+            | Self::Remove(name) => digest(&["program", name]),
+            Self::Migrate(name, _) => digest(&["executor of", name]),
+            Self::Upgrade(name, _) => digest(&["code of", name]),
+            Self::Release(name, _) => digest(&["hold of", name]),
+            Self::RotateUrl(name) => digest(&["URL of", name]),
+            Self::SetProgramSecret(program, name, ..) | Self::RemoveProgramSecret(program, name) => {
+                digest(&["secret of", program, name])
+            }
+            Self::SetSecret(name, ..) | Self::RemoveSecret(name) => digest(&["secret", name]),
+            Self::CreateToken(id, _) | Self::RevokeToken(id) => digest(&["token", id]),
+            Self::Drain(node, _) | Self::Undrain(node) => digest(&["drain", node]),
+            Self::Cordon(node) | Self::Uncordon(node) => digest(&["cordon", node]),
+            Self::Forget(node) => digest(&["node", node]),
+            Self::RaiseFormat => digest(&["format"]),
+            Self::RotateKey | Self::RetireKeys => digest(&["keys"]),
+            Self::ClaimStore => digest(&["custody"]),
+            Self::Backup(BackupStep::Begin(id) | BackupStep::End(id)) => digest(&["backup", id]),
+            Self::Restore(_, RestoreStep::Begin | RestoreStep::Finish) => digest(&["restore"]),
+            Self::Backup(_)
+            | Self::Restore(..)
+            | Self::Reserve(..)
+            | Self::Enrol
+            | Self::CountKeys
+            | Self::Ticket(..)
+            | Self::ReadConsole(..)
+            | Self::ListStreams(_)
+            | Self::Record(_)
+            // The program's host makes a write once.
+            | Self::Copy(..) => return None,
+        })
+    }
+
+    /// Whether a try that finds nothing there has reached the goal of an earlier one.
+    pub(super) fn is_removal(&self) -> bool {
+        matches!(
+            self.inner(),
+            Self::RemoveApp(_)
+                | Self::RemoveSecret(_)
+                | Self::RemoveProgramSecret(..)
+                | Self::RevokeToken(_)
+                | Self::Forget(_)
+        )
+    }
+}
+
+/// What is to be done with a try.
+pub enum Course {
+    Begin,
+    /// It is a repeat, which is safe to carry out again. If what it removes is gone, this is its goal.
+    Redo(Goal),
+    /// It is a repeat, and only waits.
+    Join(Goal),
+}
+
+impl Cluster {
+    pub(super) fn course_of(&self, caller: &Caller, command: &Command) -> Result<Course, Refusal> {
+        let Some(target) = command.target() else { return Ok(Course::Begin) };
+        let log = &self.teams.audit_log;
+        let current = log.receipts().last_try(target)..=log.saved_serial();
+        let begun = caller.id.and_then(|id| log.receipts().begun(target, id));
+        if caller.stamp.is_some_and(|it| !current.contains(&it)) {
+            // No further try would fare better.
+            if let (None, Command::On(id, command)) = (begun, command) {
+                self.check_name_is_its(*id, command)?;
+            }
+            return Err(Refusal::stale());
+        }
+        match begun {
+            Some(begun) => self.course_of_repeat(command.inner(), begun),
+            None => Ok(Course::Begin),
+        }
+    }
+
+    fn course_of_repeat(&self, command: &Command, begun: Begun) -> Result<Course, Refusal> {
+        let Begun { made, is_superseded } = begun;
+        let join_if = |is_done, goal| if is_done { Course::Join(goal) } else { Course::Begin };
+        let goal = match command {
+            Command::Start(Start { name, request, .. })
+            | Command::Fork(_, Fork { name, request, .. }) => {
+                return match self.check_new_name(name, request.as_ref())? {
+                    Some(id) => Ok(Course::Join(Goal::Live(id))),
+                    // A fork is made only once its parent's past is known.
+                    None if matches!(command, Command::Fork(..)) && !is_superseded => {
+                        Ok(Course::Begin)
+                    }
+                    None => Err(Conflict
+                        .because(format!("`{name}` is gone again, and may have run meanwhile"))
+                        .help("run the command again to make another")),
+                };
+            }
+            Command::Remove(_) if made > 0 => {
+                let id = ProgramId(made);
+                return Ok(join_if(!self.fleet.contains(id), Goal::Gone(id)));
+            }
+            Command::Remove(name) | Command::RotateUrl(name) if made == 0 => {
+                let is_done = self.door.reservations.tenure(name).is_none()
+                    && self.fleet.named(name).is_none();
+                return Ok(join_if(is_done, Goal::tickets_revoked(name)));
+            }
+            Command::RotateUrl(name) => {
+                let id = self.program_named(name)?;
+                return Ok(join_if(self.url_generation(id) >= made, Goal::AccessInForce(id)));
+            }
+            Command::RotateKey => {
+                let key = KeyId(made);
+                return Ok(join_if(self.keys.ring().newest() >= key, Goal::Rotated(key)));
+            }
+            Command::Deploy(app) => Goal::Deployed(app.manifest.name.clone()),
+            Command::RemoveApp(app) => Goal::Deployed(app.clone()),
+            Command::SetSecret(..) | Command::RemoveSecret(_) => Goal::Saved(Key::Secrets),
+            Command::SetProgramSecret(name, ..) | Command::RemoveProgramSecret(name, _) => {
+                Goal::AccessInForce(self.program_named(name)?)
+            }
+            Command::CreateToken(..) | Command::RevokeToken(_) => Goal::Saved(Key::Tokens),
+            Command::Drain(node, _) => Goal::Drained(node.clone()),
+            Command::Undrain(node) => Goal::Undrained(node.clone()),
+            Command::SetQuota(..)
+            | Command::Cordon(_)
+            | Command::Uncordon(_)
+            | Command::Forget(_) => Goal::Saved(Key::Settings),
+            // Nothing undoes the others, or they name the epoch that they are for.
+            _ => return Ok(Course::Begin),
+        };
+        Ok(match (is_superseded, command.is_removal()) {
+            (true, _) => Course::Join(goal),
+            (false, true) => Course::Redo(goal),
+            (false, false) => Course::Begin,
+        })
+    }
+
+    /// It lacks [what was made](Self::made_for).
+    pub(super) fn receipt_for(caller: &Caller, command: &Command) -> Receipt {
+        Receipt { target: command.target().unwrap_or(0), call: caller.id.unwrap_or(0), made: 0 }
+    }
+
+    pub(super) fn made_for(&self, goal: &Goal) -> u64 {
+        match *goal {
+            Goal::Gone(id) => id.0,
+            Goal::AccessInForce(id) => self.url_generation(id),
+            Goal::Rotated(key) => key.0,
+            _ => 0,
+        }
+    }
+
+    fn url_generation(&self, id: ProgramId) -> u64 {
+        self.accesses.wanted().get(&id).map_or(0, |it| it.url_generation.into())
+    }
+}
