@@ -113,11 +113,7 @@ impl Cluster {
         env: &BTreeMap<String, String>,
     ) -> Result<(), Refusal> {
         self.check_room_in_family(parent, 1)?;
-        let other_case =
-            || self.apps.deployed().keys().find(|it| it.eq_ignore_ascii_case(&child.app));
-        let deployed =
-            self.apps.deployed().get_key_value(&child.app).map(|(app, _)| app).or_else(other_case);
-        let app = deployed.unwrap_or(&child.app).clone();
+        let app = self.app_of_children(&child.app)?;
         // A child must not get a name in its parent's app's namespace, where users' JWTs would open it.
         let mut name = match &self.surviving(parent)?.spec {
             it if it.name.contains('/') => format!("{:.20}-{parent}.{}", it.app, child.name),

@@ -2,6 +2,7 @@
 //!
 //! An operator may name the apps, the hosts, both or neither. Whichever half is left out is taken
 //! from the first app that is deployed with the secret, and after that only `secret set` changes it.
+//! Where there are teams, a secret never goes to an app only because that app had named it before it was set.
 
 use std::collections::BTreeSet;
 
@@ -62,13 +63,28 @@ impl ClusterSecrets {
 
     /// Whether a token for these apps, or for all if there are none, may set a secret without saying whose
     /// it is. A team could otherwise take a name, and wait for somebody else's value.
-    pub fn check_keeps_binding(&self, name: &str, team: &BTreeSet<String>) -> Result<(), Refusal> {
-        let Some(other) = self.0.changed_by.get(name).filter(|it| *it != team) else {
-            return Ok(());
+    pub fn check_needs_no_apps(
+        &self,
+        name: &str,
+        team: &BTreeSet<String>,
+        has_teams: bool,
+    ) -> Result<(), Refusal> {
+        let Secrets { values, named_by, changed_by, .. } = &self.0;
+        let list = |apps: Vec<&String>| {
+            Vec::from_iter(apps.iter().map(|app| format!("`{app}`"))).join(", ")
         };
-        let apps = Vec::from_iter(other.iter().map(|app| format!("`{app}`"))).join(", ");
+        let is_shared = has_teams || changed_by.contains_key(name);
+        let why = match (changed_by.get(name), named_by.get(name)) {
+            (Some(other), _) if !other.is_empty() && other != team => {
+                format!("was last changed with a token for {}", list(Vec::from_iter(other)))
+            }
+            (_, Some(apps)) if is_shared && !values.contains_key(name) => {
+                format!("is already named by {}, which may be a team's", list(Vec::from_iter(apps)))
+            }
+            _ => return Ok(()),
+        };
         Err(Conflict
-            .because(format!("the secret {name} was last changed with a token for {apps}"))
+            .because(format!("the secret {name} {why}"))
             .help(format!("say whose it is, with `driftwood secret set {name} --app APP`")))
     }
 
@@ -76,11 +92,18 @@ impl ClusterSecrets {
     pub fn note_changer(&mut self, name: String, team: &BTreeSet<String>) -> bool {
         let Secrets { values, named_by, changed_by, .. } = &mut self.0;
         let before = changed_by.clone();
-        changed_by.insert(name, team.clone());
-        changed_by.retain(|name, team| {
-            !team.is_empty() && (values.contains_key(name) || named_by.contains_key(name))
-        });
+        if !team.is_empty() || changed_by.contains_key(&name) {
+            changed_by.insert(name, team.clone());
+        }
+        changed_by.retain(|name, _| values.contains_key(name) || named_by.contains_key(name));
         *changed_by != before
+    }
+
+    /// A team has deployed an app that names these. That app may outlast the team's tokens.
+    pub fn note_named_by_team(&mut self, names: Vec<String>) -> bool {
+        let count = self.0.changed_by.len();
+        names.into_iter().for_each(|name| _ = self.0.changed_by.entry(name).or_default());
+        self.0.changed_by.len() > count
     }
 
     /// Binds the secrets that a deploy is the first to name, or refuses it and changes nothing.

@@ -183,7 +183,8 @@ pub struct Secrets {
     pub values: BTreeMap<String, BoundSecret>,
     /// For each secret that manifests name, set or not: their apps, the earliest to name it first.
     pub named_by: BTreeMap<String, Vec<String>>,
-    /// The secrets that a token for only some apps was the last to set or remove, with those apps.
+    /// The secrets that a token for only some apps has set, removed or named in a manifest. Each has the apps
+    /// of the token that last set or removed it, which are none if that was for all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub changed_by: BTreeMap<String, BTreeSet<String>>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use driftwood_controller::api::{Client, Upload};
-use driftwood_controller::view::RefusalKind::{Forbidden, Overloaded, Unauthorized};
+use driftwood_controller::view::RefusalKind::{Conflict, Forbidden, Overloaded, Unauthorized};
 use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Join, Read, Start as Starter};
 use driftwood_controller::view::{Fork, IssuedToken, ProgramQuery, Quota, Start, TokenRequest};
 use driftwood_protocol::control::Binding;
@@ -322,6 +322,42 @@ async fn a_team_that_takes_a_secrets_name_does_not_get_the_value_that_another_se
             root.set_secret("KEY", "a gift".into(), binding).await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn a_teams_app_that_once_had_a_secret_does_not_get_a_later_one_of_that_name() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    let rule = "[[egress]]\nto = 'https://a.example'\nheaders.K = '${secret.KEY}'";
+    let [mine, ops] =
+        ["mine", "ops"].map(|it| Binding { apps: [it.into()].into(), ..Binding::default() });
+    let issued = token(&root, Deploy, &["mine"]).await;
+    root.set_secret("KEY", "a gift".into(), &mine).await.unwrap();
+    Client::new(vec![url], Some(issued.token)).deploy(&manifest("mine", rule)).await.unwrap();
+    for is_revoked in [false, true] {
+        if is_revoked {
+            root.revoke_token(&issued.details.id).await.unwrap();
+        }
+        root.set_secret("KEY", "first".into(), &ops).await.unwrap();
+        root.remove_secret("KEY").await.unwrap();
+        let refusal =
+            root.set_secret("KEY", "second".into(), &Binding::default()).await.unwrap_err();
+        assert!(refusal.error.contains("named by `mine`"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn no_app_can_pass_for_another_in_a_rule_for_children() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let root = client(&[&url]);
+    root.deploy(&manifest("Deployed", "")).await.unwrap();
+    token(&root, Deploy, &["Granted"]).await;
+    for name in ["deployed", "granted"] {
+        assert_eq!(root.deploy(&manifest(name, "")).await.unwrap_err().kind, Conflict);
+    }
+    root.deploy(&manifest("Granted", "")).await.unwrap();
 }
 
 #[tokio::test]

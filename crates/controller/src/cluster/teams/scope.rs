@@ -3,6 +3,8 @@
 use crate::Manifest;
 use crate::cluster::goals::Goal;
 use crate::cluster::{Cluster, Command, RequestId};
+use crate::records::Key;
+use crate::view::RefusalKind::Conflict;
 use crate::view::{Grant, Refusal, StatusView};
 
 impl Cluster {
@@ -42,16 +44,56 @@ impl Cluster {
         request: RequestId,
         command: Command,
     ) -> Result<Goal, Refusal> {
-        let secret = match if let Command::On(_, inner) = &command { inner } else { &command } {
+        let (changed, named) = match command.inner() {
             Command::SetSecret(name, _, binding) if binding.apps.is_empty() => {
-                self.secrets.check_keeps_binding(name, &grant.apps).map(|()| name.clone())?
+                self.secrets.check_needs_no_apps(name, &grant.apps, self.has_teams())?;
+                (Some(name.clone()), Vec::new())
             }
-            Command::SetSecret(name, ..) | Command::RemoveSecret(name) => name.clone(),
+            Command::SetSecret(name, ..) | Command::RemoveSecret(name) => {
+                (Some(name.clone()), Vec::new())
+            }
+            Command::Deploy(app) if grant.is_limited() => {
+                (None, app.manifest.secrets().into_keys().map(str::to_owned).collect())
+            }
             _ => return self.begin(request, command),
         };
         let goal = self.begin(request, command)?;
-        let has_changed = self.secrets.note_changer(secret, &grant.apps);
-        Ok(if has_changed { self.save_secrets(true) } else { goal })
+        let has_changed = changed.is_some_and(|name| self.secrets.note_changer(name, &grant.apps));
+        if self.secrets.note_named_by_team(named) || has_changed {
+            self.unsaved.urgently(Key::Secrets);
+        }
+        Ok(goal)
+    }
+
+    fn has_teams(&self) -> bool {
+        self.teams.tokens.record().iter().any(|it| !it.apps.is_empty())
+    }
+
+    /// A rule names the app of its children as a host, which has no case. So a new app must not be able to
+    /// pass for one that is deployed, or that a team may deploy.
+    pub(in crate::cluster) fn check_name_is_distinct(&self, app: &str) -> Result<(), Refusal> {
+        let granted = self.teams.tokens.record().iter().flat_map(|it| &it.apps);
+        let mut known = self.apps.deployed().keys().chain(granted);
+        match known.find(|it| *it != app && it.eq_ignore_ascii_case(app)) {
+            Some(other) if !self.apps.deployed().contains_key(app) => Err(Conflict
+                .because(format!(
+                    "`{app}` differs only in case from `{other}`, an app's name or a token's"
+                ))
+                .help("choose another name")),
+            _ => Ok(()),
+        }
+    }
+
+    /// The app that a rule means by this name in lower case.
+    pub(in crate::cluster) fn app_of_children(&self, host: &str) -> Result<String, Refusal> {
+        let all =
+            Vec::from_iter(self.apps.deployed().keys().filter(|it| it.eq_ignore_ascii_case(host)));
+        if all.len() > 1 && self.has_teams() {
+            return Err(Conflict.because(format!(
+                "several apps are called `{host}` but for case, and one may be another team's"
+            )));
+        }
+        Ok(all.iter().find(|it| **it == host).or(all.first()).map_or(host, |it| it).to_owned())
     }
 
     /// It counts only the programs of the grant's apps.
