@@ -7,6 +7,9 @@
 //!
 //! Nobody on the way keeps anything, so after any failure `cp` sends the same request again. The host
 //! knows a write by its id, and makes it once. The guest takes no part.
+//!
+//! The host remembers only its last writes. So each request has a [`Mark`] from before it was first sent, and
+//! the host refuses a write that it might have made since and forgotten.
 
 use std::fmt;
 
@@ -96,6 +99,16 @@ pub enum Found {
     File(Piece),
 }
 
+/// The id of the last write that a host had made at some time, or 0 if it had made none.
+///
+/// It follows the request or the reply, where 0.4.0 ignores it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(pub u64);
+
+/// The outcome of a write that was not made now, because the host has forgotten some since its [`Mark`].
+pub const FORGOTTEN: &str = "for certain: an answer was lost, and other copies have written too much since \
+    to tell whether those files had arrived; look at them, and copy again";
+
 /// A request or a reply, for those who only pass it on. In JSON it is Base64.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Encoded(pub Bytes);
@@ -106,9 +119,21 @@ impl Encoded {
         Self(postcard::to_stdvec(message).expect("it is plain data").into())
     }
 
+    /// The same, followed by the mark if there is one.
+    pub fn marked(message: &impl Serialize, mark: Option<Mark>) -> Self {
+        mark.map_or_else(|| Self::new(message), |mark| Self::new(&(message, mark)))
+    }
+
     /// `None` if it is malformed or too large.
     pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
-        (self.0.len() <= ENCODED_BYTES_MAX).then(|| postcard::from_bytes(&self.0).ok())?
+        self.decode_marked().map(|(message, _)| message)
+    }
+
+    /// The same, with its mark.
+    pub fn decode_marked<T: DeserializeOwned>(&self) -> Option<(T, Option<Mark>)> {
+        let fits = self.0.len() <= ENCODED_BYTES_MAX;
+        let (message, rest) = fits.then(|| postcard::take_from_bytes(&self.0).ok())??;
+        Some((message, postcard::from_bytes(rest).ok()))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Calls the API through whichever controller answers, and repeats a call until its result is
 //! known. Every try has the call's id and the last stamp that a leader gave, so that only one takes effect.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use driftwood_net::SharedKey;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::control::Binding;
-use driftwood_protocol::copy::{self, Encoded};
+use driftwood_protocol::copy::{self, Encoded, FORGOTTEN, Mark};
 use driftwood_protocol::naming::escape;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
@@ -54,6 +55,10 @@ pub struct Client {
     transport: Transport,
     stamp: Arc<AtomicU64>,
 }
+
+/// Marks the answer to a call of which an earlier try may have acted.
+#[derive(Clone)]
+struct Repeated;
 
 /// A stretch of a program's stdout and stderr.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,16 +205,26 @@ impl Client {
         self.get(&program_path(name, "/streams")?).await
     }
 
-    /// One step of `driftwood cp`. It waits while the program is between executors.
+    /// One step of `driftwood cp`. It waits while the program is between executors. `mark` is kept from
+    /// one step to the next.
     pub async fn copy(
         &self,
         program: &ProgramView,
         request: &copy::Request,
+        mark: &Cell<Option<Mark>>,
     ) -> Result<copy::Reply, Refusal> {
         let path = self.path_to(program.into(), "/copy").await?;
-        let reply =
-            Encoded(self.call(Method::POST, &path, Encoded::new(request).0).await?.into_body());
-        let reply = reply.decode().filter(|reply: &copy::Reply| reply.id == request.id);
+        let reply = loop {
+            let answer =
+                self.call(Method::POST, &path, Encoded::marked(request, mark.get()).0).await?;
+            let is_repeat = answer.extensions().get::<Repeated>().is_some();
+            let (reply, next) = Encoded(answer.into_body()).decode_marked::<copy::Reply>().unzip();
+            mark.set(next.flatten());
+            // If no earlier try can have arrived, the mark was merely old.
+            if is_repeat || reply.as_ref().is_none_or(|it| it.outcome != Err(FORGOTTEN.into())) {
+                break reply.filter(|reply| reply.id == request.id);
+            }
+        };
         reply.ok_or_else(|| Unavailable.because("its executor answered another question"))
     }
 
@@ -458,7 +473,10 @@ impl Client {
             let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);
             answer.iter().for_each(|response| self.note_stamp(response));
             let refusal = match answer {
-                Ok(response) if response.status().is_success() => return Ok(response),
+                Ok(mut response) if response.status().is_success() => {
+                    may_have_acted.then(|| response.extensions_mut().insert(Repeated));
+                    return Ok(response);
+                }
                 Ok(response) => {
                     may_have_arrived = true;
                     match refusal_in(&response) {
@@ -470,7 +488,8 @@ impl Client {
                             gone.help(MAY_BE_DONE)
                         }
                         refusal => {
-                            may_have_acted |= !refusal.is_stale();
+                            may_have_acted |=
+                                !refusal.is_stale() && refusal != Refusal::copy_waits();
                             refusal
                         }
                     }

@@ -3,7 +3,7 @@
 use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::copy::{Change, Encoded, Request, Work};
 
-use super::goals::{Goal, require};
+use super::goals::Goal;
 use super::{Answer, Cluster, RequestId};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, Pending, Unavailable};
@@ -44,7 +44,9 @@ impl Cluster {
         let owner = program.record.owner().filter(|_| program.is_live());
         let owner = owner.ok_or_else(|| Pending.because(self.describe(program)))?;
         let copies = self.waiters.values().filter(|it| it.is_copying()).count();
-        require(copies < COPIES_MAX, || "other copies are under way")?;
+        if copies >= COPIES_MAX {
+            return Err(Refusal::copy_waits());
+        }
         self.order(owner, Order::Copy { request, program: incarnation.program, work });
         Ok(Goal::Copied(incarnation))
     }

@@ -87,6 +87,11 @@ impl Refusal {
         self.error == STALE
     }
 
+    /// For a step of `cp` that has not been passed on.
+    pub(crate) fn copy_waits() -> Self {
+        RefusalKind::Pending.because("other copies are under way")
+    }
+
     /// Whether it is the token that was refused.
     pub(crate) fn is_denial(&self) -> bool {
         matches!(self.kind, RefusalKind::Forbidden | RefusalKind::Unauthorized)

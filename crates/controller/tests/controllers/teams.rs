@@ -256,7 +256,7 @@ async fn the_audit_log_has_readings_of_the_stores_and_each_copy_into_a_program()
     root.object("modules/m/module").await.unwrap();
     let write = Work::Write(vec![("/tmp/a".into(), Change::Directory)]);
     for work in [Work::Read(Vec::new()), write.clone(), write] {
-        root.copy(&program, &Request { id: 1, work }).await.unwrap();
+        root.copy(&program, &Request { id: 1, work }, &Default::default()).await.unwrap();
     }
     let entries = root.audit(before).await.unwrap();
     let entries = Vec::from_iter(entries.iter().map(|it| (&*it.call, it.subject.as_deref())));

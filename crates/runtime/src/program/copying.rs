@@ -1,7 +1,7 @@
 //! Files that an operator copies in and out, while the guest goes on.
 
 use driftwood_image::PAGE_BYTES;
-use driftwood_protocol::copy::{Change, Found, Reply, Request, Work};
+use driftwood_protocol::copy::{Change, FORGOTTEN, Found, Mark, Reply, Request, Work};
 
 use super::Program;
 use crate::Fault;
@@ -27,6 +27,27 @@ impl Program {
         let outcome = carry_out(&mut self.recorder.lock(), id, &work, free_bytes);
         self.check_files().map_err(|fault| self.fail(fault))?;
         Ok(Reply { id, outcome })
+    }
+
+    /// The same, unless it is a write that may have been made since `mark`, and forgotten. It also returns
+    /// the mark for the next request.
+    pub fn copy_once(
+        &mut self,
+        request: Request,
+        mark: Option<Mark>,
+    ) -> Result<(Reply, Option<Mark>), Fault> {
+        self.check()?;
+        let is_unknown =
+            self.recorder.lock().state.host.fs.paged().zip(mark).is_some_and(|(files, mark)| {
+                files.copied_in(request.id).is_none() && !files.remembers_copies_since(mark)
+            });
+        let reply = match request.work {
+            Work::Write(_) if is_unknown => {
+                Reply { id: request.id, outcome: Err(FORGOTTEN.into()) }
+            }
+            _ => self.copy(request)?,
+        };
+        Ok((reply, self.recorder.lock().state.host.fs.paged().map(|files| files.copy_mark())))
     }
 }
 

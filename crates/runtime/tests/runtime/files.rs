@@ -1,7 +1,7 @@
 //! The bundle and `/tmp`. Go's own tests of package `os` cover the rest.
 
 use driftwood_protocol::Spec;
-use driftwood_protocol::copy::{Change, Piece, Request, Work};
+use driftwood_protocol::copy::{Change, FORGOTTEN, Piece, Request, Work};
 use driftwood_runtime::{Fault, Program, edits_between};
 
 use crate::rig::{DISRUPTIONS, spec};
@@ -80,6 +80,29 @@ fn a_write_that_is_sent_again_is_made_once() {
             guest.write(writer, "edited").unwrap();
         }
     });
+}
+
+#[test]
+fn a_write_that_may_have_been_forgotten_is_not_made_again() {
+    let mut guest = ScriptedGuest::new();
+    let write = |id, path: &str| {
+        let piece = Piece { version: id, size: 0, mode: 0o644, offset: 0, bytes: "".into() };
+        Request { id, work: Work::Write(vec![(path.into(), Change::Piece(piece))]) }
+    };
+    let (_, first) =
+        guest.program.copy_once(Request { id: 1, work: Work::Read(Vec::new()) }, None).unwrap();
+    let (_, mut mark) = guest.program.copy_once(write(2, "/tmp/job"), first).unwrap();
+    unlink(&mut guest, "tmp/job").unwrap();
+    for id in 3..300 {
+        let (other, next) = guest.program.copy_once(write(id, "/tmp/other"), mark).unwrap();
+        let (repeat, _) = guest.program.copy_once(write(2, "/tmp/job"), first).unwrap();
+        assert_eq!(
+            (other.outcome.err(), repeat.outcome.err().as_deref()),
+            (None, (id > 257).then_some(FORGOTTEN))
+        );
+        mark = next;
+    }
+    open(&mut guest, "tmp/job", 0, READ).unwrap_err();
 }
 
 #[test]

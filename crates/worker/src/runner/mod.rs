@@ -247,9 +247,10 @@ impl Runner {
                 self.outbox.events.push_back(Event::Streams(streams));
             }
             (Command::Copy(request), Stage::Attached(program, live)) if live.may_record() => {
-                let reply = request.decode().map(|it| program.copy(it)).transpose()?;
+                let reply = request.decode_marked().map(|(it, mark)| program.copy_once(it, mark));
+                let reply = reply.transpose()?.map(|(it, mark)| Encoded::marked(&it, mark));
                 outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
-                outbox.events.push_back(Event::Copied(reply.as_ref().map(Encoded::new)));
+                outbox.events.push_back(Event::Copied(reply));
                 // Its clock has moved, and a strict guest must wait for the record.
                 live.obey(Command::Run, program, self.world.clone(), outbox)?;
             }

@@ -4,6 +4,7 @@ mod destination;
 mod download;
 mod upload;
 
+use std::cell::Cell;
 use std::path::Path;
 
 use anyhow::{anyhow, bail};
@@ -36,9 +37,9 @@ impl Args {
                 "one path must be local, and the other in a program, as in `NAME:/workspace/notes.txt`"
             );
         };
-        let program = client.inspect(name).await?.program;
+        let (program, mark) = (client.inspect(name).await?.program, Cell::default());
         let host = async |work| {
-            let reply = client.copy(&program, &Request { id: rand::random(), work }).await?;
+            let reply = client.copy(&program, &Request { id: rand::random(), work }, &mark).await?;
             reply.outcome.map_err(|why| anyhow!("cannot copy {}", why.escape_debug()))
         };
         let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);

@@ -1,6 +1,6 @@
 //! The host's end of `driftwood cp`.
 
-use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, Piece};
+use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, Mark, Piece};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{AFTER_DOTS, Error, Kind, NameError, Open, Operations, Paged};
@@ -37,6 +37,16 @@ impl Paged {
     pub fn copied_in(&self, id: u64) -> Option<Result<(), String>> {
         let (_, failure) = self.copies.iter().find(|(own, _)| *own == id)?;
         Some(failure.clone().map_or(Ok(()), Err))
+    }
+
+    /// Names the present moment among the writes.
+    pub fn copy_mark(&self) -> Mark {
+        Mark(self.copies.front().map_or(0, |(id, _)| *id))
+    }
+
+    /// Whether [`Self::copied_in`] knows of every write since that moment.
+    pub fn remembers_copies_since(&self, Mark(last): Mark) -> bool {
+        self.copies.len() < WRITES_REMEMBERED || self.copied_in(last).is_some()
     }
 
     fn find(&self, path: &str, from: u64, room: &mut usize) -> Result<Found, Error> {
