@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorSettings, BoundSecret, UrlKey};
+use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
 use driftwood_tasks::Scheduler;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::SetOnce;
@@ -42,6 +43,8 @@ pub struct Hub {
     pub is_cut_off: AtomicBool,
     /// The latest settings from the controller. They stay in force while it is down.
     settings: Mutex<Arc<AnchorSettings>>,
+    /// That of their secrets and logins. It is locked while they change.
+    credentials_version: Mutex<CredentialsVersion>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
     has_settings: SetOnce<()>,
     switchboard: Mutex<Switchboard>,
@@ -70,6 +73,7 @@ impl Hub {
             gate: Gate::new(stage),
             is_cut_off: AtomicBool::new(false),
             settings: Mutex::default(),
+            credentials_version: Mutex::default(),
             has_settings: SetOnce::new(),
             switchboard: Mutex::new(Switchboard::new(options.request_bytes, options.descriptors)),
         })
@@ -104,7 +108,32 @@ impl Hub {
         }
     }
 
-    pub fn adopt(&self, settings: AnchorSettings) {
+    pub fn credentials_version(&self) -> CredentialsVersion {
+        *self.credentials_version.lock()
+    }
+
+    /// `version` is that of their secrets and logins. Newer ones, which an executor has brought, stay.
+    pub fn adopt(&self, mut settings: AnchorSettings, version: CredentialsVersion) {
+        let mut newest = self.credentials_version.lock();
+        if version < *newest {
+            let old = self.settings.lock();
+            (settings.secrets, settings.logins) = (old.secrets.clone(), old.logins.clone());
+        }
+        *newest = version.max(*newest);
+        self.replace_settings(settings);
+    }
+
+    pub fn adopt_credentials(&self, encrypted: &EncryptedCredentials) {
+        let mut newest = self.credentials_version.lock();
+        if let Some(old) = self.current_settings().filter(|_| *newest < encrypted.version)
+            && let Some(Credentials { secrets, logins }) = encrypted.open(&old.url_key)
+        {
+            *newest = encrypted.version;
+            self.replace_settings(AnchorSettings { secrets, logins, ..(*old).clone() });
+        }
+    }
+
+    fn replace_settings(&self, settings: AnchorSettings) {
         self.key_sets.retain(&settings.logins);
         *self.settings.lock() = Arc::new(settings);
         _ = self.has_settings.set(());

@@ -111,6 +111,7 @@ async fn read_loop(
                     ToAnchor::Ping { .. } => *pinged_at.lock() = Instant::now(),
                     ToAnchor::Named(name, it) => hub.directory.handle_executors_answer(name, *it),
                     ToAnchor::LookedUp(answer) => hub.directory.handle_leaders_answer(answer),
+                    ToAnchor::Credentials(credentials) => hub.adopt_credentials(credentials),
                     _ => {}
                 }
                 let dial = hub.switchboard().handle_message(link, message);

@@ -14,6 +14,7 @@ use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, HostPattern, LIST_ITEMS_MAX, Role,
 };
+use driftwood_protocol::credentials::CredentialsVersion;
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
@@ -148,6 +149,8 @@ pub struct Anchor {
     url: String,
     link_address: String,
     drain_deadline: Option<Instant>,
+    /// What the leader has announced for its next settings.
+    next_version: CredentialsVersion,
     egress_filter: Option<Arc<FilteredTcp>>,
 }
 
@@ -211,6 +214,7 @@ impl Anchor {
             url,
             link_address,
             drain_deadline: None,
+            next_version: CredentialsVersion::default(),
             egress_filter: None,
         })
     }
@@ -339,6 +343,7 @@ impl Anchor {
                         self.hub.directory.set_has_leader(false);
                     }
                     UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
+                    UplinkEvent::Message(AnchorOrder::CredentialsVersion(it)) => self.next_version = it,
                     UplinkEvent::Message(AnchorOrder::Access(program, access)) => {
                         self.hub.switchboard().set_access(program, access);
                     }
@@ -395,7 +400,7 @@ impl Anchor {
     fn adopt(&mut self, settings: AnchorSettings) {
         self.apply(&settings);
         let executors = settings.executors.clone();
-        self.hub.adopt(settings);
+        self.hub.adopt(settings, std::mem::take(&mut self.next_version));
         self.hub.switchboard().allow(&executors);
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
 use driftwood_protocol::control::Report;
+use driftwood_protocol::credentials::EncryptedCredentials;
 use driftwood_protocol::link::{FromAnchor, Pace, ToAnchor};
 use driftwood_protocol::round::Echo;
 use driftwood_protocol::sabotage::Safeguard;
@@ -50,6 +51,8 @@ pub struct Links {
     open: RwLock<BTreeMap<Boot, (LinkId, Link)>>,
     mailboxes: RwLock<HashMap<ProgramId, Mailbox>>,
     pub names: Mutex<Names>,
+    /// Locked before `open`, so that no link misses the newest.
+    credentials: Mutex<Option<EncryptedCredentials>>,
     last_id: AtomicU64,
     has_leader: AtomicBool,
     concurrency: Mutex<Concurrency>,
@@ -89,6 +92,15 @@ impl Links {
         self.has_leader.store(has_leader, Ordering::Relaxed);
     }
 
+    /// Sends them on every link, and first on each later one.
+    pub fn set_credentials(&self, credentials: EncryptedCredentials) {
+        let mut kept = self.credentials.lock();
+        for (_, link) in self.open.read().values() {
+            link.send(ToAnchor::Credentials(credentials.clone()));
+        }
+        *kept = Some(credentials);
+    }
+
     fn pace(&self) -> Pace {
         let mut concurrency = self.concurrency.lock();
         concurrency.handle_ping(Instant::now());
@@ -107,6 +119,8 @@ impl Links {
 
     fn open(&self, anchor: Boot, link: Link) -> Registration<'_> {
         let id = LinkId(self.last_id.fetch_add(1, Ordering::Relaxed));
+        let credentials = self.credentials.lock();
+        credentials.iter().for_each(|it| link.send(ToAnchor::Credentials(it.clone())));
         self.open.write().insert(anchor, (id, link));
         Registration(self, anchor)
     }
@@ -255,4 +269,22 @@ async fn write(
         outbound.flush().await?;
     }
     Err(io::ErrorKind::BrokenPipe.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_go_on_each_open_link_and_first_on_a_new_one() {
+        let (links, (old, on_old), (new, on_new)) = (Links::default(), Link::new(), Link::new());
+        let credentials =
+            EncryptedCredentials::new(&Default::default(), Default::default(), &Default::default());
+        let _old = links.open(Boot(1), old);
+        links.set_credentials(credentials.clone());
+        let _new = links.open(Boot(2), new);
+        for mut queue in [on_old, on_new] {
+            assert_eq!(queue.try_recv(), Ok(ToAnchor::Credentials(credentials.clone())));
+        }
+    }
 }

@@ -123,6 +123,11 @@ impl Supervisor {
                     self.report_modules();
                 }
             }
+            Order::Credentials(credentials) => {
+                let version = credentials.version;
+                self.ports.links.set_credentials(credentials);
+                self.report([Report::CredentialsPassed(version)]);
+            }
             Order::Relay(anchor, fates) => self.relay(anchor, ToAnchor::Fates(fates)),
             Order::LookedUp(anchor, it) => self.relay(anchor, ToAnchor::LookedUp(it)),
             Order::Sought(anchor, programs) => {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Check, Findings, Object};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
+use crate::credentials::{CredentialsVersion, EncryptedCredentials};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
@@ -265,6 +266,8 @@ pub enum Order {
     Dismissed,
     /// After `Assign`, from level 3 on: the program has had no use for this many milliseconds.
     WasIdle(Incarnation, u64),
+    /// From level 3 on: pass these on to every anchor, now and on each new link. Answered by `CredentialsPassed`.
+    Credentials(EncryptedCredentials),
 }
 
 /// One life of a program on one executor.
@@ -421,6 +424,8 @@ pub enum Report {
     LookUp(Boot, u64, Lookup),
     /// The process was told to end: drain it, for this boot only, then say `Dismissed`.
     Leaving,
+    /// The answer to `Credentials`. Whatever it sends an anchor from now on comes after them.
+    CredentialsPassed(CredentialsVersion),
 }
 
 /// An executor's health.
@@ -645,6 +650,8 @@ pub enum AnchorOrder {
     Ticket(u64, Result<IssuedTicket, Denial>),
     /// It was declared dead, so it must reset its peers and exit.
     Evicted,
+    /// From level 3 on: that of the secrets and logins in the `Settings` which come next.
+    CredentialsVersion(CredentialsVersion),
 }
 
 /// What an anchor needs to know about the rest of the cluster.

@@ -10,6 +10,7 @@ pub mod clip;
 pub mod console;
 pub mod control;
 pub mod copy;
+pub mod credentials;
 pub mod disk_room;
 pub mod duration;
 pub mod edition;

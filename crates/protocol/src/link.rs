@@ -20,6 +20,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::EncryptedCredentials;
 use crate::inquiry::{Fate, Inquiry};
 use crate::naming::{Holder, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess};
@@ -88,6 +89,8 @@ pub enum ToAnchor {
     Named(String, Holder),
     /// The leader's answer to `LookUp`.
     LookedUp(Box<LookedUp>),
+    /// From level 3 on: the leader's secrets and logins, first on each link and whenever they change.
+    Credentials(EncryptedCredentials),
 }
 
 /// When an anchor sends events from the middle of an answer.

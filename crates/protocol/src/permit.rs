@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::ProgramId;
@@ -51,20 +52,13 @@ pub struct EncryptedAccess {
 }
 
 impl EncryptedAccess {
-    /// The nonce is a MAC of all that is encrypted, so only equal messages share one.
+    /// Encrypts its secrets for this program.
     pub fn new(key: &UrlKey, program: ProgramId, access: &Access) -> Self {
         let version = access.version();
         if version.secrets == 0 && access.secrets.is_empty() {
             return Self { version, secrets: String::new() };
         }
-        let mut text = postcard::to_extend(&(version.secrets, &access.secrets), Vec::new())
-            .expect("it is plain data");
-        let mac = key.derive("nonce of secrets", program, &text);
-        let nonce: [u8; NONCE_LEN] = *mac.first_chunk().expect("a MAC is longer than a nonce");
-        cipher(key, program)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
-            .expect("secrets are short");
-        Self { version, secrets: hex::encode([&nonce, &text[..]].concat()) }
+        Self { version, secrets: encrypt(key, program, &(version.secrets, &access.secrets)) }
     }
 
     /// The program's own secrets, unless they are not what a controller encrypted for it.
@@ -76,13 +70,31 @@ impl EncryptedAccess {
         if self.version.secrets == 0 && self.secrets.is_empty() {
             return Some(BTreeMap::new());
         }
-        let mut bytes = hex::decode(&self.secrets).ok()?;
-        let (nonce, text) = bytes.split_first_chunk_mut()?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        let text = cipher(key, program).open_in_place(nonce, Aad::empty(), text).ok()?;
-        let (version, secrets): (u64, _) = postcard::from_bytes(text).ok()?;
+        let (version, secrets): (u64, _) = decrypt(key, program, &self.secrets)?;
         (version == self.version.secrets).then_some(secrets)
     }
+}
+
+/// The nonce is a MAC of all that is encrypted, so only equal messages share one.
+pub(crate) fn encrypt(key: &UrlKey, program: ProgramId, value: &impl Serialize) -> String {
+    let mut text = postcard::to_extend(value, Vec::new()).expect("it is plain data");
+    let mac = key.derive("nonce of secrets", program, &text);
+    let nonce: [u8; NONCE_LEN] = *mac.first_chunk().expect("a MAC is longer than a nonce");
+    cipher(key, program)
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
+        .expect("secrets are short");
+    hex::encode([&nonce, &text[..]].concat())
+}
+
+pub(crate) fn decrypt<T: DeserializeOwned>(
+    key: &UrlKey,
+    program: ProgramId,
+    text: &str,
+) -> Option<T> {
+    let mut bytes = hex::decode(text).ok()?;
+    let (nonce, text) = bytes.split_first_chunk_mut()?;
+    let nonce = Nonce::assume_unique_for_key(*nonce);
+    postcard::from_bytes(cipher(key, program).open_in_place(nonce, Aad::empty(), text).ok()?).ok()
 }
 
 fn cipher(key: &UrlKey, program: ProgramId) -> LessSafeKey {

@@ -7,12 +7,15 @@
 //! └──────────────┴───────────────────────────────────┘
 //! ```
 //!
+//! From level 3 on, a `State` is followed by the version of its secrets and logins.
+//!
 //! As with messages, these types are the format, with all that they contain, and the fixtures notice
 //! any change to them. It is written at the newest level that both processes know.
 
 use std::io;
 
 use driftwood_protocol::control::AnchorSettings;
+use driftwood_protocol::credentials::CredentialsVersion;
 use driftwood_protocol::{EgressRule, FormatLevel};
 use driftwood_tls::Records;
 use serde::de::DeserializeOwned;
@@ -58,6 +61,17 @@ impl Task {
 pub struct Visitor {
     pub tls: Option<Box<Records>>,
     pub received: Vec<u8>,
+}
+
+pub fn encode_state(level: FormatLevel, state: &State, version: CredentialsVersion) -> Vec<u8> {
+    if level >= FormatLevel::V3 { encode(level, &(state, version)) } else { encode(level, state) }
+}
+
+pub fn decode_state(bytes: &[u8]) -> io::Result<(State, CredentialsVersion)> {
+    match bytes.first() >= Some(&FormatLevel::V3.0) {
+        true => decode(bytes),
+        false => Ok((decode(bytes)?, CredentialsVersion::default())),
+    }
 }
 
 pub fn encode(level: FormatLevel, value: &impl Serialize) -> Vec<u8> {

@@ -68,7 +68,7 @@ impl Handover {
     /// Gives an anchor from [`Anchor::succeed`](crate::Anchor::succeed) its predecessor's
     /// [`state`](Frozen::state) and [`sockets`](Frozen::sockets). It does not touch them yet.
     pub fn load(&self, state: &[u8], sockets: Vec<Socket>) -> io::Result<Frozen> {
-        let State { settings, switchboard, connections } = format::decode(state)?;
+        let (State { settings, switchboard, connections }, version) = format::decode_state(state)?;
         let needed = connections.iter().filter(|it| it.has_socket).count();
         let slots = connections.iter().map(|it| it.slot);
         if needed != sockets.len()
@@ -77,7 +77,7 @@ impl Handover {
         {
             return Err(io::Error::other("the old anchor's state does not fit its sockets"));
         }
-        settings.into_iter().for_each(|settings| self.0.adopt(settings));
+        settings.into_iter().for_each(|settings| self.0.adopt(settings, version));
         let mut sockets = sockets.into_iter();
         let park = |Connection { slot, has_socket, tls, task }| {
             let socket = if has_socket { sockets.next() } else { None };
@@ -121,7 +121,8 @@ impl Frozen {
         let settings = self.hub.current_settings().map(|settings| (*settings).clone());
         let switchboard = self.hub.switchboard().save();
         let connections = self.parked.iter().map(describe).collect();
-        format::encode(level, &State { settings, switchboard, connections })
+        let state = State { settings, switchboard, connections };
+        format::encode_state(level, &state, self.hub.credentials_version())
     }
 
     /// The sockets that the state speaks of, in its order.

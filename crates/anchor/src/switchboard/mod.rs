@@ -265,7 +265,7 @@ impl Switchboard {
                 self.links.handle_ping(link, echo, has_leader, pace)
             }
             // The link gives these to the directory.
-            ToAnchor::Named(..) | ToAnchor::LookedUp(..) => {}
+            ToAnchor::Named(..) | ToAnchor::LookedUp(..) | ToAnchor::Credentials(_) => {}
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None

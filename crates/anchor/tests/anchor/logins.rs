@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::*;
+use driftwood_protocol::Term;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
+use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
+use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::naming::{Denial, JwtAuth, LookedUp};
 use parking_lot::Mutex;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
+use crate::effects::{expect_failure, post};
 use crate::rig::{Rig, settings};
 
 /// What the leader says of whatever the anchor has accepted.
@@ -169,5 +173,37 @@ async fn a_private_jwks_that_the_operator_has_not_allowed_is_never_called() {
         let mut product = Product::with_jwks_at(origin).await;
         assert!(product.show(&token(1, &Value::Null)).await.starts_with("503"));
         assert_eq!(product.1.lock().fetches, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_executors_word_withdraws_a_login_and_a_secret_and_nothing_older_brings_them_back() {
+    let mut product = Product::with_jwks_at("http://127.0.0.1").await;
+    let (mut executor, (_server, mut rule)) =
+        (product.0.executor().await, product.0.server("http://127.0.0.1").await);
+    rule.headers.insert("Authorization".into(), "${secret.KEY}".into());
+    let login = token(1, &json!({}));
+    assert_eq!(product.show(&login).await, ACCEPTED);
+
+    let version = |term, changes| CredentialsVersion { term: Term(term), changes };
+    let encrypt = |version, secrets| {
+        EncryptedCredentials::new(
+            &settings().url_key,
+            version,
+            &Credentials { secrets, logins: [].into() },
+        )
+    };
+    let old = encrypt(version(1, 9), settings().secrets);
+    let mut forged = old.clone();
+    forged.version = version(3, 0);
+    for credentials in [encrypt(version(2, 0), [].into()), old, forged] {
+        executor.send(ToAnchor::Credentials(credentials));
+        let serial = post(&mut executor, &rule);
+        expect_failure(&mut executor, serial, "driftwood secret set KEY").await;
+        assert!(product.show(&login).await.starts_with("401 no JWT opens this"));
+        // From a leader that has been deposed.
+        product.0.order(AnchorOrder::CredentialsVersion(version(1, 9)));
+        product.0.order(AnchorOrder::Settings(settings()));
+        sleep(Duration::from_millis(10)).await;
     }
 }

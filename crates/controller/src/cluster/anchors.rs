@@ -14,8 +14,8 @@ impl Cluster {
     pub(super) fn handle_anchor_report(&mut self, session: SessionId, report: AnchorReport) {
         let boot = self.membership.admitted_boot(session).or_else(|| {
             let boot = self.admit(session, true)?;
-            let settings = self.anchor_settings(self.anchors.all().get(&boot)?);
-            self.outputs.push_back(Output::AnchorOrder(session, AnchorOrder::Settings(settings)));
+            let orders = self.settings_for(self.anchors.all().get(&boot)?, session);
+            self.outputs.extend(orders);
             Some(boot)
         });
         let Some(boot) = boot.filter(|boot| self.anchors.all().contains_key(boot)) else { return };
@@ -70,11 +70,18 @@ impl Cluster {
         }
     }
 
+    fn settings_for(&self, anchor: &Anchor, session: SessionId) -> Vec<Output> {
+        let version = self.credentials_version().map(AnchorOrder::CredentialsVersion);
+        let orders =
+            version.into_iter().chain([AnchorOrder::Settings(self.anchor_settings(anchor))]);
+        orders.map(|order| Output::AnchorOrder(session, order)).collect()
+    }
+
     pub(super) fn send_anchor_settings(&mut self) {
         for anchor in self.anchors.all().values() {
             if let Some(session) = anchor.presence.session {
-                let order = AnchorOrder::Settings(self.anchor_settings(anchor));
-                self.outputs.push_back(Output::AnchorOrder(session, order));
+                let orders = self.settings_for(anchor, session);
+                self.outputs.extend(orders);
             }
         }
     }

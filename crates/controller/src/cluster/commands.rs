@@ -304,9 +304,9 @@ impl Cluster {
     pub(super) fn save_secrets(&mut self, has_changed: bool) -> Goal {
         if has_changed {
             self.unsaved.urgently(Key::Secrets);
-            self.send_anchor_settings();
+            self.credentials_changed();
         }
-        Goal::Saved(Key::Secrets)
+        Goal::SecretsInForce
     }
 
     pub(super) fn start(&mut self, mut start: Start) -> Result<ProgramId, Refusal> {

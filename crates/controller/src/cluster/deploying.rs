@@ -118,7 +118,7 @@ impl Cluster {
             self.send_modules();
         }
         if logins != self.logins() {
-            self.send_anchor_settings();
+            self.credentials_changed();
         }
         if lifetimes != self.idle_lifetimes_ms() {
             self.send_cluster_info();

@@ -61,16 +61,19 @@ impl Cluster {
         }
     }
 
+    /// A zombie whose boot record has been deleted is recognised by its stalled log.
+    fn handle_newcomers_report(&mut self, session: SessionId, report: Report) {
+        if let Report::Vitals(vitals) = report
+            && let Some(boot) = self.admit(session, is_log_moving(&vitals))
+        {
+            self.handle_vitals(boot, vitals);
+            self.welcome(boot);
+        }
+    }
+
     pub(super) fn handle_report(&mut self, session: SessionId, report: Report) {
         let Some(boot) = self.membership.admitted_boot(session) else {
-            // A zombie whose boot record has been deleted is recognised by its stalled log.
-            if let Report::Vitals(vitals) = report
-                && let Some(boot) = self.admit(session, is_log_moving(&vitals))
-            {
-                self.handle_vitals(boot, vitals);
-                self.welcome(boot);
-            }
-            return;
+            return self.handle_newcomers_report(session, report);
         };
         // A relayed list may have waited for so long that its executor has died since.
         if !matches!(report, Report::Inquire(..) | Report::LookUp(..)) {
@@ -120,6 +123,7 @@ impl Cluster {
             Report::Inquire(anchor, inquiries) => {
                 self.handle_relayed_inquiries(boot, anchor, inquiries)
             }
+            Report::CredentialsPassed(version) => self.handle_credentials_passed(session, version),
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),
             Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),

@@ -36,6 +36,7 @@ pub struct Waiter {
 
 pub enum Goal {
     Saved(Key),
+    SecretsInForce,
     AccessInForce(ProgramId),
     /// Only that this controller still leads.
     Confirmed,
@@ -182,11 +183,14 @@ impl Cluster {
         self.check_may_act(waiter)?;
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
+            Goal::SecretsInForce => self.check_secrets_in_force()?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
             Goal::AllSaved(keys) => keys.iter().try_for_each(|key| self.check_saved(key))?,
             Goal::Located => return Err(Pending.because("an executor has not answered")),
             Goal::Confirmed => {}
-            Goal::Deployed(app) => self.check_deployed(app)?,
+            Goal::Deployed(app) => {
+                self.check_deployed(app).and_then(|()| self.check_secrets_in_force())?
+            }
             &Goal::Live(id) => {
                 let program = self.surviving(id)?;
                 require(program.is_settled() || program.has_ended(), || self.describe(program))?;
@@ -257,8 +261,11 @@ impl Cluster {
         require(!self.unsaved.contains(key), || "the metadata store has not confirmed it")
     }
 
+    fn check_secrets_in_force(&self) -> Result<(), Refusal> {
+        self.check_saved(&Key::Secrets).and_then(|()| self.check_credentials_passed())
+    }
+
     fn check_deployed(&self, app: &str) -> Result<(), Refusal> {
-        self.check_saved(&Key::Secrets)?;
         self.check_saved(&Key::App(app.to_owned()))?;
         let Some(module) = self.apps.deployed().get(app).map(|it| &it.module) else {
             return Ok(());

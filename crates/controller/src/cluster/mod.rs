@@ -24,6 +24,7 @@ mod children;
 mod commands;
 mod controllers;
 mod copies;
+mod credentials;
 mod deploying;
 mod door;
 mod events;
@@ -278,6 +279,7 @@ pub struct Cluster {
     keys: Keys,
     census_list: Option<keys::CensusList>,
     secrets: secrets::ClusterSecrets,
+    carriers: credentials::Carriers,
     apps: Apps,
     teams: teams::Teams,
     idle_modules: IdleModules,
@@ -321,6 +323,7 @@ impl Cluster {
             secrets: secrets::ClusterSecrets::new(secrets),
             accesses: accesses::Accesses::default(),
             membership: Membership::default(),
+            carriers: Default::default(),
             apps: Apps::default(),
             teams: Default::default(),
             idle_modules: IdleModules::default(),
@@ -399,6 +402,7 @@ impl Cluster {
         self.review_executors();
         if !self.policies.victims.is_in_head_start(self.now) {
             self.restate_some();
+            self.tell_carriers();
         }
         self.askers.handle_tick(self.now);
         if self.settings.restoring().is_none() {

@@ -193,7 +193,7 @@ impl Cluster {
         }
         keys.iter().for_each(|key| self.unsaved.urgently(key.clone()));
         self.send_modules();
-        self.send_anchor_settings();
+        self.credentials_changed();
         self.send_cluster_info();
         Ok(Goal::AllSaved(keys))
     }

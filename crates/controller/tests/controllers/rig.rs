@@ -172,6 +172,7 @@ fn answer(order: Order) -> Vec<Report> {
                 Some(Encoded::new(&Reply { id: 1, outcome: Ok(Vec::new()) })),
             )]
         }
+        Order::Credentials(it) => vec![Report::CredentialsPassed(it.version)],
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;
             vec![Report::Status(id, Status::Ended(Position(0), stopped))]

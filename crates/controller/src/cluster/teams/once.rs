@@ -145,7 +145,7 @@ impl Cluster {
             }
             Command::Deploy(app) => Goal::Deployed(app.manifest.name.clone()),
             Command::RemoveApp(app) => Goal::Deployed(app.clone()),
-            Command::SetSecret(..) | Command::RemoveSecret(_) => Goal::Saved(Key::Secrets),
+            Command::SetSecret(..) | Command::RemoveSecret(_) => Goal::SecretsInForce,
             Command::SetProgramSecret(name, ..) | Command::RemoveProgramSecret(name, _) => {
                 Goal::AccessInForce(self.program_named(name)?)
             }

@@ -1,7 +1,7 @@
 use driftwood_protocol::ModuleHash;
-use driftwood_protocol::control::{Binding, Secret};
+use driftwood_protocol::control::{Binding, Order, Secret};
 
-use super::world::World;
+use super::world::{World, ms};
 use crate::view::Refusal;
 use crate::{App, Command};
 
@@ -76,4 +76,30 @@ fn the_half_that_an_operator_leaves_out_is_filled_in_once_and_then_kept() {
     set(&mut world, &["a", "b"], &[]);
     deploy(&mut world, "b", &["https://one"]).unwrap();
     assert_eq!(bound(&mut world), binding(&["a", "b"], &["one"]));
+}
+
+#[test]
+fn a_secret_is_withdrawn_only_once_every_executor_carries_that_to_its_anchors() {
+    let mut world = World::new(2, 2);
+    let carried = |world: &mut World| {
+        let key = world.node("a0").settings.url_key.clone();
+        let last = world.node("e1").received.iter().rev().find_map(|order| match order {
+            Order::Credentials(it) => Some((it.version, it.open(&key).unwrap().secrets.len())),
+            _ => None,
+        });
+        last.unwrap()
+    };
+    set(&mut world, &[], &[]);
+    let first = carried(&mut world);
+    (world.node("a0").is_paused, world.node("e1").defers_orders) = (true, true);
+    let request = world.ask(Command::RemoveSecret("KEY".into()));
+    world.pass(ms(100));
+    assert!(!world.replies.contains_key(&request));
+    world.node("e1").defers_orders = false;
+    world.wait(request).unwrap();
+    let second = carried(&mut world);
+    world.elect();
+    world.pass(ms(1_000));
+    assert_eq!((first.1, second.1), (1, 0));
+    assert!(first.0 < second.0 && second.0 < carried(&mut world).0);
 }

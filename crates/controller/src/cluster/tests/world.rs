@@ -374,7 +374,9 @@ impl World {
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
                     AnchorOrder::LookedUp(it) => self.node(&name).looked_up.push(it.found),
-                    AnchorOrder::Access(..) | AnchorOrder::Ticket(..) => {}
+                    AnchorOrder::Access(..)
+                    | AnchorOrder::CredentialsVersion(_)
+                    | AnchorOrder::Ticket(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
