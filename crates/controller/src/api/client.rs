@@ -54,6 +54,8 @@ pub struct Client {
     token: Option<String>,
     transport: Transport,
     stamp: Arc<AtomicU64>,
+    /// How long a command may be pending.
+    patience: Duration,
 }
 
 /// Marks the answer to a call of which an earlier try may have acted.
@@ -102,6 +104,7 @@ impl Client {
             token,
             transport: Transport::new(&Connector::default()),
             stamp: Arc::default(),
+            patience: PENDING_FOR_MAX,
         }
     }
 
@@ -279,7 +282,7 @@ impl Client {
         program: impl Into<Target<'_>>,
         upgrade: &Upgrade,
     ) -> Result<ProgramView, Refusal> {
-        self.act_on(program, "/upgrade", to_json(upgrade)).await
+        self.waiting(upgrade.wait_ms).act_on(program, "/upgrade", to_json(upgrade)).await
     }
 
     /// Returns once a fork of the program is live or has ended.
@@ -354,7 +357,10 @@ impl Client {
     /// Returns once the node is safe to kill.
     pub async fn drain(&self, node: &str, drain: &Drain) -> Result<(), Refusal> {
         check_name("a node", node)?;
-        self.call(Method::POST, &format!("/v1/nodes/{node}/drain"), to_json(drain)).await.map(drop)
+        self.waiting(drain.deadline_ms)
+            .call(Method::POST, &format!("/v1/nodes/{node}/drain"), to_json(drain))
+            .await
+            .map(drop)
     }
 
     /// Lets a drained node take work again.
@@ -424,6 +430,11 @@ impl Client {
         let id = self.resolve(program.into()).await?;
         let path = format!("/v1/secrets/{name}?program={}&id={id}", escape(program));
         self.call(Method::DELETE, &path, Bytes::new()).await.map(drop)
+    }
+
+    /// For a command that is meant to wait for so long.
+    fn waiting(&self, ms: Option<u64>) -> Self {
+        Self { patience: PENDING_FOR_MAX + Duration::from_millis(ms.unwrap_or(0)), ..self.clone() }
     }
 
     /// A command is repeated until its result is known, by when a later program may have the name.
@@ -511,14 +522,14 @@ impl Client {
             // The time for which a leader worked on the call was no outage.
             if (was_cut_off || refusal.is_leader_lost())
                 && sent_at.elapsed() > HELD_FOR_MIN
-                && began_at.elapsed() < PENDING_FOR_MAX
+                && began_at.elapsed() < self.patience
             {
                 failing_since = None;
             }
             let may_go_on = match refusal.kind {
                 Pending => {
                     failing_since = None;
-                    began_at.elapsed() < PENDING_FOR_MAX
+                    began_at.elapsed() < self.patience
                 }
                 Unavailable => {
                     turn += 1;

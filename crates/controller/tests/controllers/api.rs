@@ -12,8 +12,8 @@ use axum::routing::post;
 use bytes::Bytes;
 use driftwood_controller::api::{self, Access, Client, Compiler, StoreHealth, Upload, router};
 use driftwood_controller::view::{
-    PAGE_MAX, ProblemKind, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind, Start,
-    Upgrade,
+    Drain, PAGE_MAX, ProblemKind, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
+    Start, Upgrade,
 };
 use driftwood_metadata::Metadata;
 use driftwood_net::{Network, Tcp};
@@ -362,4 +362,23 @@ async fn any_controller_lists_all_programs_or_a_filtered_page_of_them() {
     }
     let paged = client.find_programs(ProgramQuery::default(), |_| true).await.unwrap();
     assert!(paged.iter().map(|it| &it.name).eq(&all));
+}
+
+#[tokio::test]
+async fn a_drain_is_waited_for_until_its_deadline() {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let answer = move || async move {
+        if calls.fetch_add(1, Relaxed) > 0 {
+            return ().into_response();
+        }
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(590)).await;
+        tokio::time::resume();
+        RefusalKind::Pending.because("it still has 1 connections").into_response()
+    };
+    let router = axum::Router::new().route("/v1/nodes/a/drain", post(answer));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    client(&[&url]).drain("a", &Drain { deadline_ms: Some(600_000), force: false }).await.unwrap();
 }
