@@ -320,10 +320,10 @@ impl Client {
         parse(&self.call(Method::POST, &program_path(name, "/tickets")?, to_json(asked)).await?)
     }
 
-    /// Revokes the tickets of a name that had no program when the caller looked. If it has one by now, that
-    /// gets a new URL.
+    /// Revokes the tickets of a name that has no program.
     pub async fn revoke_tickets(&self, name: &str) -> Result<(), Refusal> {
-        self.call(Method::POST, &program_path(name, "/rotate-url")?, Bytes::new()).await.map(drop)
+        // No program has this id, so one that has just got the name is left alone.
+        self.call(Method::DELETE, &program_path(name, "?id=0")?, Bytes::new()).await.map(drop)
     }
 
     /// Removes a program that has ended.

@@ -39,7 +39,7 @@ impl Args {
 
 /// For a command that revokes tickets and got this refusal: a name with no program may still have some.
 pub async fn revoke_unused(client: &Client, name: &str, refusal: Refusal) -> anyhow::Result<()> {
-    if refusal.kind != RefusalKind::NotFound || client.inspect(name).await.is_ok() {
+    if refusal.kind != RefusalKind::NotFound || !name.contains('/') {
         return Err(refusal.into());
     }
     client.revoke_tickets(name).await?;
