@@ -16,4 +16,4 @@ its own number and address before anything can be checked, so it now looks for t
 **Cost.** A metadata node's certificate must have its name as `--peers` writes it. An ensemble could not be founded without that before either.
 But it could go on, and restart with `--disk-fingerprint`, after a renewal that left the names out. Now two such certificates cost the quorum.
 With one, that node still calls the others and can win an election, but is not followed: an independent review saw six such starts reach a quorum in 3 to 12 s, against 3 to 5 s.
-The role is still not checked, as [SECURITY.md](../../SECURITY.md#what-is-not) says: an anchor's certificate must not name a metadata node's machine.
+The role was [checked only later](metadata-nodes-believed-an-anchor-on-their-peers-machine.md).

@@ -1,8 +1,8 @@
-"""SECURITY.md: whoever dials checks a certificate's name, and an anchor's key opens no store.
+"""SECURITY.md: whoever dials checks a certificate's name and role, and an anchor's key opens no store.
 
 Steps: two metadata nodes are killed. Somebody listens on the election port of one, and shows the
-certificate of an anchor on another machine. The third node used to greet that listener as its peer.
-It must still greet one that has the dead node's own certificate.
+certificate of an anchor on another machine, or on the same. The third node used to greet that listener
+as its peer. It must still greet one that has the dead node's own certificate.
 
 Takes about 20 s.
 """
@@ -49,6 +49,7 @@ def answer(listener, key):
 with Cluster("--replicated", "--executors", 1, "--anchors", 1) as cluster:
     certs = f"{cluster.dir}/certs"
     cluster.cli("certs", certs, "--role", "anchor", "elsewhere")
+    cluster.cli("certs", certs, "--role", "anchor", "127.0.0.1")
     election_port = cluster.node("metadata-0")["ports"][2]
     # Without a quorum, the last node keeps dialling.
     cluster.kill("metadata-0")
@@ -57,6 +58,8 @@ with Cluster("--replicated", "--executors", 1, "--anchors", 1) as cluster:
     listener.settimeout(1)
     if answer(listener, f"{certs}/elsewhere/node.pem") == "greets":
         broken("a metadata node took an anchor's certificate for another machine as its peer's")
+    if answer(listener, f"{certs}/127.0.0.1/node.pem") == "greets":
+        broken("a metadata node took an anchor's certificate for its peer's machine as its peer's")
     if answer(listener, f"{certs}/metadata-0/node.pem") != "greets":
         broken("a metadata node refused its peer's own certificate")
 held("the anchor's certificate was refused, and the peer's accepted")
