@@ -26,6 +26,9 @@ pub const ITEM_BYTES: usize = 512;
 pub const ENCODED_BYTES_MAX: usize = BATCH_BYTES + BATCH_BYTES / 4;
 const _: () = assert!(ENCODED_BYTES_MAX / 2 * 3 < crate::control::SHORT_MESSAGE_BYTES_MAX);
 
+/// No listing gives this cookie. It asks for a directory's permissions. Before level 3, the answer is an empty listing.
+pub const MODE_COOKIE: u64 = u64::MAX - 1;
+
 /// One step of a copy. Paths are the guest's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -53,6 +56,8 @@ pub enum Change {
     Symlink(String),
     /// Some of a file. Until the last, it has a hidden name beside the path.
     Piece(Piece),
+    /// A `Directory` with its permissions. It is only for a host that has answered with a [`Found::Mode`].
+    DirectoryWithMode(u16),
 }
 
 /// Some of a file, on its way in or out.
@@ -97,6 +102,8 @@ pub enum Found {
     Symlink(String),
     /// From the offset that was asked for.
     File(Piece),
+    /// A directory's permissions, for [`MODE_COOKIE`].
+    Mode(u16),
 }
 
 /// The id of the last write that a host had made at some time, or 0 if it had made none.

@@ -45,6 +45,9 @@ pub(crate) enum Record<'a> {
     },
     /// The guest's files may grow to these sizes. A program's first incarnation makes one, too.
     FileLimits(FileLimits),
+    /// Files have times of change and of birth from now on, and WASI 0.1 and `driftwood cp` reach all permissions.
+    /// The first incarnation at level 3 makes one.
+    FileDetails,
     /// What a request of `driftwood cp` writes, encoded.
     Copy {
         id: u64,
@@ -124,6 +127,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Stdin { bytes, more } => Stored::Stdin { bytes, more },
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::FileLimits(limits) => Stored::FileLimits(limits.store()),
+            Self::FileDetails => Stored::FileDetails,
             Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
@@ -179,6 +183,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::HangUp { stream } => Arrival::HangUp(Key(stream)),
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
             Stored::FileLimits(limits) => return Convert::load(limits).map(Self::FileLimits),
+            Stored::FileDetails => return Ok(Self::FileDetails),
             Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),

@@ -43,7 +43,9 @@ convert!(struct Spec as stored::Spec {
     id, uid, name, app, module, args, env, edits, memory_bytes, journal, max_delay_ms, egress,
     predecessor,
 } without { resume_ms, own_env, file_limits });
-convert!(enum Change as stored::Change { Directory, Symlink(target), Piece(piece) });
+convert!(enum Change as stored::Change {
+    Directory, Symlink(target), Piece(piece), DirectoryWithMode(mode),
+});
 convert!(struct Piece as stored::FilePiece { version, size, mode, offset, bytes });
 convert!(struct FileLimits as stored::FileLimits { tmp_bytes, workspace_bytes });
 convert!(enum JournalMode as stored::JournalMode { Pipelined, Strict });

@@ -126,6 +126,7 @@ impl Host {
                 self.console.stdin_open = more;
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
+            Record::FileDetails => self.fs.keep_details()?,
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,

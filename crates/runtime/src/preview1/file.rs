@@ -7,6 +7,9 @@ use super::memory::{Iovecs, words};
 use super::{Call, Done};
 use crate::host::{Inode, Kind};
 
+/// Our own flag for the calls that set times: the first time is a mode. A new import would keep a module from running at level 2.
+const SET_MODE: u32 = 16;
+
 pub(super) fn filetype(kind: Kind) -> u8 {
     match kind {
         Kind::Null => CHARACTER_DEVICE,
@@ -145,7 +148,9 @@ impl Call<'_> {
 
     pub fn write_filestat(&mut self, inode: Inode, out: u32) -> Done {
         let stat = self.host.fs.metadata(inode)?;
-        let kind = filetype(stat.kind).into();
+        // WASI has no permissions, so the mode goes in the padding after the type. sdk/go reads it there.
+        let mode = if self.host.fs.keeps_details() { stat.kind.mode_bits() | stat.mode } else { 0 };
+        let kind = u64::from(filetype(stat.kind)) | u64::from(mode) << 16;
         let fields = [
             1,
             stat.inode.0,
@@ -154,20 +159,24 @@ impl Call<'_> {
             stat.size,
             stat.accessed,
             stat.modified,
-            stat.modified,
+            stat.changed,
         ];
         Ok(self.memory.write(out, &words::<64>(&fields))?)
     }
 
     /// `which` has two bits for each time: set it as given, or set it to now.
     pub fn set_times(&mut self, inode: Inode, accessed: u64, modified: u64, which: u32) -> Done {
+        let now = self.host.clock.wall();
+        if which == SET_MODE && self.host.fs.keeps_details() {
+            return Ok(self.host.fs.set_mode(inode, (accessed & 0o7777) as u16, now)?);
+        }
         let choose = |bits, given| match bits {
             0 => Ok(None),
             1 => Ok(Some(given)),
-            2 => Ok(Some(self.host.clock.wall())),
+            2 => Ok(Some(now)),
             _ => Err(Errno::Invalid),
         };
         let (accessed, modified) = (choose(which & 3, accessed)?, choose(which >> 2, modified)?);
-        Ok(self.host.fs.set_times(inode, accessed, modified)?)
+        Ok(self.host.fs.set_times(inode, accessed, modified, now)?)
     }
 }

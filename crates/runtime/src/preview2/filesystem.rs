@@ -147,8 +147,9 @@ impl Call<'_> {
 
     fn stat(&self, inode: Inode) -> Outcome<Value<'static>> {
         let stat = self.host.fs.metadata(inode)?;
-        let [accessed, modified] = [stat.accessed, stat.modified].map(|ns| Some(datetime(ns)));
-        Ok((descriptor_type(stat.kind), stat.links, stat.size, accessed, modified, modified).into())
+        let [accessed, modified, changed] =
+            [stat.accessed, stat.modified, stat.changed].map(|ns| Some(datetime(ns)));
+        Ok((descriptor_type(stat.kind), stat.links, stat.size, accessed, modified, changed).into())
     }
 
     fn set_times(&mut self, inode: Inode, accessed: Value, modified: Value) -> Outcome {
@@ -160,7 +161,7 @@ impl Call<'_> {
             })
         };
         let (accessed, modified) = (choose(accessed)?, choose(modified)?);
-        Ok(self.host.fs.set_times(inode, accessed, modified)?)
+        Ok(self.host.fs.set_times(inode, accessed, modified, self.now())?)
     }
 
     fn list(&mut self, directory: Inode) -> Outcome<Handle> {

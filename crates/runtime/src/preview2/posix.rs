@@ -7,11 +7,13 @@ use driftwood_component::Value;
 
 use super::streams::at_most;
 use super::{Call, Stop, functions};
-use crate::host::{AFTER_DOTS, Error, Inode, Kind, NameError, Open};
+use crate::host::{AFTER_DOTS, Error, Inode, NameError, Open};
 
 pub(super) const INTERFACE: &str = "driftwood:host/posix@0.1.0";
 
 const READ_BYTES_MAX: usize = 1 << 20;
+/// Added to an inode, it asks for the times of birth and change. A new import would keep a module from running at level 2.
+const OTHER_TIMES: u64 = 1 << 63;
 /// The working directory.
 const HERE: Inode = Inode::OWN_ROOT;
 
@@ -32,9 +34,9 @@ functions! { call;
     "posix#read-at"(inode, offset, len) => call.read_piece(Inode(inode), offset, len).map_err(errno)?;
     "posix#write-at"(inode, offset, bytes) => call.write_whole(Inode(inode), offset, bytes).map_err(errno)?;
     "posix#resize"(inode, len) => call.host.fs.set_len(Inode(inode), len, call.now()).map_err(errno)?;
-    "posix#set-mode"(inode, mode) => call.host.fs.set_mode(Inode(inode), mode).map_err(errno)?;
+    "posix#set-mode"(inode, mode) => call.host.fs.set_mode(Inode(inode), mode, call.now()).map_err(errno)?;
     "posix#set-times"(inode, accessed, modified) => {
-        call.host.fs.set_times(Inode(inode), Some(accessed), Some(modified)).map_err(errno)?
+        call.host.fs.set_times(Inode(inode), Some(accessed), Some(modified), call.now()).map_err(errno)?
     };
     "posix#make-directory"(path) => call.host.fs.create_directory(HERE, path, call.now()).map_err(errno)?;
     "posix#remove-directory"(path) => call.host.fs.remove_directory(HERE, path, call.now()).map_err(errno)?;
@@ -49,16 +51,17 @@ functions! { call;
 
 impl Call<'_> {
     fn status(&self, inode: Inode) -> Result<Value<'static>, Error> {
-        let it = self.host.fs.metadata(inode)?;
-        Ok((type_bits(it.kind) | it.mode, inode.0, it.links, it.size, it.accessed, it.modified)
-            .into())
+        let asked = inode.0 & if self.host.fs.keeps_details() { OTHER_TIMES } else { 0 };
+        let it = self.host.fs.metadata(Inode(inode.0 ^ asked))?;
+        let times = if asked == 0 { (it.accessed, it.modified) } else { (it.born, it.changed) };
+        Ok((it.kind.mode_bits() | it.mode, it.inode.0, it.links, it.size, times.0, times.1).into())
     }
 
     /// In the order of their names, as Node.js gives them.
     fn entries(&self, path: &str) -> Result<Value<'static>, Error> {
         let listing = self.host.fs.list(self.host.fs.lookup(HERE, path, true)?, AFTER_DOTS)?;
         let mut entries =
-            Vec::from_iter(listing.map(|it| (it.name.to_owned(), type_bits(it.kind))));
+            Vec::from_iter(listing.map(|it| (it.name.to_owned(), it.kind.mode_bits())));
         entries.sort_unstable();
         Ok(Value::list(entries))
     }
@@ -90,15 +93,6 @@ fn how(flags: u32) -> Open {
         truncate: has(0o1000),
         directory: has(0o200_000),
         follow: !has(0o400_000),
-    }
-}
-
-fn type_bits(kind: Kind) -> u16 {
-    match kind {
-        Kind::Null => 0o020_000,
-        Kind::Directory => 0o040_000,
-        Kind::File => 0o100_000,
-        Kind::Symlink => 0o120_000,
     }
 }
 

@@ -57,6 +57,7 @@ fn carry_out(
     work: &Work,
     free_bytes: u64,
 ) -> Result<Vec<Found>, String> {
+    recorder.keep_file_details();
     let files = recorder.state.host.fs.paged().ok_or(TOO_OLD)?;
     match (work, files.copied_in(id)) {
         (Work::Read(wanted), _) => files.copy_out(wanted),
@@ -76,7 +77,7 @@ fn carry_out(
 fn bytes_for(changes: &[(String, Change)]) -> u64 {
     let contents = changes.iter().map(|(_, change)| match change {
         Change::Piece(piece) => piece.size.saturating_sub(piece.offset),
-        Change::Directory | Change::Symlink(_) => 0,
+        Change::Directory | Change::DirectoryWithMode(_) | Change::Symlink(_) => 0,
     });
     contents.fold((changes.len() * PAGE_BYTES) as u64, u64::saturating_add)
 }

@@ -30,6 +30,7 @@ impl Recorder {
     pub fn format_level(&self) -> FormatLevel {
         match &self.mode {
             Mode::Live(live) => live.world.format_level(),
+            Mode::Replay { .. } if self.state.host.fs.keeps_details() => FormatLevel::V3,
             Mode::Replay { .. } => FormatLevel::OLDEST,
         }
     }
@@ -58,12 +59,21 @@ impl Recorder {
         if self.state.host.fs.lacks(file_limits, self.state.calls > 0) {
             self.admit_own(Record::FileLimits(file_limits));
         }
+        self.keep_file_details();
         if let Some(rules) = self.state.host.new_egress() {
             self.admit_own(Record::Egress(&rules));
         }
         // An upgrade that was under way ended with the last incarnation.
         for call in self.state.host.net.streams.open_calls() {
             self.admit_own(Record::Network(Arrival::HangUp(call)));
+        }
+    }
+
+    /// Does nothing until the cluster is at level 3.
+    pub fn keep_file_details(&mut self) {
+        let lacks = self.state.host.fs.paged().is_some_and(|files| !files.keeps_details());
+        if lacks && self.format_level() >= FormatLevel::V3 {
+            self.admit_own(Record::FileDetails);
         }
     }
 

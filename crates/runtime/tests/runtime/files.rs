@@ -1,7 +1,9 @@
 //! The bundle and `/tmp`. Go's own tests of package `os` cover the rest.
 
-use driftwood_protocol::Spec;
-use driftwood_protocol::copy::{Change, FORGOTTEN, Piece, Request, Work};
+use std::time::Duration;
+
+use driftwood_protocol::copy::{Change, FORGOTTEN, Found, MODE_COOKIE, Piece, Request, Work};
+use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Fault, Program, edits_between};
 
 use crate::rig::{DISRUPTIONS, spec};
@@ -64,6 +66,32 @@ fn a_deleted_file_lives_on_while_it_is_open() {
         guest.write(writer, "step 1").unwrap();
         guest.close(writer);
         assert_eq!(guest.read(reader), Ok("step 1".into()));
+    });
+}
+
+#[test]
+fn permissions_and_times_of_change_begin_at_level_3_and_the_journal_before_it_replays() {
+    under_every_disruption(|guest| {
+        let fd = open(guest, "tmp/a", CREATE, WRITE).unwrap();
+        let try_all = |guest: &mut ScriptedGuest| {
+            let work = Work::Read(vec![("/tmp".into(), MODE_COOKIE)]);
+            let found = guest.program.copy(Request { id: 1, work }).unwrap().outcome.unwrap();
+            let is_set = guest.call("fd_filestat_set_times", &[fd, 0o750, 0, 16], b"").is_ok();
+            guest.call("fd_filestat_set_times", &[fd, 0, 7, 4], b"").unwrap();
+            let stat = guest.call("fd_filestat_get", &[fd, DATA], b"").unwrap();
+            (found, is_set, stat.word(DATA + 16) >> 16, stat.word(DATA + 56) == 7)
+        };
+        assert_eq!(try_all(guest), (vec![Found::Directory(Vec::new(), None)], false, 0, true));
+        guest.world.set_format_level(FormatLevel::V3);
+        guest.crash(Duration::ZERO);
+        assert_eq!(try_all(guest), (vec![Found::Mode(0o755)], true, 0o100_750, false));
+
+        let work = Work::Write(vec![("/tmp/private".into(), Change::DirectoryWithMode(0o700))]);
+        guest.program.copy(Request { id: 2, work }).unwrap().outcome.unwrap();
+        let dir = open(guest, "tmp/private", 0, READ).unwrap();
+        let stat = guest.call("fd_filestat_get", &[dir, DATA], b"").unwrap();
+        assert_eq!(stat.word(DATA + 16) >> 16, 0o40_700);
+        guest.replay_on(&guest.code).unwrap();
     });
 }
 

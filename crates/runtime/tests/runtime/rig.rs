@@ -263,7 +263,9 @@ impl Rig {
         self.chunks[self.covered..].iter().for_each(|chunk| self.program.replay(chunk).unwrap());
         self.program.tap_console();
         self.reattach().unwrap();
+        let level = self.world.format_level();
         self.world = FakeWorld::new(wall + stall, self.world.tick);
+        self.world.set_format_level(level);
         self.program.go_live(self.world.clone(), Some(stopped_at));
     }
 

@@ -130,4 +130,6 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         changes: &'a [u8],
     },
+    /// From level 3 on.
+    FileDetails,
 }

@@ -17,6 +17,8 @@ pub(crate) struct WritableFiles {
 pub(crate) enum Storage {
     Level1(FileSystem),
     Paged(Paged),
+    /// From level 3 on: the same, after the record `FileDetails`.
+    Detailed(Paged),
 }
 
 impl From<FileSystem> for WritableFiles {
@@ -40,6 +42,8 @@ pub(crate) enum Change {
     Directory,
     Symlink(String),
     Piece(FilePiece),
+    /// From level 3 on.
+    DirectoryWithMode(u16),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -109,8 +109,8 @@ operations! {
     /// Writes all of `data`, or none.
     fn write_at(&mut, inode: Inode, offset: u64, data: &[u8], now: u64) -> Result<usize, Error>;
     fn set_len(&mut, inode: Inode, len: u64, now: u64) -> Result<(), Error>;
-    fn set_times(&mut, inode: Inode, accessed: Option<u64>, modified: Option<u64>) -> Result<(), Error>;
-    fn set_mode(&mut, inode: Inode, mode: u16) -> Result<(), Error>;
+    fn set_times(&mut, inode: Inode, accessed: Option<u64>, modified: Option<u64>, now: u64) -> Result<(), Error>;
+    fn set_mode(&mut, inode: Inode, mode: u16, now: u64) -> Result<(), Error>;
 
     /// Returns a handle, to be given to [`Self::close`].
     fn open(&mut, from: Inode, path: &str, how: Open, now: u64) -> Result<Inode, Error>;
@@ -180,6 +180,19 @@ impl FileSystem {
             Storage::Paged(paged) => paged.limits = limits,
         }
         Ok(())
+    }
+
+    pub(super) fn keep_details(&mut self) -> Result<(), Malformed> {
+        let Storage::Paged(paged) = &mut self.storage else {
+            return Err(Malformed("level 1's /tmp has no details"));
+        };
+        paged.keep_details();
+        Ok(())
+    }
+
+    /// Whether the journal has had the record `FileDetails`.
+    pub fn keeps_details(&self) -> bool {
+        self.paged().is_some_and(Paged::keeps_details)
     }
 
     /// Level 1's `/tmp`, encoded, unless it is empty. Paged files pass to new code in a checkpoint.
@@ -270,4 +283,25 @@ impl NameError {
 }
 
 convert!(struct FileSystem as stored::WritableFiles { storage } without { tracking });
-convert!(enum Storage as stored::Storage { Level1(old), Paged(paged) });
+
+impl Convert<stored::Storage> for Storage {
+    fn store(&self) -> stored::Storage {
+        match self {
+            Self::Level1(old) => stored::Storage::Level1(old.store()),
+            Self::Paged(paged) if paged.keeps_details() => stored::Storage::Detailed(paged.store()),
+            Self::Paged(paged) => stored::Storage::Paged(paged.store()),
+        }
+    }
+
+    fn load(stored: stored::Storage) -> Result<Self, Malformed> {
+        Ok(match stored {
+            stored::Storage::Level1(old) => Self::Level1(Convert::load(old)?),
+            stored::Storage::Paged(paged) => Self::Paged(Convert::load(paged)?),
+            stored::Storage::Detailed(paged) => {
+                let mut paged = Box::<Paged>::load(paged)?;
+                paged.keep_details();
+                Self::Paged(paged)
+            }
+        })
+    }
+}

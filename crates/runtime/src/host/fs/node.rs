@@ -28,6 +28,16 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    /// The bits of Linux's `st_mode` that say what a node is.
+    pub fn mode_bits(self) -> u16 {
+        match self {
+            Self::Null => 0o020_000,
+            Self::Directory => 0o040_000,
+            Self::File => 0o100_000,
+            Self::Symlink => 0o120_000,
+        }
+    }
+
     /// The permissions that a node is made with.
     pub fn usual_mode(self) -> u16 {
         match self {
@@ -44,12 +54,15 @@ impl Kind {
 pub(crate) struct Metadata {
     pub inode: Inode,
     pub kind: Kind,
-    /// Its permissions, which forbid nothing. WASI has none, but `node:fs` and `driftwood cp` do.
+    /// Its permissions, which forbid nothing.
     pub mode: u16,
     pub links: u64,
     pub size: u64,
     pub accessed: u64,
     pub modified: u64,
+    /// When anything about it last changed, and when it was made. Without details, these are the two above.
+    pub changed: u64,
+    pub born: u64,
 }
 
 pub(super) struct Node {
@@ -106,6 +119,8 @@ impl Node {
             size,
             accessed: *accessed,
             modified: *modified,
+            changed: *modified,
+            born: *accessed,
         }
     }
 

@@ -47,9 +47,10 @@ impl Destination {
         })
     }
 
-    pub fn make_directory(&self, names: &[&str]) -> Result<()> {
+    /// Of `mode` it keeps what the umask allows. Its owner may always fill it. One that exists stays as it is.
+    pub fn make_directory(&self, names: &[&str], mode: u16) -> Result<()> {
         let (dir, name) = self.place(names)?;
-        match mkdirat(&dir, &name, Mode::from_raw_mode(0o777)) {
+        match mkdirat(&dir, &name, Mode::from_raw_mode((mode & 0o777 | 0o700).into())) {
             Err(Errno::EXIST) => enter(&dir, &name).map(drop),
             made => Ok(made?),
         }

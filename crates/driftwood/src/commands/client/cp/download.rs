@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use driftwood_protocol::copy::{BATCH_BYTES, Found, ITEM_BYTES, Piece, Work};
+use driftwood_protocol::copy::{BATCH_BYTES, Found, ITEM_BYTES, MODE_COOKIE, Piece, Work};
 use indicatif::ProgressBar;
 
 use super::destination::{Destination, PartialFile};
@@ -94,8 +94,11 @@ impl Download<'_> {
                     self.path_of(&wanted)
                 );
             }),
+            Found::Mode(mode) => self.destination.make_directory(names, mode)?,
+            Found::Directory(..) if wanted.from == MODE_COOKIE => {
+                self.destination.make_directory(names, 0o777)?
+            }
             Found::Directory(entries, rest) => {
-                self.destination.make_directory(names)?;
                 self.wanted.extend(rest.map(|from| Wanted {
                     way: wanted.way.clone(),
                     from,
@@ -106,6 +109,10 @@ impl Download<'_> {
                     ensure!(is_plain(&name), "it holds {name:?}, which is no name");
                     self.wanted
                         .push(Wanted { way: Way { dir: dir.clone(), name }, ..Wanted::default() });
+                }
+                // This is answered before its entries are, and makes it.
+                if wanted.from == 0 {
+                    self.wanted.push(Wanted { from: MODE_COOKIE, ..wanted });
                 }
             }
             Found::File(piece) => self.take_piece(wanted, &piece)?,
@@ -120,9 +127,10 @@ impl Download<'_> {
     ) -> Result<()> {
         ensure!(piece.offset == from && piece.next() != Some(from), "another piece was asked for");
         let mut file = match partial {
-            None => self.destination.begin_file(&way.names(), piece.mode)?,
+            None if from == 0 => self.destination.begin_file(&way.names(), piece.mode)?,
             Some((file, version)) if version == piece.version => file,
-            Some(_) => {
+            // It has changed, or was a directory a moment ago.
+            _ => {
                 ensure!(
                     restarts < RESTARTS_MAX,
                     "the program keeps changing it; copy it while the program is idle, or from a fork"
@@ -222,6 +230,19 @@ mod tests {
         assert!(copy(&missing, |_, _| file(1, 0, 1)).await.is_err());
         copy(&missing, |_, _| directory(&[])).await.unwrap();
         assert!(missing.is_dir());
+    }
+
+    #[tokio::test]
+    async fn a_private_directory_stays_private_and_its_owner_can_fill_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let copied = copy(dir.path(), |path, from| match (path, from) {
+            ("/w", MODE_COOKIE) => Found::Mode(0o500),
+            ("/w", _) => directory(&["letter"]),
+            _ => file(1, 0, 1),
+        });
+        copied.await.unwrap();
+        assert_eq!(fs::metadata(dir.path().join("w")).unwrap().permissions().mode(), 0o40_700);
+        assert_eq!(names_in(&dir.path().join("w")), ["letter"]);
     }
 
     #[tokio::test]

@@ -1,12 +1,12 @@
 //! Copies local files into a program.
 
-use std::fs::{self, File, FileType};
+use std::fs::{self, File, Metadata};
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, Piece, Work};
+use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, MODE_COOKIE, Piece, Work};
 use indicatif::ProgressBar;
 
 use super::{Host, own_name};
@@ -17,22 +17,26 @@ pub async fn run(
     destination: &str,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let there = host(Work::Read(vec![(format!("{destination}/"), u64::MAX)])).await?;
+    let wanted = vec![(format!("{destination}/"), u64::MAX), ("/".into(), MODE_COOKIE)];
+    let there = host(Work::Read(wanted)).await?;
+    let takes_modes = matches!(there[..], [_, Found::Mode(_)]);
     let top = match (&there[..], own_name(source)) {
-        ([Found::Directory(..)], Some(name)) => {
+        ([Found::Directory(..), ..], Some(name)) => {
             format!("{}/{name}", destination.trim_end_matches('/'))
         }
-        ([Found::Nothing], _) if destination.ends_with('/') && Path::new(source).is_file() => {
+        ([Found::Nothing, ..], _) if destination.ends_with('/') && Path::new(source).is_file() => {
             anyhow::bail!("the program has no directory {destination:?}")
         }
         _ => destination.to_owned(),
     };
     let mut batch = Batch { host, progress, changes: Vec::new(), bytes: 0 };
-    for (local, path, kind) in survey(source.into(), top, progress)? {
+    for (local, path, metadata) in survey(source.into(), top, progress)? {
         let added = async {
-            if kind.is_dir() {
+            if metadata.is_dir() && takes_modes {
+                batch.add(&path, Change::DirectoryWithMode(mode_of(&metadata))).await
+            } else if metadata.is_dir() {
                 batch.add(&path, Change::Directory).await
-            } else if kind.is_symlink() {
+            } else if metadata.is_symlink() {
                 batch.add(&path, Change::Symlink(text(&fs::read_link(&local)?)?.to_owned())).await
             } else {
                 batch
@@ -50,7 +54,7 @@ fn survey(
     source: PathBuf,
     top: String,
     progress: &ProgressBar,
-) -> Result<Vec<(PathBuf, String, FileType)>> {
+) -> Result<Vec<(PathBuf, String, Metadata)>> {
     let metadata = fs::metadata(&source).with_context(|| cannot_read(&source))?;
     let (mut found, mut bytes, mut rest) = (Vec::new(), 0, vec![(source, top, metadata)]);
     while let Some((local, path, metadata)) = rest.pop() {
@@ -68,7 +72,7 @@ fn survey(
                 .suspend(|| eprintln!("left out {local:?}, which is no file, directory or link"));
             continue;
         }
-        found.push((local, path, metadata.file_type()));
+        found.push((local, path, metadata));
     }
     progress.set_length(bytes);
     Ok(found)
@@ -85,7 +89,7 @@ struct Batch<'a, H> {
 impl<H: Host> Batch<'_, H> {
     async fn add_file(&mut self, path: &str, mut file: File) -> Result<()> {
         let (metadata, version) = (file.metadata()?, rand::random());
-        let (size, mode) = (metadata.len(), u16::try_from(metadata.permissions().mode() & 0o777)?);
+        let (size, mode) = (metadata.len(), mode_of(&metadata));
         let mut next = Some(0);
         while let Some(offset) = next {
             let mut bytes = vec![0; usize::try_from(size - offset)?.min(BATCH_BYTES - self.bytes)];
@@ -102,7 +106,7 @@ impl<H: Host> Batch<'_, H> {
         self.bytes += ITEM_BYTES
             + path.len()
             + match &change {
-                Change::Directory => 0,
+                Change::Directory | Change::DirectoryWithMode(_) => 0,
                 Change::Symlink(target) => target.len(),
                 Change::Piece(piece) => piece.bytes.len(),
             };
@@ -117,6 +121,10 @@ impl<H: Host> Batch<'_, H> {
         self.bytes = 0;
         (self.host)(Work::Write(std::mem::take(&mut self.changes))).await.map(drop)
     }
+}
+
+fn mode_of(metadata: &Metadata) -> u16 {
+    (metadata.permissions().mode() & 0o777) as u16
 }
 
 fn text(name: &Path) -> Result<&str> {

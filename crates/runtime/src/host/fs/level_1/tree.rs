@@ -57,6 +57,7 @@ impl Operations for FileSystem {
         inode: Inode,
         accessed: Option<u64>,
         modified: Option<u64>,
+        _now: u64,
     ) -> Result<(), Error> {
         let node = self.node_mut(inode)?;
         node.accessed = accessed.unwrap_or(node.accessed);
@@ -192,7 +193,7 @@ impl Operations for FileSystem {
         Ok(())
     }
 
-    fn set_mode(&mut self, _: Inode, _: u16) -> Result<(), Error> {
+    fn set_mode(&mut self, _: Inode, _: u16, _: u64) -> Result<(), Error> {
         Err(Error::Forbidden)
     }
 

@@ -1,6 +1,6 @@
 //! The host's end of `driftwood cp`.
 
-use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, Mark, Piece};
+use driftwood_protocol::copy::{BATCH_BYTES, Change, Found, ITEM_BYTES, MODE_COOKIE, Mark, Piece};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{AFTER_DOTS, Error, Kind, NameError, Open, Operations, Paged};
@@ -61,6 +61,7 @@ impl Paged {
                 *room = room.saturating_sub(target.len());
                 Found::Symlink(target.to_owned())
             }
+            Kind::Directory if from == MODE_COOKIE && self.keeps_details() => Found::Mode(mode),
             Kind::Directory => {
                 let mut names = Vec::new();
                 for line in self.list(inode, from.max(AFTER_DOTS))? {
@@ -88,12 +89,18 @@ impl Paged {
         let dir = self.walk().place(root, path)?.dir;
         let hidden = |version: u64| format!(".driftwood-cp-{version:016x}");
         let (name, is_whole) = match change {
-            Change::Directory => {
+            Change::Directory | Change::DirectoryWithMode(_) => {
                 let exists = self
                     .walk()
                     .resolve(root, path, true)
                     .is_ok_and(|it| it.kind == Kind::Directory);
-                return if exists { Ok(()) } else { Ok(self.create_directory(root, path, now)?) };
+                if !exists {
+                    self.create_directory(root, path, now)?;
+                    if let Change::DirectoryWithMode(mode) = *change {
+                        self.set_mode(self.lookup(root, path, false)?, mode, now)?;
+                    }
+                }
+                return Ok(());
             }
             Change::Symlink(target) => {
                 (hidden(now), self.symlink(target, dir, &hidden(now), now).map(|()| true))
@@ -122,7 +129,7 @@ impl Paged {
         let file = self.open(dir, name, how, now)?;
         self.close(file);
         self.set_len(file, piece.size, now)?;
-        self.set_mode(file, piece.mode)?;
+        self.set_mode(file, piece.mode, now)?;
         self.write_at(file, piece.offset, &piece.bytes, now)?;
         Ok(piece.next().is_none())
     }

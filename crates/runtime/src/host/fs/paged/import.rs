@@ -35,7 +35,7 @@ impl Paged {
         }
         for (inode, copy) in copies {
             let times = old.metadata(inode)?;
-            self.set_times(copy, Some(times.accessed), Some(times.modified))?;
+            self.set_times(copy, Some(times.accessed), Some(times.modified), times.modified)?;
         }
         Ok(())
     }

@@ -93,6 +93,14 @@ impl Paged {
         std::mem::take(&mut self.volume.has_tmp_changed)
     }
 
+    pub fn keep_details(&mut self) {
+        self.volume.keeps_details = true;
+    }
+
+    pub fn keeps_details(&self) -> bool {
+        self.volume.keeps_details
+    }
+
     pub fn is_empty(&self) -> bool {
         self.used.tmp_bytes == 0 && self.used.workspace_bytes == 0
     }
@@ -223,18 +231,19 @@ impl Operations for Paged {
         inode: Inode,
         accessed: Option<u64>,
         modified: Option<u64>,
+        now: u64,
     ) -> Result<(), Error> {
         let mut node = self.writable(inode)?;
         node.accessed = accessed.unwrap_or(node.accessed);
         node.modified = modified.unwrap_or(node.modified);
-        self.volume.save(&node);
+        self.volume.save_changed(node, now);
         Ok(())
     }
 
-    fn set_mode(&mut self, inode: Inode, mode: u16) -> Result<(), Error> {
+    fn set_mode(&mut self, inode: Inode, mode: u16, now: u64) -> Result<(), Error> {
         let mut node = self.writable(inode)?;
         node.mode = mode & 0o7777;
-        self.volume.save(&node);
+        self.volume.save_changed(node, now);
         Ok(())
     }
 

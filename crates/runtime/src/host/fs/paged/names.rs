@@ -81,7 +81,7 @@ impl Paged {
         };
         self.charge(dir.area, NAME_CHARGE)?;
         node.links = node.links.saturating_add(1);
-        self.volume.save(&node);
+        self.volume.save_changed(node, now);
         self.volume.insert(dir, name.as_bytes(), inode, now);
         Ok(())
     }
@@ -123,7 +123,7 @@ impl Paged {
         self.volume.insert(self.writable(new.dir)?, new.name.as_bytes(), inode, now);
         let mut moved = self.writable(inode)?;
         moved.parent = new.dir;
-        self.volume.save(&moved);
+        self.volume.save_changed(moved, now);
         Ok(())
     }
 
@@ -140,7 +140,7 @@ impl Paged {
         }
         self.volume.remove(dir, place.name.as_bytes(), now);
         node.links = node.links.saturating_sub(1);
-        self.volume.save(&node);
+        self.volume.save_changed(node, now);
         if node.links > 0 {
             self.refund(node.area, NAME_CHARGE);
         } else if !self.opens.contains_key(&node.inode) {

@@ -65,7 +65,7 @@ impl Volume {
         self.write_entry(address, 0, &bytes);
         let (link, _) = self.descend(&dir, key);
         self.point(&mut dir, link, address);
-        self.save(&Node { modified: now, ..dir });
+        self.save(&Node { modified: now, changed: now, ..dir });
     }
 
     /// Removes a name, and saves `dir`.
@@ -85,7 +85,7 @@ impl Volume {
             self.point(&mut dir, link, leaf);
         }
         self.free_entry(address, size_for(name));
-        self.save(&Node { modified: now, ..dir });
+        self.save(&Node { modified: now, changed: now, ..dir });
     }
 
     fn with_hash_of(&self, dir: &Node, name: &[u8]) -> impl Iterator<Item = Entry<'_>> + use<'_> {

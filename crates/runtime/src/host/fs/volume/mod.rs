@@ -37,6 +37,8 @@ pub(super) struct Volume {
     /// Set whenever a node of the workspace is saved.
     pub has_workspace_changed: bool,
     pub has_tmp_changed: bool,
+    /// Whether a node is saved with its times of change and of birth.
+    pub keeps_details: bool,
     allocated_blocks: u32,
     /// No block below this one is free.
     lowest_free_block: u32,
@@ -67,4 +69,4 @@ impl Volume {
 
 convert!(struct Volume as stored::VolumeHeader {
     pages, allocated_blocks, lowest_free_block, table, issued_nodes, free_node, free_entries,
-} without { has_workspace_changed, has_tmp_changed });
+} without { has_workspace_changed, has_tmp_changed, keeps_details });

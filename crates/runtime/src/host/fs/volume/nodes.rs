@@ -2,9 +2,13 @@
 //!
 //! ```text
 //!   node    kind u8 · area u8 · mode u16 · generation u32 · links u32 · version u32 · size u64 ·
-//!           accessed u64 · modified u64 · parent u64 · first entry u32 · map 18 × u32
+//!           accessed u64 · modified u64 · parent u64 · first entry u32 · map 18 × u32 · has times u8
+//!   times   changed u64 · born u64
 //!   inode   1 << 52 │ generation << 24 │ number in the table
 //! ```
+//!
+//! Most nodes last changed when they were modified, and were born when they were accessed, as reading sets no time.
+//! From level 3 on, the others have times, which follow the last possible node in the table.
 //!
 //! A free node keeps only its next generation, and has the next free one in place of a first entry. So the
 //! inode of a deleted file leads nowhere, though its number is in use again. An inode fits a JavaScript number.
@@ -17,6 +21,7 @@ use crate::host::fs::{Inode, Kind, Metadata};
 
 const NODE_BYTES: usize = 128;
 const NUMBER_BITS: u32 = 24;
+const TIMES_BYTES: usize = 16;
 const GENERATION_BITS: u32 = 28;
 /// The bundle counts its inodes from 1.
 const PAGED: u64 = 1 << (NUMBER_BITS + GENERATION_BITS);
@@ -44,6 +49,8 @@ pub(in crate::host::fs) struct Node {
     pub size: u64,
     pub accessed: u64,
     pub modified: u64,
+    pub changed: u64,
+    pub born: u64,
     /// A directory's `..`.
     pub parent: Inode,
     pub(super) first_entry: u32,
@@ -56,8 +63,8 @@ impl Node {
     }
 
     pub fn metadata(&self) -> Metadata {
-        let Self { inode, kind, mode, links, size, accessed, modified, .. } = *self;
-        Metadata { inode, kind, mode, links: links.into(), size, accessed, modified }
+        let Self { inode, kind, mode, links, size, accessed, modified, changed, born, .. } = *self;
+        Metadata { inode, kind, mode, links: links.into(), size, accessed, modified, changed, born }
     }
 
     fn new(inode: Inode, kind: Kind, area: Area, parent: Inode, now: u64) -> Self {
@@ -73,6 +80,8 @@ impl Node {
             size,
             accessed,
             modified,
+            changed: now,
+            born: now,
             parent,
             first_entry,
             map,
@@ -95,7 +104,7 @@ impl Volume {
         };
         let area = if bytes.get_u8() == 0 { Area::Tmp } else { Area::Workspace };
         let mode = bytes.get_u16_le();
-        (bytes.get_u32_le() == generation).then(|| Node {
+        let node = (bytes.get_u32_le() == generation).then(|| Node {
             inode,
             kind,
             area,
@@ -105,10 +114,23 @@ impl Volume {
             size: bytes.get_u64_le(),
             accessed: bytes.get_u64_le(),
             modified: bytes.get_u64_le(),
+            changed: 0,
+            born: 0,
             parent: Inode(bytes.get_u64_le()),
             first_entry: bytes.get_u32_le(),
             map: std::array::from_fn(|_| bytes.get_u32_le()),
-        })
+        })?;
+        if bytes.get_u8() == 0 {
+            return Some(Node { changed: node.modified, born: node.accessed, ..node });
+        }
+        let mut times = [0; TIMES_BYTES];
+        self.read_mapped(&self.table, times_at(number), &mut times);
+        let mut times = &times[..];
+        Some(Node { changed: times.get_u64_le(), born: times.get_u64_le(), ..node })
+    }
+
+    pub fn save_changed(&mut self, node: Node, now: u64) {
+        self.save(&Node { changed: now, ..node });
     }
 
     pub fn save(&mut self, node: &Node) {
@@ -132,6 +154,13 @@ impl Volume {
         }
         for word in [node.first_entry].into_iter().chain(node.map) {
             rest.put_u32_le(word);
+        }
+        if self.keeps_details && (node.changed, node.born) != (node.modified, node.accessed) {
+            rest.put_u8(1);
+            self.write_table(
+                times_at(number),
+                [node.changed, node.born].map(u64::to_le_bytes).as_flattened(),
+            );
         }
         self.store_node(number, &bytes);
     }
@@ -184,7 +213,13 @@ impl Volume {
         if size < node.size {
             self.cut_mapped(&mut node.map, size);
         }
-        self.save(&Node { size, modified: now, version: node.version.wrapping_add(1), ..node });
+        self.save(&Node {
+            size,
+            modified: now,
+            changed: now,
+            version: node.version.wrapping_add(1),
+            ..node
+        });
     }
 
     fn stored_node(&self, number: u32) -> &[u8] {
@@ -193,14 +228,22 @@ impl Volume {
     }
 
     fn store_node(&mut self, number: u32, bytes: &[u8; NODE_BYTES]) {
+        self.write_table(u64::from(number) * NODE_BYTES as u64, bytes);
+    }
+
+    fn write_table(&mut self, at: u64, bytes: &[u8]) {
         let mut table = self.table;
-        self.write_mapped(&mut table, u64::from(number) * NODE_BYTES as u64, bytes);
+        self.write_mapped(&mut table, at, bytes);
         self.table = table;
     }
 }
 
 const GENERATION_AT: usize = 4;
 const FIRST_ENTRY_AT: usize = 48;
+
+fn times_at(number: u32) -> u64 {
+    ((NODE_BYTES << NUMBER_BITS) + number as usize * TIMES_BYTES) as u64
+}
 
 fn join(number: u32, generation: u32) -> Inode {
     let (number, generation) = (number % (1 << NUMBER_BITS), generation % (1 << GENERATION_BITS));
