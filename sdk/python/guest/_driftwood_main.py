@@ -9,7 +9,9 @@ import sys
 
 sys.dont_write_bytecode = True
 
-# Other modules keep what they find in the ones that these two change.
+# Other modules keep what they find in the ones that these change.
+import _driftwood.permissions
+import _driftwood.working_directory
 import _driftwood.threads
 import _driftwood.blocking
 
@@ -27,9 +29,9 @@ import _driftwood.adapt
 import _driftwood.calls
 import _driftwood.extensions
 import _driftwood.pairs
-import _driftwood.sqlite_locks
+import _driftwood.sqlite
 import _driftwood.transports
-from _driftwood import clocks, draws, entropy, finalizers, local_time, preload, scheduler, share, upgrade
+from _driftwood import clocks, draws, entropy, finalizers, hooks, local_time, preload, scheduler, share, upgrade
 
 # Where build.py has things mounted during the build.
 PROJECT, LIBRARY_COPY = "/2", "/3"
@@ -48,6 +50,7 @@ class Run(exports.Run):
         draws.from_host()
         upgrade.answer_in_front()
         scheduler.is_building = False
+        hooks.start()
         os.chdir("/app")
         os.environ.setdefault("HOME", "/tmp")
         sys.stdout.reconfigure(line_buffering=True)

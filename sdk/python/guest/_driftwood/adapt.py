@@ -3,7 +3,7 @@
 import sys
 import types
 
-from . import plaintext
+from . import permissions, plaintext
 
 # Before anything imports `ssl`.
 sys.modules["_ssl"] = plaintext
@@ -67,6 +67,19 @@ socket.SO_REUSEPORT = 15
 
 # WASI has no users. Libraries ask in order to check that a file is theirs, and `stat` says 0 of all.
 os.getuid = os.geteuid = os.getgid = os.getegid = lambda: 0
+
+_link = os.link
+
+
+def link(src: str, dst: str, *, follow_symlinks: bool = True, **directories: int) -> None:
+    """WASI's never follows a link, and refuses to be told."""
+    if follow_symlinks and os.path.islink(src):
+        src = os.path.realpath(src, strict=True)
+    _link(src, dst, **directories)
+
+
+permissions.replace(link=link)
+os.supports_follow_symlinks.add(os.link)
 
 # Debuggers and test tools tell libraries from the project's own code by these.
 sysconfig._INSTALL_SCHEMES["posix_prefix"].update(stdlib="/python", platstdlib="/python", purelib="/0", platlib="/0")

@@ -10,9 +10,7 @@ import sys
 import sysconfig
 import time
 
-from _driftwood_arrays import memory
-
-from . import builtin, strftime, zones
+from . import builtin, hooks, strftime, zones
 
 # Where the C library finds the table's address.
 TABLE_AT = 28
@@ -44,11 +42,11 @@ def tzset() -> None:
         return
     periods, repeats_from_s = zones.read(value or "")
     entries = (
-        struct.pack("qiiI4x", start_s, offset_s, is_dst, _address(_names.setdefault(name, name.encode())))
+        struct.pack("qiiI4x", start_s, offset_s, is_dst, hooks.address(_names.setdefault(name, name.encode())))
         for start_s, offset_s, is_dst, name in periods
     )
     table = struct.pack("qq", len(periods), repeats_from_s) + b"".join(entries)
-    memory(TABLE_AT, 4)[:] = struct.pack("I", _address(table))
+    hooks.set_word(TABLE_AT, hooks.address(table))
     _table, _value = table, value
 
     january_s = int(time.time()) // (2 * HALF_YEAR_S) * 2 * HALF_YEAR_S
@@ -56,11 +54,6 @@ def tzset() -> None:
     winter, summer = (july, january) if january.tm_gmtoff > july.tm_gmtoff else (january, july)
     vars(time).update(timezone=-winter.tm_gmtoff, altzone=-summer.tm_gmtoff, tzname=(winter.tm_zone, summer.tm_zone))
     vars(time).update(daylight=int(winter.tm_gmtoff != summer.tm_gmtoff))
-
-
-def _address(data: bytes) -> int:
-    """Of its first byte. A zero follows the last."""
-    return id(data) + bytes.__basicsize__ - 1
 
 
 def _gmtime_named(seconds: float | None = None, /) -> time.struct_time:

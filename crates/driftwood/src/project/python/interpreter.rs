@@ -96,7 +96,7 @@ const CALLS: [&str; 2] = ["_PyObject_Call", "_PyObject_MakeTpCall"];
 
 /// Addresses at the far end of the main stack, which begins the memory. They hold the lowest address
 /// of the stack that is in use, an empty string, and how many threads were started up to the running one.
-/// `zones.wat` has the next word.
+/// `zones.wat` has the next word, and `files.wat` and `hooks.wat` those after it.
 const FLOOR_AT: i32 = 16;
 const EMPTY_STRING_AT: i32 = 20;
 const THREAD_AT: i32 = 24;

@@ -1,6 +1,6 @@
 //! Reads the libraries that componentize-py has linked into a component, and replaces parts of them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use wasm_encoder::Encode;
@@ -32,8 +32,11 @@ pub fn replace_sections(
 pub struct Library<'a> {
     pub stack_pointer: Option<u32>,
     pub imported_functions: u32,
+    /// Their names, in order.
+    pub imports: Vec<&'a str>,
     /// The index of each function that has a name.
     pub functions: HashMap<&'a str, u32>,
+    pub exported_functions: BTreeMap<&'a str, u32>,
     /// The type and the body of each function that it defines.
     pub types: Vec<FuncType>,
     pub bodies: Vec<FunctionBody<'a>>,
@@ -62,6 +65,7 @@ impl<'a> Library<'a> {
                         let import = import?;
                         if let TypeRef::Func(_) = import.ty {
                             library.functions.insert(import.name, library.imported_functions);
+                            library.imports.push(import.name);
                             library.imported_functions += 1;
                         } else if let TypeRef::Global(_) = import.ty {
                             if import.name == "__stack_pointer" {
@@ -92,6 +96,8 @@ impl<'a> Library<'a> {
                         library.is_extension |= name.starts_with("PyInit_");
                         if kind == ExternalKind::Global {
                             library.exported_globals.insert(name, index);
+                        } else if kind == ExternalKind::Func {
+                            library.exported_functions.insert(name, index);
                         }
                     }
                 }

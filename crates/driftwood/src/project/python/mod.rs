@@ -4,7 +4,7 @@
 //! install.py   dependencies, resolved for WebAssembly     skipped if they have not changed
 //! extension    each compiled module, made fit to link     skipped once done
 //! build.py     the interpreter, with libraries loaded     skipped if no import has changed
-//! c_library    its local time and its errors, corrected
+//! c_library    its local time and its files, corrected
 //! interpreter  its checks of recursion, made to work
 //! arity        its calls of extensions, made to fit
 //! here         the files that the program may read
@@ -17,6 +17,7 @@ mod extension;
 mod interpreter;
 mod libc;
 mod library;
+mod patch;
 
 use std::fs;
 use std::io::ErrorKind;

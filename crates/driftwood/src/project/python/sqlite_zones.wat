@@ -6,15 +6,15 @@
 ;;     a `DateTime`   0  the Julian day, in milliseconds    44  flags
 ;;     the scratch    0  a `sqlite3_value`: a double, and at 16 its type    64  a `time_t`    72  a `struct tm`
 (module
-  (import "" "computeJD" (func $computeJD (param i32)))
-  (import "" "free" (func $free (param i32)))
-  (import "" "isDate" (func $isDate (param i32 i32 i32 i32) (result i32)))
-  (import "" "localtime_r" (func $localtime_r (param i32 i32) (result i32)))
-  (import "" "malloc" (func $malloc (param i32) (result i32)))
-  (import "" "sqlite3NotPureFunc" (func $sqlite3NotPureFunc (param i32) (result i32)))
-  (import "" "sqlite3_value_text" (func $sqlite3_value_text (param i32) (result i32)))
+  (import "stock" "computeJD" (func $computeJD (param i32)))
+  (import "stock" "free" (func $free (param i32)))
+  (import "stock" "isDate" (func $isDate (param i32 i32 i32 i32) (result i32)))
+  (import "stock" "localtime_r" (func $localtime_r (param i32 i32) (result i32)))
+  (import "stock" "malloc" (func $malloc (param i32) (result i32)))
+  (import "stock" "sqlite3NotPureFunc" (func $sqlite3NotPureFunc (param i32) (result i32)))
+  (import "stock" "sqlite3_value_text" (func $sqlite3_value_text (param i32) (result i32)))
   (memory 0)
-  (func (param $context i32) (param $count i32) (param $arguments i32) (param $date i32)
+  (func $with_zones (export "isDate") (param $context i32) (param $count i32) (param $arguments i32) (param $date i32) (result i32)
     (local $index i32) (local $place i32) (local $modifier i32) (local $text i32) (local $wanted i32)
     (local $scratch i32) (local $flags i32) (local $rounds i32) (local $failed i32)
     (local $given i64) (local $result i64) (local $offset i64)
@@ -35,7 +35,7 @@
 
       (block $failure
         (br_if $failure (i32.eqz (call $sqlite3NotPureFunc (local.get $context))))
-        (br_if $failure (call $isDate (local.get $context) (local.get $index) (local.get $arguments) (local.get $date)))
+        (br_if $failure (call $with_zones (local.get $context) (local.get $index) (local.get $arguments) (local.get $date)))
         (br_if $failure (i32.eqz (local.tee $scratch (call $malloc (i32.const 128)))))
         (memory.fill (local.get $scratch) (i32.const 0) (i32.const 128))
         (call $computeJD (local.get $date))
@@ -66,4 +66,5 @@
         (i32.store8 offset=44 (local.get $date)
           (i32.or (i32.load8_u offset=44 (local.get $date)) (i32.or (i32.and (local.get $flags) (i32.const 4)) (local.get $wanted))))
         (return (local.get $failed)))
-      (return (i32.const 1)))))
+      (return (i32.const 1)))
+    (call $isDate (local.get $context) (local.get $count) (local.get $arguments) (local.get $date))))

@@ -6,8 +6,10 @@
 ;;     the table    0  how many periods    8  the instant from which they repeat    16  the periods, in order
 ;;     a period     0  its start    8  its offset    12  whether it is daylight saving    16  its name    24  the next
 (module
+  (import "stock" "__secs_to_zone" (func $in_utc (param i64 i32 i32 i32 i32 i32)))
   (memory 0)
-  (func (param $instant i64) (param $is_on_clock i32) (param $is_dst i32) (param $offset i32) (param i32) (param $name i32)
+  (func (export "__secs_to_zone")
+    (param $instant i64) (param $is_on_clock i32) (param $is_dst i32) (param $offset i32) (param i32) (param $name i32)
     (local $table i32) (local $period i32) (local $count i32) (local $half i32)
     (if (i32.and (i32.eqz (local.get $is_on_clock)) (i32.ne (local.tee $table (i32.load (i32.const 28))) (i32.const 0)))
       (then
@@ -30,4 +32,5 @@
         (i32.store (local.get $offset) (i32.load offset=8 (local.get $period)))
         (i32.store (local.get $is_dst) (i32.load offset=12 (local.get $period)))
         (i32.store (local.get $name) (i32.load offset=16 (local.get $period)))
-        (return)))))
+        (return)))
+    (call $in_utc (local.get $instant) (local.get $is_on_clock) (local.get $is_dst) (local.get $offset) (local.get 4) (local.get $name))))

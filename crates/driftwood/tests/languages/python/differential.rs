@@ -89,9 +89,16 @@ fn outcomes() -> Result<Outcomes> {
     project.write("driftwood.toml", &(manifest + &network))?;
     project.build()?;
     let mut outcomes = Outcomes::new();
-    for cases in
-        ["connections", "differences", "modules", "nesting", "threads", "times", "transports"]
-    {
+    for cases in [
+        "connections",
+        "differences",
+        "files",
+        "modules",
+        "nesting",
+        "threads",
+        "times",
+        "transports",
+    ] {
         let mut program = project.driftwood();
         let here =
             outcome(program.args(["run", "agent", "--", cases]).env("SSL_CERT_FILE", &authority))?;
@@ -141,6 +148,11 @@ fn threads_locks_queues_and_pools_do_what_they_do_in_cpython() {
 #[test]
 fn sockets_selectors_buffers_clocks_and_random_do_what_they_do_in_cpython() {
     assert_same("modules");
+}
+
+#[test]
+fn archives_temporary_files_and_sqlites_files_and_locks_are_as_on_linux() {
+    assert_same("files");
 }
 
 #[test]
