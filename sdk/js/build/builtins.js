@@ -11,7 +11,8 @@ export const builtins = (isOurs) => ({
   setup(bundler) {
     bundler.onResolve({ filter: CANDIDATES }, ({ path, importer }) => {
       const name = path.replace(/\/$/, "");
-      if (isOurs(name, importer)) return { path: name.replace(/^node:/, ""), namespace: "builtin" };
+      const short = name.replace(/^node:/, "");
+      if (isOurs(name, importer)) return { path: builtinModules.includes(short) ? short : name, namespace: "builtin" };
     });
     bundler.onLoad({ filter: /^/, namespace: "builtin" }, ({ path }) => ({
       contents: `module.exports = __driftwood.require(${JSON.stringify(path)});`,

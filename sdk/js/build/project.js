@@ -27,19 +27,21 @@ export async function bundleProject(main) {
 }
 
 /** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
-async function bundle(main, unresolved = new Set()) {
+async function bundle(main, unresolved = new Set(), forNode = new Set()) {
   try {
-    return await build(options(main, unresolved));
+    return await build(options(main, unresolved, forNode));
   } catch ({ errors }) {
+    const tied = errors.flatMap(({ location, text }) => (text.startsWith('Could not resolve "cloudflare:') ? ownerOf(location.file) : []));
+    if (tied.some((name) => !forNode.has(name))) return bundle(main, unresolved, new Set([...forNode, ...tied]));
     const names = errors.flatMap(({ text }) => text.match(/^Could not resolve "(.*)"$/)?.[1] ?? []);
-    if (names.some((name) => !unresolved.has(name))) return bundle(main, new Set([...unresolved, ...names]));
+    if (names.some((name) => !unresolved.has(name))) return bundle(main, new Set([...unresolved, ...names]), forNode);
     const native = errors.find((error) => error.detail === NO_NATIVE_CODE);
     if (native) throw new Error(`${native.text}\nhelp: ${NO_NATIVE_CODE}`);
     throw new Error("\n" + (await formatMessages(errors, { kind: "error" })).join("").trimEnd());
   }
 }
 
-function options(main, unresolved) {
+function options(main, unresolved, forNode) {
   return {
     stdin: { contents: `import ${JSON.stringify(main)};`, resolveDir: dirname(main) },
     absWorkingDir: dirname(main),
@@ -54,7 +56,7 @@ function options(main, unresolved) {
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
     // guest/entry.js sets this.
     define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename" },
-    plugins: [builtins((name) => name === "driftwood" || isBuiltin(name)), addons, namedCalls, secondChance(unresolved)],
+    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, namedCalls, buildsForNode(forNode), secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.
@@ -79,6 +81,19 @@ const addons = {
   },
 };
 
+const anyOf = (names) => [...names].map((name) => name.replace(/[^\w@/-]/g, "\\$&")).join("|");
+
+/** These packages' builds for Workers import modules that only Cloudflare has. */
+const buildsForNode = (packages) => ({
+  name: "builds for Node.js",
+  setup(bundler) {
+    if (packages.size === 0) return;
+    bundler.onResolve({ filter: new RegExp(`^(${anyOf(packages)})(/|$)`) }, async ({ path, kind, resolveDir }) => ({
+      path: await resolveFor("node", { ...bundler.initialOptions, conditions: [] }, path, { kind, resolveDir }),
+    }));
+  },
+});
+
 /**
  * A package may have builds only for browsers and for Node.js. And a library may load an optional
  * dependency on demand, which has to fail then, as it would in Node.js, and not during the build.
@@ -87,7 +102,7 @@ const secondChance = (unresolved) => ({
   name: "second chance",
   setup(bundler) {
     if (unresolved.size === 0) return;
-    const filter = new RegExp(`^(${[...unresolved].map((name) => name.replace(/[^\w@/-]/g, "\\$&")).join("|")})$`);
+    const filter = new RegExp(`^(${anyOf(unresolved)})$`);
     bundler.onResolve({ filter }, async ({ path, kind, importer, resolveDir }) => {
       for (const platform of ["neutral", "browser", "node"]) {
         const found = await resolveFor(platform, bundler.initialOptions, path, { kind, resolveDir });

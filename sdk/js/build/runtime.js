@@ -53,7 +53,10 @@ const generated = {
 };
 
 /** We have nearly all of these, and only their classes get stubs. Their functions' names are so common that features.js would edit most tests. */
-const WITHOUT_STUBS = /^(assert|buffer|console|events|path|punycode|querystring|stream|string_decoder|timers|url)(?!\/win32)\b/;
+const WITHOUT_STUBS = /^(assert|buffer|console|events|path|punycode|querystring|stream|string_decoder|timers|url)\b/;
+
+/** These have no name without `node:`, and the Node.js that runs the build may be too old to have them. */
+const PREFIXED = { "node:sea": ["getAsset", "isSea"], "node:sqlite": ["DatabaseSync", "StatementSync"], "node:test": [], "node:test/reporters": [] };
 
 /** As JSON, the names that a stub may have. */
 export const stubNames = () => JSON.stringify([...new Set(Object.values(nodeOutline()).flatMap((outline) => JSON.parse(outline).functions))]);
@@ -68,5 +71,6 @@ function nodeOutline() {
     return JSON.stringify({ functions, constants: Object.fromEntries(entries.filter(isTable)) });
   };
   const names = builtinModules.filter((name) => !/^(_|node:)/.test(name));
-  return Object.fromEntries(names.map((name) => [name, outline(name)]));
+  const prefixed = Object.entries(PREFIXED).map(([name, functions]) => [name, JSON.stringify({ functions })]);
+  return Object.fromEntries([...names.map((name) => [name, outline(name)]), ...prefixed]);
 }

@@ -30,6 +30,19 @@ Object.assign(globalThis, { CloseEvent, ErrorEvent, MessageEvent, TextDecoderStr
 Object.assign(globalThis, { AbortController, AbortSignal, Request, URL, URLSearchParams, fetch });
 // The engine's own give wrong bytes, leak, or end the program. Each file says how.
 Object.assign(globalThis, streams, { Blob, CompressionStream, CryptoKey, DecompressionStream, File, FormData, Headers, Response });
+// Libraries look at its prototype as they load. With one thread there is nothing to share.
+globalThis.SharedArrayBuffer = class SharedArrayBuffer extends ArrayBuffer {
+  #bytes = super.byteLength;
+
+  /** As in Node.js, it throws for any other buffer, and so tells the two apart. */
+  get byteLength() {
+    return this.#bytes;
+  }
+
+  get growable() {
+    return this.#bytes < this.maxByteLength;
+  }
+};
 // Libraries take this as the sign of a browser, and reading it throws.
 delete globalThis.location;
 

@@ -14,6 +14,7 @@ import { nextTick } from "./ticks.js";
 /** The release whose modules ours imitate. Libraries choose their ways by it. */
 const NODE_VERSION = "22.16.0";
 
+let directory = "/";
 let origin;
 let isExiting = false;
 
@@ -32,7 +33,8 @@ export const process = Object.assign(new EventEmitter(), {
   versions: { node: NODE_VERSION },
   [Symbol.toStringTag]: "process",
 
-  cwd: () => "/",
+  chdir: (path) => void (directory = require("./node/fs-storage.js").storage.chdir(path)),
+  cwd: () => directory,
   emitWarning: (warning) => console.error(`Warning: ${warning?.message ?? warning}`),
   getBuiltinModule: findModule,
   getegid: () => 0,
@@ -41,6 +43,7 @@ export const process = Object.assign(new EventEmitter(), {
   getuid: () => 0,
   hrtime: Object.assign(hrtime, { bigint: now }),
   nextTick,
+  umask: (mask) => require("./node/fs-storage.js").storage.umask(mask),
   uptime: () => performance.now() / 1000,
 
   exit(code = process.exitCode) {
@@ -56,7 +59,7 @@ export const process = Object.assign(new EventEmitter(), {
   },
 });
 
-for (const name of ["abort", "chdir", "cpuUsage", "kill", "memoryUsage", "resourceUsage"]) process[name] = unsupported(`process.${name}`);
+for (const name of ["abort", "cpuUsage", "kill", "memoryUsage", "resourceUsage"]) process[name] = unsupported(`process.${name}`);
 
 // Made on first use, since most programs never load Node's streams.
 const STANDARD_STREAMS = {

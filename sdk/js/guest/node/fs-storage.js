@@ -1,14 +1,16 @@
 // The storage beneath `node:fs`, which is the host's. The package checks arguments, and has the streams, promises,
 // `cp` and `glob`. This takes the place of its `Superblock`, so nothing of a file stays in the heap.
 
-import * as host from "driftwood:host/posix@0.1.0";
 import { Buffer } from "node:buffer";
-import { basename, dirname } from "node:path";
+import { basename, dirname, resolve } from "node:path";
 
+import { print } from "../console.js";
 import { coded } from "./errors.js";
+import { enter, exists, host, realPath } from "./fs-paths.js";
 
 const [O_RDONLY, O_WRONLY, O_ACCMODE, O_CREAT, O_APPEND] = [0, 1, 3, 0o100, 0o2000];
-const [S_IFMT, S_IFDIR, S_IFLNK, UMASK] = [0o170000, 0o40000, 0o120000, 0o22];
+const [S_IFMT, S_IFDIR, S_IFLNK] = [0o170000, 0o40000, 0o120000];
+const [DEV_NULL, OTHER_TIMES] = [4n, 1n << 63n];
 /** The package's kinds of change, for `watch`. */
 const [CREATED, DELETED, MODIFIED] = [0, 1, 2];
 const DESCRIPTORS_MAX = 65_536;
@@ -48,6 +50,9 @@ function attempt(call, syscall, path, dest) {
   }
 }
 
+/** @type {(ns: bigint) => Date} */
+const dateOf = (ns) => new Date(Number(ns / 1_000_000n));
+
 /** What was known of a file at one moment. */
 class Node {
   uid = 0;
@@ -62,8 +67,26 @@ class Node {
     this.nlink = Number(links);
     this.size = Number(size);
     if (accessed === undefined || modified === undefined) return;
-    this.atime = new Date(Number(accessed / 1_000_000n));
-    this.mtime = this.ctime = this.btime = new Date(Number(modified / 1_000_000n));
+    this.atime = dateOf(accessed);
+    this.mtime = dateOf(modified);
+  }
+
+  get btime() {
+    return this.otherTimes()[0];
+  }
+
+  get ctime() {
+    return this.otherTimes()[1];
+  }
+
+  /** @returns {Date[]} */
+  otherTimes() {
+    try {
+      return host.statusOf(this.inode | OTHER_TIMES).slice(4).map(dateOf);
+    } catch {
+      // The cluster is not at format level 3. Reading sets no time, so a file's first is usually still there.
+      return [this.atime, this.mtime];
+    }
   }
 
   isDirectory() {
@@ -133,7 +156,7 @@ class Link {
 
 /** @typedef {{ fd: number, inode: bigint, path: string, flags: number, position: number }} OpenFile */
 /** @type {Map<number, OpenFile>} */
-const files = new Map();
+const files = new Map([O_RDONLY, O_WRONLY, O_WRONLY].map((flags, fd) => [fd, { fd, inode: DEV_NULL, path: "/dev/null", flags, position: 0 }]));
 /** @type {number[]} */
 const closed = [];
 /** @type {Set<(event: object) => void>} */
@@ -142,6 +165,7 @@ const listeners = new Set();
 const watched = new Map();
 /** `copyFile` knows that two descriptors are of one file by their node. @type {Node | undefined} */
 let lastNode;
+let umask = 0o22;
 
 /** @type {(path: string, follow: boolean, syscall: string) => Node} */
 const nodeAt = (path, follow, syscall) => new Node(attempt(() => host.status(path, follow), syscall, path) ?? raise("ENOENT", syscall, path));
@@ -178,17 +202,8 @@ function bytesOf(view, offset = 0, length = view.byteLength - offset) {
 /** @type {(position: unknown) => boolean} */
 const isGiven = (position) => (typeof position === "number" || typeof position === "bigint") && position >= 0;
 
-/** Only for a path that the host has followed to its end. @type {(path: string, from?: string) => string} */
-function realPath(path, from = "/") {
-  return path.split("/").reduce((dir, name) => {
-    if (name === "" || name === "." || name === "..") return name === ".." ? dirname(dir) : dir;
-    const next = dir === "/" ? `/${name}` : `${dir}/${name}`;
-    return nodeAt(next, false, "realpath").isSymlink() ? realPath(host.readLink(next), dir) : next;
-  }, path.startsWith("/") ? "/" : from);
-}
-
 /** @type {(path: string) => string[]} */
-const stepsOf = (path) => path.split("/").filter((name) => name !== "" && name !== ".");
+const stepsOf = (path) => resolve(path).split("/").filter(Boolean);
 
 /** @type {(type: number, path: string) => void} */
 function announce(type, path) {
@@ -205,7 +220,8 @@ function setMode({ inode }, path, mode) {
 
 /** Times are seconds. @type {(file: { inode?: bigint }, path: string, ...times: number[]) => void} */
 function setTimes({ inode }, path, ...times) {
-  attempt(() => host.setTimes(inode, ...times.map((time) => BigInt(Math.round(Math.max(time, 0) * 1e6)) * 1000n)), "utime", path);
+  if (!times.every((time) => time >= 0)) raise("EINVAL", "utime", path);
+  attempt(() => host.setTimes(inode, ...times.map((time) => BigInt(Math.round(time * 1e6)) * 1000n)), "utime", path);
   announce(MODIFIED, path);
 }
 
@@ -218,7 +234,6 @@ function removeTree(link) {
 
 /** The package calls these without their `this`. @type {Record<string, any>} */
 export const storage = {
-  inodes: {},
   changes: {
     /** @type {(listener: (event: object) => void) => () => void} */
     listen(listener) {
@@ -267,18 +282,19 @@ export const storage = {
   /** @type {(path: string, flags: number, mode?: number) => number} */
   open(path, flags, mode = 0o666) {
     if (files.size === DESCRIPTORS_MAX) raise("EMFILE", "open", path);
-    const hasOwnMode = (mode & 0o7777 & ~UMASK) !== 0o644;
-    const isNew = flags & O_CREAT && (hasOwnMode || listeners.size > 0) && !attempt(() => host.status(path, true), "open", path);
+    const hasOwnMode = (mode & 0o7777 & ~umask) !== 0o644;
+    const isNew = flags & O_CREAT && (hasOwnMode || listeners.size > 0) && !exists(path);
     const inode = attempt(() => host.open(path, flags), "open", path);
-    const fd = closed.pop() ?? files.size + 3;
+    const fd = closed.pop() ?? files.size;
     files.set(fd, { fd, inode, path, flags, position: 0 });
-    if (isNew && hasOwnMode) host.setMode(inode, mode & 0o7777 & ~UMASK);
+    if (isNew && hasOwnMode) host.setMode(inode, mode & 0o7777 & ~umask);
     if (isNew) announce(CREATED, path);
     return fd;
   },
 
   /** @type {(fd: number) => void} */
   close(fd) {
+    if (fd >= 0 && fd <= 2) return;
     host.close(fileOf(fd, "close").inode);
     files.delete(fd);
     closed.push(fd);
@@ -299,6 +315,9 @@ export const storage = {
   /** @type {(fd: number, view: ArrayBufferView, offset?: number, length?: number, position?: unknown) => number} */
   write(fd, view, offset, length, position) {
     const [bytes, file] = [bytesOf(view, offset, length), fileOf(fd, "write", O_RDONLY)];
+    // Loggers write to standard output and error by their descriptors.
+    if (fd <= 2) return (print(fd === 2, bytes), bytes.length);
+    if (bytes.length === 0) return 0;
     const at = file.flags & O_APPEND ? undefined : BigInt(isGiven(position) ? Number(position) : file.position);
     const end = attempt(() => host.writeAt(file.inode, at, bytes), "write");
     if (!isGiven(position)) file.position = Number(end);
@@ -330,7 +349,7 @@ export const storage = {
   /** @type {(path: string, mode: number) => void} */
   mkdir(path, mode) {
     attempt(() => host.makeDirectory(path), "mkdir", path);
-    if ((mode & 0o7777 & ~UMASK) !== 0o755) host.setMode(nodeAt(path, false, "mkdir").inode, mode & 0o7777 & ~UMASK);
+    if ((mode & 0o7777 & ~umask) !== 0o755) host.setMode(nodeAt(path, false, "mkdir").inode, mode & 0o7777 & ~umask);
     announce(CREATED, path);
   },
 
@@ -338,6 +357,7 @@ export const storage = {
   mkdirp(path, mode, hasParent = false) {
     const status = attempt(() => host.status(path, true), "mkdir", path);
     if (status && new Node(status).isDirectory()) return undefined;
+    if (!status && attempt(() => host.status(path.replace(/\/+$/, ""), false), "mkdir", path)) raise("ENOENT", "mkdir", path);
     if (status || hasParent || path === "") return (storage.mkdir(path, mode), path);
     const [above, own] = [storage.mkdirp(dirname(path), mode), storage.mkdirp(path, mode, true)];
     return above ?? own;
@@ -394,6 +414,21 @@ export const storage = {
   /** @type {(fd: number, accessed: number, modified: number) => void} */
   futimes: (fd, accessed, modified) => setTimes(fileOf(fd, "futime"), fileOf(fd, "futime").path, accessed, modified),
 
+  /** Returns the new directory's real path. @type {(path: string) => string} */
+  chdir(path) {
+    if (typeof path !== "string") throw coded(TypeError, "ERR_INVALID_ARG_TYPE", "The directory must be a string.");
+    const node = nodeAt(path, true, "chdir");
+    return node.isDirectory() ? enter(path, node.inode) : raise("ENOTDIR", "chdir", path);
+  },
+
+  /** @type {(mask?: number | string) => number} */
+  umask(mask = umask) {
+    const [old, value] = [umask, typeof mask === "string" ? Number(`0o${mask}`) : mask];
+    if (!Number.isInteger(value) || value < 0) throw coded(TypeError, "ERR_INVALID_ARG_VALUE", "The mask must be a whole number, or one in octal digits.");
+    umask = value & 0o777;
+    return old;
+  },
+
   // Files have no owner.
   /** @type {(path: string) => void} */
   chown: (path) => void nodeAt(path, true, "chown"),
@@ -402,5 +437,3 @@ export const storage = {
   /** @type {(fd: number) => void} */
   fchown: (fd) => void fileOf(fd, "fchown"),
 };
-
-host.enterOwnRoot();

@@ -1,11 +1,13 @@
 // `node:fs`, on files that move with the program.
 
 import { Buffer } from "node:buffer";
+import { resolve } from "node:path";
 
 import { createFsFromVolume, Volume } from "memfs";
 
-import { print } from "../console.js";
 import { storage } from "./fs-storage.js";
+import { streamsOf } from "./fs-streams.js";
+import { findModule } from "./modules.js";
 
 const volume = new Volume(storage);
 
@@ -44,6 +46,20 @@ for (const name of ["appendFile", "appendFileSync", "writeFile", "writeFileSync"
   volume[name] = (file, data, ...rest) => original(file, contentOf(data), ...rest);
 }
 
+// The package knows no signals. Its promises and handles come through here too.
+for (const [name, optionsAt] of [["readFile", 1], ["writeFile", 2]]) {
+  const original = volume[name];
+  volume[name] = (...given) => {
+    const signal = given[optionsAt]?.signal;
+    if (!signal) return original(...given);
+    const start = () => {
+      if (signal.aborted) throw Object.assign(new Error("The operation was aborted", { cause: signal.reason }), { name: "AbortError", code: "ABORT_ERR" });
+      original(...given);
+    };
+    Promise.resolve().then(start).catch(given.at(-1));
+  };
+}
+
 // These take streams and other iterables too.
 for (const name of ["appendFile", "writeFile"]) {
   const { promises } = volume;
@@ -57,23 +73,56 @@ for (const name of ["appendFile", "writeFile"]) {
   };
 }
 
-const fs = createFsFromVolume(volume);
-const { write, writeSync } = fs;
-
-// Loggers write to standard output and error by their descriptors.
-const isStandard = (fd) => fd === 1 || fd === 2;
-
-fs.writeSync = (fd, data, ...rest) => {
-  if (!isStandard(fd)) return writeSync(fd, data, ...rest);
-  const [offset = 0, length = Infinity] = rest.filter((argument) => typeof argument === "number");
-  const bytes = typeof data === "string" ? Buffer.from(data) : contentOf(data).subarray(offset, offset + length);
-  print(fd === 2, bytes);
-  return bytes.length;
+// The package's own makes a directory that anyone may read.
+const makeTemporary = volume._mkdtemp;
+volume._mkdtemp = (prefix, encoding) => {
+  const path = makeTemporary(prefix, "utf8");
+  storage.chmod(path, 0o700 & ~storage.umask());
+  return encoding === "buffer" ? Buffer.from(path) : Buffer.from(path).toString(encoding ?? "utf8");
 };
 
-fs.write = (fd, data, ...rest) => {
-  if (!isStandard(fd)) return write(fd, data, ...rest);
-  process.nextTick(rest.pop(), null, fs.writeSync(fd, data, ...rest), data);
-};
+// Libraries copy the module's properties, so none may be a getter. The package makes up the numbers of `statfs`.
+const { statfs, statfsSync, ...fs } = createFsFromVolume(volume);
+delete fs.promises.statfs;
+Object.assign(fs, streamsOf(fs));
+
+const { closeSync, existsSync, openSync, realpath, realpathSync } = fs;
+const open = (fs.openSync = (path, flags, mode) => openSync(path, flags ?? "r", mode ?? undefined));
+fs.open = (...given) => volume.wrapAsync(open, given.slice(0, -1), given.at(-1));
+fs.close = (fd, done = (error) => error && reportError(error)) => volume.wrapAsync(closeSync, [fd], done);
+
+// But for `native`, Node's take `..` out of a path before they follow its links.
+const plain = (path) => (typeof path === "string" ? resolve(path) : path);
+fs.realpath = Object.assign((path, ...rest) => realpath(plain(path), ...rest), { native: realpath });
+fs.realpathSync = Object.assign((path, options) => realpathSync(plain(path), options), { native: realpathSync });
+
+const PROMISIFIED = Symbol.for("nodejs.util.promisify.custom");
+const RESULTS = { read: ["bytesRead", "buffer"], readv: ["bytesRead", "buffers"], write: ["bytesWritten", "buffer"], writev: ["bytesWritten", "buffer"] };
+
+// If the callback of one of these throws, the package would call it again.
+for (const name of ["exists", ...Object.keys(RESULTS)]) {
+  const original = fs[name];
+  const apart = (argument) => (typeof argument === "function" ? (...outcome) => queueMicrotask(() => argument(...outcome)) : argument);
+  fs[name] = (...given) => original(...given.map(apart));
+}
+for (const [name, [count, bytes]] of Object.entries(RESULTS)) {
+  const call = fs[name];
+  call[PROMISIFIED] = (...given) => new Promise((succeed, fail) => call(...given, (error, ...outcome) => (error ? fail(error) : succeed({ [count]: outcome[0], [bytes]: outcome[1] }))));
+}
+fs.exists[PROMISIFIED] = async (path) => existsSync(path);
+
+// The package's handles lack the first, and take no streams in the others.
+Object.assign(fs.promises.FileHandle.prototype, {
+  readLines(options) {
+    return findModule("readline").createInterface({ input: this.createReadStream(options), crlfDelay: Infinity });
+  },
+  appendFile(data, options) {
+    return fs.promises.appendFile(this, data, options);
+  },
+  writeFile(data, options) {
+    return fs.promises.writeFile(this, data, options);
+  },
+});
+for (const name of ["createReadStream", "createWriteStream", "open"]) volume[name] = fs[name];
 
 export default fs;

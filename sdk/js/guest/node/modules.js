@@ -25,6 +25,7 @@ const IMPLEMENTATIONS = {
   os: () => require("./os.js").default,
   path: () => require("./path.js").default,
   "path/posix": () => findModule("path"),
+  "path/win32": () => require("path-unified").win32,
   perf_hooks: () => ({ performance }),
   process: () => require("../process.js").process,
   punycode: () => require("unenv/node/punycode").default,
@@ -70,7 +71,7 @@ const real = (value) => (typeof value === "function" && stubs.has(value) ? undef
 const realOwner = (owner, name) => (Object(owner) === owner && Object.hasOwn(owner, name) && stubs.has(owner[name]) ? {} : owner);
 
 export function findModule(specifier) {
-  const name = specifier.replace(/^node:/, "");
+  const name = Object.hasOwn(outlines, specifier) ? specifier : specifier.replace(/^node:/, "");
   if (!Object.hasOwn(outlines, name) && name !== "driftwood") return undefined;
   if (!loaded.has(name)) loaded.set(name, load(name));
   return loaded.get(name);
@@ -81,7 +82,7 @@ function load(name) {
   // The exports of one of our own files cannot be added to.
   const module = implementation.__esModule ? { ...implementation } : implementation;
   const { functions = [], constants = {} } = JSON.parse(outlines[name] ?? "{}");
-  for (const key of functions) if (!(key in module)) module[key] = unsupported(`node:${name}'s ${key}`);
+  for (const key of functions) if (!(key in module)) module[key] = unsupported(`node:${name.replace(/^node:/, "")}'s ${key}`);
   for (const key in constants) if (!(key in module)) module[key] = constants[key];
   return module;
 }

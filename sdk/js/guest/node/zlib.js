@@ -7,15 +7,36 @@ import { viewOf } from "../bytes.js";
 import { FORMATS, openCodec, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec.js";
 
 class ZlibStream extends Transform {
+  #open;
   #push;
+  /** Takes the output in place of the stream. */
+  #parts;
   #flushOfWrites;
   #flushOfEnd;
+  bytesWritten = 0;
+  /** `minizlib`, and so `tar`, replaces its method while it calls `_processChunk`. */
+  _handle = { close() {} };
 
   constructor(format, options) {
     super();
     this.#flushOfWrites = options?.flush ?? Z_NO_FLUSH;
     this.#flushOfEnd = options?.finishFlush ?? Z_FINISH;
-    this.#push = openCodec(format, options, (bytes) => this.push(bytes));
+    this.#open = () => openCodec(format, options, (bytes) => (this.#parts ?? this).push(Buffer.from(bytes.buffer)));
+    this.#push = this.#open();
+  }
+
+  reset() {
+    this.#push = this.#open();
+  }
+
+  /** Node's way to convert one piece at once. */
+  _processChunk(bytes, flush) {
+    const parts = (this.#parts = []);
+    this.#feed(bytes, flush, (error) => {
+      this.#parts = undefined;
+      if (error) throw error;
+    });
+    return parts.length > 0 ? Buffer.concat(parts) : Buffer.alloc(0);
   }
 
   flush(...args) {
@@ -38,6 +59,7 @@ class ZlibStream extends Transform {
   #feed(bytes, flush, done) {
     try {
       this.#push(bytes, flush);
+      this.bytesWritten += bytes.length;
     } catch (error) {
       return done(error);
     }
@@ -59,7 +81,12 @@ function defineWhole(name, convert) {
 }
 
 for (const [name, format] of Object.entries(FORMATS)) {
-  zlib[`create${name}`] = (options) => new ZlibStream(format, options);
+  zlib[name] = class extends ZlibStream {
+    constructor(options) {
+      super(format, options);
+    }
+  };
+  zlib[`create${name}`] = (options) => new zlib[name](options);
   defineWhole(name[0].toLowerCase() + name.slice(1), (bytes, options) => {
     const parts = [];
     openCodec(format, options, (part) => parts.push(part))(bytes, options?.finishFlush ?? Z_FINISH);

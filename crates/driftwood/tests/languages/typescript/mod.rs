@@ -98,7 +98,12 @@ fn a_limit_on_memory_that_the_engine_cannot_reach_is_refused() -> Result<()> {
 #[test]
 fn what_is_unsupported_throws_and_uncaught_errors_are_logged_with_file_and_line() -> Result<()> {
     let source = include_str!("errors.ts");
-    let project = Project::bare("typescript", "main.ts", "import './lib/errors.ts';")?;
+    let project =
+        Project::bare("typescript", "main.ts", "import 'tied'; import './lib/errors.ts';")?;
+    let exports = r#"{ "exports": { "workerd": "./workers.js", "default": "./node.js" } }"#;
+    project.write("node_modules/tied/package.json", exports)?;
+    project.write("node_modules/tied/workers.js", "import 'cloudflare:sockets';")?;
+    project.write("node_modules/tied/node.js", "import 'node:sqlite'; import 'node:test';")?;
     project.write("lib/errors.ts", source)?;
     project.write("node_modules/fragile/index.js", "\nexport function snap() { null.bend(); }")?;
     project.build()?;

@@ -2,8 +2,9 @@
 
 import fs from "node:fs";
 import { pipeline } from "node:stream/promises";
+import { promisify } from "node:util";
 
-import { probe } from "./probes.js";
+import { probe, probeEach, sleep } from "./probes.js";
 
 probe("files", async () => {
   const dir = fs.mkdtempSync(`${process.env.SCRATCH}/files`);
@@ -74,4 +75,63 @@ probe("files", async () => {
   const results = [];
   for (const step of steps) results.push(await codeOf(step));
   return results;
+});
+
+const scratch = () => `${fs.mkdtempSync(`${process.env.SCRATCH}/streams`)}/file`;
+const holding = (text, path = scratch()) => (fs.writeFileSync(path, text), path);
+
+/** The stream's events, and then what is in the file. */
+async function written(options, use, path = holding("0123")) {
+  const [stream, events] = [fs.createWriteStream(path, options), []];
+  for (const name of ["open", "ready", "finish", "error"]) stream.on(name, (error) => events.push(error?.code ?? name));
+  await new Promise((resolve) => use(stream.on("close", resolve)));
+  return [events, stream.bytesWritten, fs.readFileSync(path, "utf8")];
+}
+
+const lines = (stream) => (["a", "b", "c"].forEach((line) => stream.write(line)), stream);
+const all = async (stream) => (await stream.toArray()).join("|");
+
+probeEach("files", {
+  "close after writes": () => written({}, (stream) => lines(stream).close()),
+  "close after end": () => written({ flags: "a" }, (stream) => lines(stream).end().close()),
+  "close without autoClose": () => written({ autoClose: false }, (stream) => lines(stream).close()),
+  destroy: () => written({ flags: "r+" }, (stream) => lines(stream).destroy()),
+  "an encoding": () => written("base64", (stream) => stream.end("aGk=")),
+  "a start": () => written({ flags: "r+", start: 2, flush: true }, (stream) => lines(stream).end()),
+  "a failed open": () => written({ flags: "wx" }, (stream) => stream.end("x")),
+  "a failed write": () => written({ flags: "r" }, (stream) => stream.end("x")),
+  ranges: () => Promise.all([{ end: 3 }, { start: 8 }, { start: 1, end: 5, highWaterMark: 2 }, "hex"].map((it) => all(fs.createReadStream(holding("0123456789"), it)))),
+  "a backward range": () => fs.createReadStream(holding(""), { start: 2, end: 1 }),
+  async "a handle's streams"() {
+    const path = scratch();
+    const [writer, reader, found] = [await fs.promises.open(path, "w"), await fs.promises.open(path), []];
+    await writer.writeFile(["one", "\n"]);
+    await pipeline(["two\n"], writer.createWriteStream());
+    for await (const line of reader.readLines()) found.push(line);
+    return [found, writer.fd, await writer.close(), await reader.close()];
+  },
+  "a subclass in the old style, as graceful-fs has": () => {
+    const { ReadStream } = Object.defineProperties({}, Object.fromEntries(Object.entries(Object.getOwnPropertyDescriptors(fs))));
+    const stream = Object.create(ReadStream.prototype);
+    stream.open = () => fs.open(stream.path, (_, fd) => stream.emit("open", (stream.fd = fd)));
+    ReadStream.call(stream, holding("old"));
+    return all(stream);
+  },
+  async signals() {
+    const [path, signal] = [holding("old"), AbortSignal.abort()];
+    const calls = [fs.promises.writeFile(path, "new", { signal }), fs.promises.appendFile(path, "new", { signal }), fs.promises.readFile(path, { signal })];
+    return [(await Promise.allSettled(calls)).map((it) => it.reason?.code), fs.readFileSync(path, "utf8")];
+  },
+  async promisified() {
+    const fd = fs.openSync(holding("old"), "r+");
+    return [await promisify(fs.read)(fd, Buffer.alloc(2), 0, 2, 0), await promisify(fs.write)(fd, "x"), await promisify(fs.exists)("/")];
+  },
+  async "times of change and of birth"() {
+    const path = holding("");
+    const before = fs.statSync(path);
+    while (fs.statSync(path).ctimeMs <= before.ctimeMs && Date.now() < before.ctimeMs + 10_000) await sleep(5).then(() => fs.utimesSync(path, 5, 5));
+    const after = fs.statSync(path);
+    return [after.mtimeMs, after.ctimeMs > before.ctimeMs, after.birthtimeMs === before.birthtimeMs];
+  },
+  defaults: () => [typeof fs.openSync(holding("")), fs.statSync(scratch().slice(0, -5)).mode, fs.close(fs.openSync(holding("")))],
 });

@@ -120,6 +120,18 @@ probe("zlib's finishFlush", async () => {
   const streamed = await text(Readable.from([unfinished]).pipe(zlib.createInflateRaw(options)));
   return [unfinished.toString("hex"), zlib.inflateRawSync(unfinished, options).toString(), streamed];
 });
+probe("zlib's classes, as archivers use them", async () => {
+  const gzip = new zlib.Gzip();
+  gzip._handle.close = () => {};
+  const packed = gzip._processChunk(Buffer.from("at once"), zlib.constants.Z_FINISH);
+  const derived = new (class extends zlib.DeflateRaw {})().end("derived");
+  return [zlib.gunzipSync(packed).toString(), await text(derived.pipe(zlib.createInflateRaw())), derived.bytesWritten];
+});
+probe("paths of Windows", () => [path.win32.parse("c:\\a\\b.txt"), path.win32.normalize("a/../b/c"), path.win32.isAbsolute("//host/a")]);
+probe("SharedArrayBuffer, as webidl-conversions uses it", async () => {
+  const { get } = Object.getOwnPropertyDescriptor(SharedArrayBuffer.prototype, "byteLength");
+  return [get.call(new Uint8Array(new SharedArrayBuffer(3)).buffer), (await failure(() => get.call(new ArrayBuffer(3)))) !== "none"];
+});
 probe("zlib", async () => {
   const output = new PassThrough();
   await pipeline(Readable.from(["in ", "pieces"]), zlib.createGzip(), zlib.createGunzip(), output);
