@@ -40,6 +40,8 @@ pub const GO_SDK: Tree = &[
     file!("go", "build.go"),
     file!("go", "go.mod"),
     file!("go", "overlay.go"),
+    file!("go", "std/internal/poll/directory.go"),
+    file!("go", "std/internal/syscall/unix/permissions.go"),
     file!("go", "std/math/rand/source.go"),
     file!("go", "std/math/rand/v2/source.go"),
     file!("go", "std/net/dial.go"),
@@ -49,9 +51,12 @@ pub const GO_SDK: Tree = &[
     file!("go", "std/net/listen.go"),
     file!("go", "std/net/lookup.go"),
     file!("go", "std/net/options.go"),
+    file!("go", "std/os/files.go"),
     file!("go", "std/runtime/collector.go"),
     file!("go", "std/runtime/slices.go"),
     file!("go", "std/runtime/slices.s"),
+    file!("go", "std/syscall/paths.go"),
+    file!("go", "std/syscall/permissions.go"),
     file!("go", "std/time/local.go"),
 ];
 
