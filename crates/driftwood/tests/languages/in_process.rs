@@ -6,10 +6,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use driftwood_protocol::stream::{Ending, Sender};
 use driftwood_protocol::{Spec, StreamId};
-use driftwood_runtime::{Engine, Files, prepare};
+use driftwood_runtime::{Code, Engine, Files, prepare};
 
 use crate::project::Project;
 use crate::rig::{ANCHOR, FakeWorld, Peer, Rig, egress, spec};
+
+pub fn compile(project: &Project) -> Result<Code> {
+    project.build()?;
+    let module = prepare(&fs::read(project.path("agent.wasm"))?, &Files::default())?;
+    let engine = Engine::new();
+    Ok(engine.load(&engine.compile(&module)?)?)
+}
 
 pub struct InProcess {
     pub rig: Rig,
@@ -19,10 +26,7 @@ pub struct InProcess {
 impl InProcess {
     /// It may reach `http://model` and `https://bank`.
     pub fn start(project: &Project, env: &[(&str, &str)]) -> Result<Self> {
-        project.build()?;
-        let module = prepare(&fs::read(project.path("agent.wasm"))?, &Files::default())?;
-        let engine = Engine::new();
-        let code = engine.load(&engine.compile(&module)?)?;
+        let code = compile(project)?;
         let env = env.iter().map(|&(name, value)| (name.into(), value.into())).collect();
         let mut agent = Self {
             rig: Rig::new(&code, Spec { env, ..spec() }, FakeWorld::running()),

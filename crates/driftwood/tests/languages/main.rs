@@ -7,6 +7,7 @@ mod coding_agent;
 mod dev;
 mod endings;
 mod fetch;
+mod files;
 mod go;
 mod in_process;
 mod project;
