@@ -16,7 +16,7 @@ The first version of `chown` refused other owners, which seemed more honest. But
 
 ## Tests and cost
 
-The three tests in `languages/files`, `permissions_and_times_of_change_begin_at_level_3_and_the_journal_before_it_replays`, and `a_private_directory_is_private_before_anything_is_in_it`.
+The three tests in `languages/files`, `permissions_and_times_of_change_begin_at_level_3_and_the_journal_before_it_replays`, and `a_private_directory_stays_private_and_its_owner_can_fill_it`.
 
 Times of change, Go's permissions and those of `cp`'s directories wait for format level 3. Each `stat` in Python runs a function of the SDK and one more call to the host, and in `node:fs` two more.
 A write to a file may dirty one more page, which 256 files share. `cp` asks once more for each directory that it copies out.
