@@ -8,6 +8,7 @@ use driftwood_protocol::control::{Incarnation, Report, Status};
 use driftwood_protocol::holding::Standbys;
 use driftwood_protocol::link::{Seen, Serials};
 use driftwood_protocol::permit::{AccessVersion, Permit};
+use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, Epoch, FormatLevel, Frame, Layer, Offset, Position, ProgramId,
     Spec, StreamId,
@@ -59,7 +60,7 @@ pub enum Mail {
     Base(Layer),
     /// Hand over to this code, if the program is between turns within so long. The driver takes the
     /// bequest.
-    Upgrade(Arc<Spec>, Duration, Option<Bequest>),
+    Upgrade(Arc<Spec>, Terms, Option<Bequest>),
     Release,
     /// Get ready to be a long sleeper, and say when that is so.
     Offer,
@@ -80,7 +81,7 @@ pub enum Query {
 pub enum News {
     Status(Incarnation, Status),
     /// The checkpoint is durable, and no later record lies before this position.
-    Checkpointed(Incarnation, Checkpoint, Position),
+    Checkpointed(Incarnation, Checkpoint, Position, Option<u64>),
     /// It is in a long computation, with this many chunks, all before this durable position.
     LongComputation(Incarnation, Position, u64),
     /// It has taken a sleeper over without waking it.

@@ -20,7 +20,7 @@ const FALLBACK_KEPT_FOR: Duration = Duration::from_secs(30);
 struct Entry {
     status: Status,
     confirmed: History,
-    unconfirmed: Option<(Checkpoint, Position)>,
+    unconfirmed: Option<(Checkpoint, Position, Option<u64>)>,
     /// The position at which a long computation began, and the program's count of chunks there.
     computation: Option<(Position, u64)>,
     /// Set if it took a sleeper over, until the history says so.
@@ -32,8 +32,8 @@ struct Entry {
 
 impl Entry {
     fn checkpointed(&self, incarnation: Incarnation) -> Option<Report> {
-        let (checkpoint, from) = self.unconfirmed.clone()?;
-        Some(Report::Checkpointed { incarnation, checkpoint, from })
+        let (checkpoint, from, waited_after) = self.unconfirmed.clone()?;
+        Some(Report::Checkpointed { incarnation, checkpoint, from, waited_after })
     }
 
     /// A split waits for the checkpoint before it, which would undo it.
@@ -108,7 +108,7 @@ impl Roster {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let confirmed = entry
             .unconfirmed
-            .take_if(|(checkpoint, _)| checkpoint.is_same_capture(&history.latest.checkpoint));
+            .take_if(|(checkpoint, ..)| checkpoint.is_same_capture(&history.latest.checkpoint));
         entry.adoption.take_if(|shift| history.has_adopted(*shift));
         entry.confirmed = history;
         self.unsettled.insert(id);
@@ -158,10 +158,11 @@ impl Roster {
         id: Incarnation,
         checkpoint: Checkpoint,
         from: Position,
+        waited_after: Option<u64>,
     ) -> Option<Report> {
         let entry = self.entries.get_mut(&id)?;
         self.unsettled.insert(id);
-        (entry.unconfirmed, entry.computation) = (Some((checkpoint, from)), None);
+        (entry.unconfirmed, entry.computation) = (Some((checkpoint, from, waited_after)), None);
         entry.ask_at = now + REPEAT_AFTER;
         entry.checkpointed(id)
     }
@@ -206,7 +207,7 @@ impl Roster {
         let reports = self.unsettled.iter().filter_map(|&id| {
             let entry = self.entries.get_mut(&id).filter(|entry| entry.ask_at <= now)?;
             entry.ask_at = now + REPEAT_AFTER;
-            let History { latest, fallback } = &entry.confirmed;
+            let History { latest, fallback, .. } = &entry.confirmed;
             let is_idle = fallback.is_some() && chunks(id) == latest.checkpoint.chunks;
             entry.request(id).or(is_idle.then_some(Report::DropFallback(id)))
         });
@@ -274,7 +275,7 @@ mod tests {
     #[test]
     fn watermarks_rise_only_once_the_controller_has_confirmed_a_checkpoint() {
         let (mut roster, mut history) = started();
-        roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50));
+        roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None);
         assert_eq!(watermarks(&mut roster, 100, 9), (10, 10));
 
         history.advance(checkpoint(5), Position(50));
@@ -300,7 +301,8 @@ mod tests {
     #[test]
     fn a_long_computation_stops_pinning_the_log_once_closed_spans_name_its_records() {
         let (mut roster, mut history) = started();
-        let checkpointed = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50)).unwrap();
+        let checkpointed =
+            roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None).unwrap();
         roster.handle_long_computation(NOW, ID, Position(60), 9);
         assert_eq!(roster.poll_reports(NOW, |_| 9), [checkpointed]);
         history.advance(checkpoint(5), Position(50));
@@ -320,7 +322,7 @@ mod tests {
     #[test]
     fn a_checkpoint_is_reported_until_it_is_confirmed() {
         let (mut roster, mut history) = started();
-        let report = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50)).unwrap();
+        let report = roster.handle_checkpoint(NOW, ID, checkpoint(5), Position(50), None).unwrap();
         assert!(roster.handle_assign(NOW, ID, history.clone()).contains(&report));
         assert_eq!(roster.poll_reports(REPEAT_AFTER, |_| 9), [report]);
 

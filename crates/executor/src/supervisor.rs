@@ -13,6 +13,7 @@ use driftwood_protocol::control::{
     micros,
 };
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::{Boot, History, Offset, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -148,8 +149,12 @@ impl Supervisor {
             Order::SaveConsole(past) => {
                 self.run_errand(long_sleep::save(self.ports.restorer.layers.clone(), past));
             }
-            Order::Upgrade { incarnation, spec, wait_ms } => {
-                self.upgrade(incarnation, spec, Duration::from_millis(wait_ms));
+            Order::Upgrade { incarnation, spec, wait_ms, drop_files } => {
+                self.upgrade(
+                    incarnation,
+                    spec,
+                    Terms { wait: Duration::from_millis(wait_ms), drop_files },
+                );
             }
             Order::Locate(request) => {
                 self.report([Report::Located(request, self.ports.log.durable())]);
@@ -214,8 +219,8 @@ impl Supervisor {
             }
             News::Idle(..) => return,
             News::Storable(id) => Some(Report::Storable(id)),
-            News::Checkpointed(id, checkpoint, from) => {
-                self.roster.handle_checkpoint(now, id, checkpoint, from)
+            News::Checkpointed(id, checkpoint, from, waited_after) => {
+                self.roster.handle_checkpoint(now, id, checkpoint, from, waited_after)
             }
             News::LongComputation(id, at, chunks) => {
                 return self.roster.handle_long_computation(now, id, at, chunks);
@@ -438,11 +443,11 @@ impl Supervisor {
     }
 
     /// The new code's worker waits as a replica for the assignment that follows the upgrade's commit.
-    fn upgrade(&mut self, id: Incarnation, spec: Arc<Spec>, wait: Duration) {
+    fn upgrade(&mut self, id: Incarnation, spec: Arc<Spec>, terms: Terms) {
         if self.slot(id).is_some() {
             let (preparation, bequest) = Preparation::for_successor();
             self.preparations.insert(id.program, preparation);
-            self.post(id.program, Mail::Upgrade(spec, wait, Some(bequest)));
+            self.post(id.program, Mail::Upgrade(spec, terms, Some(bequest)));
         }
     }
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 	"unsafe"
 )
 
@@ -57,6 +58,15 @@ func carryOut(verb, argument string) (answer string, err error) {
 		count = -1
 		post(argument, "")
 		return carryOut("panic", "poisoned")
+	case "crunch":
+		count = -1
+		for end := time.Now().Add(time.Second / 2); time.Now().Before(end); {
+		}
+		os.Exit(3)
+	case "fuse":
+		count = -1
+		time.Sleep(2 * time.Second)
+		os.Exit(3)
 	case "print":
 		fmt.Println(argument)
 	case "exit":

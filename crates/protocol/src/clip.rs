@@ -138,7 +138,7 @@ mod tests {
             Summary { anchor: None, to, key, is_held, request, received_bytes: 0, sent_bytes: 0 };
         let effect = SentEffect { key: name(), method: name(), url: name() };
         let effects = vec![effect; 2_000];
-        let rescue = Rescue { chunks: 0, inputs_left_out: 0, effects, unlisted_effects: 0 };
+        let rescue = Rescue { effects, ..Rescue::default() };
         let times = vec![(Offset(u64::MAX), u64::MAX); 1 << 20];
         let excerpt = Excerpt { bytes: vec![255; 4 << 20], times, ..Excerpt::default() };
         for report in [

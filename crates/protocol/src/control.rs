@@ -205,6 +205,9 @@ pub enum Order {
         spec: Arc<Spec>,
         /// How long to wait for the program to be between turns.
         wait_ms: u64,
+        /// Whether to go ahead even if the old code's files cannot be handed over.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        drop_files: bool,
     },
     /// Answer with `Located`, and with this number.
     Locate(u64),
@@ -350,6 +353,10 @@ pub enum Report {
         checkpoint: Checkpoint,
         /// No later record lies before this.
         from: Position,
+        /// How many chunks the guest had when it last waited, or 0 if that was in an earlier incarnation.
+        /// Nothing if it has not run in this one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        waited_after: Option<u64>,
     },
     /// The program has been idle for long, so drop its fallback, which pins old logs. Answered by
     /// `Saved`, once the store's copy of the latest checkpoint has been verified.

@@ -34,19 +34,78 @@ pub struct Parent {
     pub slept_until_ns: Option<u64>,
     /// Set if the parent had failed.
     pub rescue: Option<Rescue>,
+    /// Forks of it that have failed in turn, each before it had a checkpoint. The past goes on through
+    /// theirs. From level 3 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forks: Vec<FailedFork>,
+}
+
+/// A fork that was rescued from before its first checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedFork {
+    /// From its spec.
+    pub id: ProgramId,
+    /// Likewise.
+    pub uid: String,
+    /// Likewise.
+    pub name: String,
+    /// All that it has journaled.
+    pub spans: Vec<Span>,
+    /// How much of that counts.
+    pub rescue: Rescue,
 }
 
 impl Parent {
     /// The past of the program `spec`.
     pub fn new(spec: &Spec, lineage: Lineage, rescue: Option<Rescue>) -> Self {
         let Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent, .. } = lineage;
-        assert!(parent.is_none(), "a fork is forked only once it has a checkpoint");
         let (id, uid, name) = (spec.id, spec.uid.clone(), spec.name.clone());
-        Self { id, uid, name, checkpoint, spans, clock_shift, slept_until_ns, rescue }
+        if let Some(mut parent) = parent {
+            let rescue = rescue.expect("a living fork is forked only once it has a checkpoint");
+            // Only the last rescue's effects are ever shown.
+            parent.rescues_mut().for_each(|it| it.effects.clear());
+            parent.forks.push(FailedFork { id, uid, name, spans, rescue });
+            return *parent;
+        }
+        Self {
+            id,
+            uid,
+            name,
+            checkpoint,
+            spans,
+            clock_shift,
+            slept_until_ns,
+            rescue,
+            forks: Vec::new(),
+        }
     }
 
-    /// How to rebuild the parent.
+    /// Set if the last program in this past had failed.
+    pub fn last_rescue(&self) -> Option<&Rescue> {
+        self.forks.last().map(|it| &it.rescue).or(self.rescue.as_ref())
+    }
+
+    /// That one, and those of the programs before it.
+    pub fn rescues_mut(&mut self) -> impl Iterator<Item = &mut Rescue> {
+        self.rescue.iter_mut().chain(self.forks.iter_mut().map(|it| &mut it.rescue))
+    }
+
+    /// The spans of all those programs.
+    pub fn all_spans(&self) -> impl Iterator<Item = &Span> {
+        self.spans.iter().chain(self.forks.iter().flat_map(|it| &it.spans))
+    }
+
+    /// The same, to change them.
+    pub fn all_spans_mut(&mut self) -> impl Iterator<Item = &mut Span> {
+        self.spans.iter_mut().chain(self.forks.iter_mut().flat_map(|it| &mut it.spans))
+    }
+
+    /// How to rebuild the last program in this past.
     pub fn lineage(&self) -> Lineage {
+        if let Some((last, earlier)) = self.forks.split_last() {
+            let parent = Some(Box::new(Self { forks: earlier.to_vec(), ..self.clone() }));
+            return Lineage { spans: last.spans.clone(), parent, ..Lineage::default() };
+        }
         let (checkpoint, spans) = (self.checkpoint.clone(), self.spans.clone());
         let Self { clock_shift, slept_until_ns, .. } = *self;
         Lineage { checkpoint, spans, clock_shift, slept_until_ns, ..Lineage::default() }
@@ -55,21 +114,51 @@ impl Parent {
     /// What to replay the parent's past with. Limits and egress rules may have changed since the fork,
     /// but the journal has those.
     pub fn spec(&self, child: &Spec) -> Spec {
-        child.for_program(self.id, self.uid.clone(), self.name.clone())
+        match self.forks.last() {
+            Some(last) => child.for_program(last.id, last.uid.clone(), last.name.clone()),
+            None => child.for_program(self.id, self.uid.clone(), self.name.clone()),
+        }
     }
 }
 
-/// The last wait of a failed program from which a fork does not fail too.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The moment of a failed program from which a fork does not fail too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rescue {
     /// How many chunks the parent had journaled by then.
     pub chunks: u64,
-    /// How often it was woken afterwards: by a user, a server or a timer.
+    /// Set if the moment lies within the last of those. From level 3 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut: Option<Cut>,
+    /// Whether it goes back to the old code, as that handed over. From level 3 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_before_upgrade: bool,
+    /// Whether the fork may send what its parent has sent already, or was not allowed to. No record has this set.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_hold: bool,
+    /// The fatal input, and the requests and messages that it read afterwards.
     pub inputs_left_out: u64,
     /// The first of the effects that it had under way then or began afterwards.
     pub effects: Vec<SentEffect>,
     /// How many more there are.
     pub unlisted_effects: u64,
+}
+
+/// Takes the fatal input away from a guest that was given it together with others.
+///
+/// The chunk is replayed until the guest is about to read that input. It then runs on with no further
+/// record, until it waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// How many host calls the guest has finished by then.
+    pub calls: u64,
+    /// The host's number for the stream.
+    pub stream: u64,
+    /// How many of its unread bytes come before the fatal input.
+    pub bytes: u64,
+    /// Whether the guest may still read what other users have sent.
+    pub spares_others: bool,
+    /// A guest that does not wait is stopped at its first host call after so many steps.
+    pub steps_max: u64,
 }
 
 /// An effect that may have reached its server.

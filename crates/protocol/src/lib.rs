@@ -34,6 +34,7 @@ pub mod machine;
 pub mod naming;
 mod page;
 pub mod permit;
+pub mod refuge;
 mod rewrite;
 pub mod round;
 pub mod sabotage;

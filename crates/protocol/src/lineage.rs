@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fork::Parent;
 use crate::holding::Moment;
+use crate::refuge::Refuge;
 use crate::{Boot, Epoch, Position, ProgramId, Tag};
 
 impl ProgramId {
@@ -201,6 +202,9 @@ pub struct History {
     pub latest: Lineage,
     /// From the checkpoint before it.
     pub fallback: Option<Lineage>,
+    /// From level 3 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refuge: Option<Box<Refuge>>,
 }
 
 impl History {
@@ -214,20 +218,31 @@ impl History {
         std::iter::once(&mut self.latest).chain(&mut self.fallback)
     }
 
+    /// The lineages, and then that of the refuge.
+    pub fn kept(&self) -> impl Iterator<Item = &Lineage> {
+        self.lineages().chain(self.refuge.iter().map(|it| &it.lineage))
+    }
+
+    /// The same, to change them.
+    pub fn kept_mut(&mut self) -> impl Iterator<Item = &mut Lineage> {
+        let refuge = self.refuge.iter_mut().map(|it| &mut it.lineage);
+        std::iter::once(&mut self.latest).chain(&mut self.fallback).chain(refuge)
+    }
+
     /// Every layer that must be kept. Some come twice.
     pub fn layers(&self) -> impl Iterator<Item = &Layer> {
-        self.lineages().flat_map(|lineage| &lineage.checkpoint.layers)
+        self.kept().flat_map(|lineage| &lineage.checkpoint.layers)
     }
 
     /// The other program whose layers must be kept for this one.
     pub fn parent(&self) -> Option<&Parent> {
-        self.lineages().find_map(|lineage| lineage.parent.as_deref())
+        self.kept().find_map(|lineage| lineage.parent.as_deref())
     }
 
     /// Every span that must be kept, a parent's included.
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
-        let inherited = self.parent().into_iter().flat_map(|parent| &parent.spans);
-        inherited.chain(self.lineages().flat_map(|lineage| &lineage.spans))
+        let inherited = self.parent().into_iter().flat_map(Parent::all_spans);
+        inherited.chain(self.kept().flat_map(|lineage| &lineage.spans))
     }
 
     /// Begins an incarnation on `log`, which is known to have reached `from`.

@@ -62,7 +62,7 @@ impl History {
         own: ProgramId,
         of: ProgramId,
     ) -> impl Iterator<Item = &Checkpoint> {
-        self.lineages().filter_map(move |it| match &it.parent {
+        self.kept().filter_map(move |it| match &it.parent {
             Some(parent) => (parent.id == of).then_some(&parent.checkpoint),
             None => (own == of).then_some(&it.checkpoint),
         })
@@ -72,7 +72,7 @@ impl History {
     pub fn rewrite(&mut self, own: ProgramId, of: ProgramId, old: &[Layer], base: Layer) -> bool {
         let is_rewrite = old.last().is_some_and(|top| base.is_rewrite_of(top));
         let mut has_changed = false;
-        for lineage in std::iter::once(&mut self.latest).chain(&mut self.fallback) {
+        for lineage in self.kept_mut() {
             let (whose, checkpoint) = match &mut lineage.parent {
                 Some(parent) => (parent.id, &mut parent.checkpoint),
                 None => (own, &mut lineage.checkpoint),

@@ -11,6 +11,8 @@
 //! then replaces the program's spec and history together. Until that, the old history is whole, and
 //! holds nothing of the upgrade but a request for `/.driftwood/state`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Layer, Position};
@@ -23,6 +25,15 @@ pub const LEGACY_BYTES_MAX: usize = 256 << 20;
 
 /// Marks an answer as a state handler's.
 pub const STATE_HEADER: &str = "driftwood-state";
+
+/// What the operator has asked of a hand-over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// How long the old code is asked for its state, however long the steps before that have taken.
+    pub wait: Duration,
+    /// Whether to go ahead even if its files cannot be handed over.
+    pub drop_files: bool,
+}
 
 /// New code that has taken over. Its records are in the old incarnation's log, under the next epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

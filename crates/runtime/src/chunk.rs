@@ -51,6 +51,11 @@ impl Boundary {
         Self { calls: 0, steps: 0, checksum: crc32fast::hash(uid.as_bytes()) }
     }
 
+    /// The guest has gone on by itself, where no chunk tells of it.
+    pub fn move_to(&mut self, calls: u64, steps: u64) {
+        (self.calls, self.steps) = (calls, steps);
+    }
+
     fn checksum_of(self, body: &[u8]) -> u32 {
         let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
         hasher.update(body);
@@ -103,30 +108,6 @@ impl Writer {
         chunk.extend(boundary.checksum.to_le_bytes());
         chunk
     }
-}
-
-/// Whether something came from outside just before the guest ran through `chunk`. If it did, the guest
-/// was most likely waiting for that.
-pub fn begins_with_input(chunk: &[u8]) -> bool {
-    let mut first = records(chunk).take_while(|(calls, _)| *calls == 0);
-    first.any(|(_, record)| !matches!(record, stored::Record::Ack { .. }))
-}
-
-/// Whether `chunk` ends an upgrade. Before it, the new code does not have all that the old one had.
-pub fn ends_takeover(chunk: &[u8]) -> bool {
-    records(chunk).any(|(_, record)| matches!(record, stored::Record::Predecessor(_)))
-}
-
-/// As many of a chunk's records as can be read, unchecked, each with its count of calls.
-fn records(chunk: &[u8]) -> impl Iterator<Item = (u64, stored::Record<'_>)> {
-    let body = chunk.get(1..chunk.len().saturating_sub(size_of::<u32>())).unwrap_or_default();
-    let summary = postcard::take_from_bytes::<stored::Summary>(body);
-    let mut rest = summary.map(|(_, rest)| rest).unwrap_or_default();
-    std::iter::from_fn(move || {
-        let (record, after) = postcard::take_from_bytes(rest).ok()?;
-        rest = after;
-        Some(record)
-    })
 }
 
 fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {

@@ -33,7 +33,7 @@ mod ticks;
 mod world;
 
 pub use artifact::Artifact;
-pub use chunk::{CHUNK_BYTES_MAX, begins_with_input, ends_takeover};
+pub use chunk::CHUNK_BYTES_MAX;
 pub use edits::edits_between;
 pub use engine::{Code, CodeGenerator, Engine};
 pub use fault::{Fault, LoadError};
@@ -41,5 +41,6 @@ pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, FILES_MEMORY, Files};
 pub use module::{attach_files, detach_files, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
+pub use recorder::{Cause, Juncture, Survey};
 pub use sleeper::Sleeper;
 pub use world::{Input, World};

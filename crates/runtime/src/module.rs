@@ -234,3 +234,28 @@ fn declarations(wasm: &[u8]) -> wasmparser::Result<Types> {
 fn invalid(error: impl std::fmt::Display) -> LoadError {
     LoadError::Invalid(error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Engine, Program};
+
+    #[test]
+    fn only_a_typescript_module_of_level_1_hides_its_files() {
+        let wasm = r#"(module (memory (export "memory") 1) (func (export "_start")))"#;
+        let (engine, wasm) = (Engine::new(), wat::parse_str(wasm).unwrap());
+        for (level, file, hides) in [
+            (FormatLevel::V1, "driftwood-script.json", true),
+            (FormatLevel::V2, "driftwood-script.json", false),
+            (FormatLevel::V1, "main.py", false),
+        ] {
+            let (mut module, mut files) =
+                (prepare(&wasm, &Files::default()).unwrap(), Files::default());
+            files.insert(file, "{}");
+            let data = encode_files(level, &files).into();
+            wasm_encoder::CustomSection { name: SECTION.into(), data }.append_to(&mut module);
+            let code = engine.load(&engine.compile(&module).unwrap()).unwrap();
+            assert_eq!(Program::new(&code, &Default::default()).unwrap().hides_files(), hides);
+        }
+    }
+}

@@ -69,7 +69,7 @@ async fn keep_upgrading(operator: &Operator, end: Duration) -> usize {
             let (operator, wait_ms) = (operator.clone(), Some(chance::within(1..5_000)));
             operator.tasks.clone().spawn(async move {
                 operator
-                    .attempt(Command::Upgrade(name, Upgrade { wait_ms, keep_code: false }))
+                    .attempt(Command::Upgrade(name, Upgrade { wait_ms, ..Upgrade::default() }))
                     .await;
             });
         }

@@ -23,13 +23,13 @@ use driftwood_image::Source;
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::copy::Encoded;
-use driftwood_protocol::fork::SentEffect;
+use driftwood_protocol::fork::{Cut, SentEffect};
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
-use driftwood_runtime::{CHUNK_BYTES_MAX, Fault};
+use driftwood_runtime::{CHUNK_BYTES_MAX, Fault, Survey};
 use serde::{Deserialize, Serialize};
 
 use crate::sent;
@@ -109,16 +109,22 @@ pub enum Command {
     HandOver(Duration),
     /// The upgrade is off.
     GoOn,
-    /// Run the program with no anchors. New code begins with what it inherits.
-    Try(Option<Inheritance>),
+    /// Run new code with no anchors. It begins with what it inherits.
+    Try(Inheritance),
     /// Give it the pieces of what old code has handed over.
     TakeOver(Vec<Bytes>),
     /// The program that has been replayed so far becomes this fork of it.
     Fork(Arc<Spec>),
     /// Answer with the effects since this was last asked, or else with those that await an answer.
     ListEffects,
-    /// Answer with `Turn`.
-    CheckTurn,
+    /// Watch the replay from here on, where the program has so many chunks behind it.
+    BeginSurvey(u64),
+    /// Answer with what that has shown.
+    EndSurvey,
+    /// The replay that follows is to leave the journal here.
+    Cut(Cut),
+    /// Run the program with no anchors and no alarms, for so long by its own clock. Its waits take no time.
+    Rehearse(Duration),
 }
 
 /// What new code has of the old before it first runs.
@@ -201,6 +207,8 @@ pub enum Event {
     PagedFiles,
     /// In its place, a piece of the `/tmp` of a guest that 0.3.0 started.
     Files(Bytes),
+    /// The guest may have files that the host cannot see.
+    HiddenFiles,
     /// A piece of what the guest hands over.
     Legacy(Bytes),
     /// The answer to `HandOver`, after all the pieces.
@@ -211,13 +219,12 @@ pub enum Event {
     TookOver,
     /// The answer to `ListEffects`: the first few, and how many more there are.
     Effects(Vec<SentEffect>, u64),
-    /// The answer to `CheckTurn`.
-    Turn {
-        /// Whether the guest has no work under way that the host can see.
-        is_over: bool,
-        /// Whether it has a connection to a server, on which it may have work that the host cannot see.
-        has_server: bool,
-    },
+    /// The answer to `EndSurvey`.
+    Surveyed(Survey),
+    /// The program has been spared so much waiting in its rehearsal.
+    Skipped(Duration),
+    /// The answer to `Rehearse`: it waits, and has no timer before the end.
+    Rehearsed,
     /// The program cannot go on here. Only its console can still be read.
     Failed(Failure),
     /// It has panicked, with this message, and will exit.

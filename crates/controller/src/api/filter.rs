@@ -77,8 +77,8 @@ impl Filter for ProgramView {
 impl Filter for Inspection {
     fn filter(&mut self, grant: &Grant) -> bool {
         if grant.role == TokenRole::Read {
-            let lineages = [&mut self.history.latest].into_iter().chain(&mut self.history.fallback);
-            for rescue in lineages.filter_map(|it| it.parent.as_mut()?.rescue.as_mut()) {
+            let parents = self.history.kept_mut().filter_map(|it| it.parent.as_mut());
+            for rescue in parents.flat_map(|it| it.rescues_mut()) {
                 rescue.unlisted_effects += std::mem::take(&mut rescue.effects).len() as u64;
             }
         }
@@ -152,6 +152,7 @@ whole_if!(|it| it == &Grant::EVERYTHING, Assignment, Catalog, Page, Position, bo
 #[cfg(test)]
 mod tests {
     use driftwood_protocol::fork::{Parent, Rescue, SentEffect};
+    use driftwood_protocol::refuge::Refuge;
     use driftwood_protocol::{History, Lineage, Spec};
     use serde_json::json;
 
@@ -163,11 +164,15 @@ mod tests {
             SentEffect { key: "canary".into(), method: "GET".into(), url: "canary".into() };
         let rescue = json!({ "effects": [effect], "chunks": 0, "inputs_left_out": 0, "unlisted_effects": 0 });
         let rescue = serde_json::from_value::<Rescue>(rescue).unwrap();
-        let parent = Parent::new(&Spec::default(), Lineage::default(), Some(rescue));
+        let parent = Parent::new(&Spec::default(), Lineage::default(), Some(rescue.clone()));
+        let failed_fork = Lineage { parent: Some(parent.clone().into()), ..Lineage::default() };
+        let nested = Some(Parent::new(&Spec::default(), failed_fork, Some(rescue)).into());
+        let lineage = Lineage { parent: nested, ..Lineage::default() };
+        let refuge = Some(Refuge { lineage, old_code: None, age: 0 }.into());
         let latest = Lineage { parent: Some(parent.into()), ..Lineage::default() };
         let inspection = json!({
             "name": "p", "id": 1, "app": "a", "state": "running", "epoch": 1, "urls": {}, "module": "m",
-            "started_at_ms": 0, "past": [], "history": History { fallback: Some(latest.clone()), latest },
+            "started_at_ms": 0, "past": [], "history": History { fallback: Some(latest.clone()), latest, refuge },
         });
         for (role, is_shown) in [(TokenRole::Read, false), (TokenRole::Start, true)] {
             let mut inspection: Inspection = serde_json::from_value(inspection.clone()).unwrap();

@@ -101,8 +101,8 @@ impl Relocation {
         if let Some(open) = history.latest.open_span() {
             history.close(Position(0)..self.0.get(&open.log)?.end?, Watermarks::default());
         }
-        for lineage in history.lineages_mut() {
-            let inherited = lineage.parent.iter_mut().flat_map(|parent| &mut parent.spans);
+        for lineage in history.kept_mut() {
+            let inherited = lineage.parent.iter_mut().flat_map(|parent| parent.all_spans_mut());
             for span in inherited.chain(&mut lineage.spans) {
                 let log = self.0.get(&span.log)?;
                 (span.log, span.from, span.to) =

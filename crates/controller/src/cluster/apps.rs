@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 
 use crate::records::{App, Revisions, to_json};
@@ -99,43 +100,71 @@ impl Apps {
 
     /// What a program would be, had it been started from its app's latest deployment.
     pub fn respecify(&self, old: &Spec) -> Result<Spec, Refusal> {
-        let mut env = old.env.clone();
-        env.retain(|name, _| old.own_env.contains(name));
-        let (app, name) = (old.app.clone(), old.name.clone());
-        let new = self.specify(&Start { app, name, env, ..Start::default() })?;
-        Ok(Spec { id: old.id, uid: old.uid.clone(), predecessor: old.predecessor.clone(), ..new })
+        respecify(self.latest(&old.app)?, old)
+    }
+
+    /// What is needed to make `old` again, once the program has been given new code.
+    pub fn old_code(&self, old: &Spec) -> Option<OldCode> {
+        let mut revisions = self.revisions.get(&old.app)?.iter();
+        let same =
+            revisions.find(|it| respecify(&it.app, old).is_ok_and(|it| it.has_code_of(old)))?;
+        Some(OldCode { revision: same.number, predecessor: old.predecessor.clone() })
+    }
+
+    /// The spec that was upgraded to `new`, with the limits and rules of that.
+    pub fn before_upgrade(&self, new: &Spec, old: &OldCode) -> Option<Spec> {
+        let app = &self.revisions.get(&new.app)?.get(old.revision)?.app;
+        let Spec { module, edits, args, env, .. } = respecify(app, new).ok()?;
+        let (uid, predecessor) = (new.predecessor.clone()?, old.predecessor.clone());
+        Some(Spec { module, edits, args, env, uid, predecessor, ..new.clone() })
     }
 
     /// A spec that lacks only its ids.
     pub fn specify(&self, start: &Start) -> Result<Spec, Refusal> {
-        let App { manifest, module } = self.deployed.get(&start.app).cloned().ok_or_else(|| {
-            NotFound
-                .because(format!("there is no app `{}`", start.app))
-                .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
-        })?;
-        let spec = Spec {
-            id: ProgramId::default(),
-            uid: String::new(),
-            name: start.name.clone(),
-            app: manifest.name,
-            module,
-            args: manifest.args,
-            own_env: start.env.keys().cloned().collect(),
-            env: manifest.env.into_iter().chain(start.env.clone()).collect(),
-            edits: start.edits.clone(),
-            memory_bytes: manifest.memory_bytes,
-            file_limits: manifest.file_limits,
-            predecessor: None,
-            journal: manifest.journal,
-            max_delay_ms: manifest.max_delay_ms,
-            resume_ms: manifest.ingress.resume_ms,
-            egress: manifest.egress,
-        };
-        if to_json(&spec).len() > SPEC_BYTES_MAX {
-            let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
-            let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
-            return Err(Invalid.because(error).help(help));
-        }
-        Ok(spec)
+        specify(self.latest(&start.app)?, start)
     }
+
+    fn latest(&self, name: &str) -> Result<&App, Refusal> {
+        self.deployed.get(name).ok_or_else(|| {
+            NotFound
+                .because(format!("there is no app `{name}`"))
+                .help("deploy it first, with `driftwood deploy PATH/driftwood.toml`")
+        })
+    }
+}
+
+fn respecify(deployed: &App, old: &Spec) -> Result<Spec, Refusal> {
+    let mut env = old.env.clone();
+    env.retain(|name, _| old.own_env.contains(name));
+    let (app, name) = (old.app.clone(), old.name.clone());
+    let new = specify(deployed, &Start { app, name, env, ..Start::default() })?;
+    Ok(Spec { id: old.id, uid: old.uid.clone(), predecessor: old.predecessor.clone(), ..new })
+}
+
+fn specify(deployed: &App, start: &Start) -> Result<Spec, Refusal> {
+    let App { manifest, module } = deployed.clone();
+    let spec = Spec {
+        id: ProgramId::default(),
+        uid: String::new(),
+        name: start.name.clone(),
+        app: manifest.name,
+        module,
+        args: manifest.args,
+        own_env: start.env.keys().cloned().collect(),
+        env: manifest.env.into_iter().chain(start.env.clone()).collect(),
+        edits: start.edits.clone(),
+        memory_bytes: manifest.memory_bytes,
+        file_limits: manifest.file_limits,
+        predecessor: None,
+        journal: manifest.journal,
+        max_delay_ms: manifest.max_delay_ms,
+        resume_ms: manifest.ingress.resume_ms,
+        egress: manifest.egress,
+    };
+    if to_json(&spec).len() > SPEC_BYTES_MAX {
+        let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
+        let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
+        return Err(Invalid.because(error).help(help));
+    }
+    Ok(spec)
 }

@@ -26,7 +26,6 @@ use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal
 use crate::view::{Quota, Release, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
-const UPGRADE_WAIT: Duration = Duration::from_secs(120);
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
 
 /// A request to change the cluster. Programs and nodes are named as people name them.
@@ -205,10 +204,7 @@ impl Cluster {
                 check_env(&start.env).and_then(|()| self.start(start)).map(Goal::Live)
             }
             Command::Migrate(name, migrate) => self.migrate(&name, migrate),
-            Command::Upgrade(name, Upgrade { wait_ms, keep_code }) => {
-                let wait_ms = wait_ms.unwrap_or(millis(UPGRADE_WAIT));
-                Ok(Goal::Upgraded { id: self.program_named(&name)?, wait_ms, keep_code })
-            }
+            Command::Upgrade(name, how) => Ok(Goal::Upgraded(self.program_named(&name)?, how)),
             Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Release(name, release) => self.release_hold(&name, release),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),

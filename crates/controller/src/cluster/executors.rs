@@ -85,12 +85,12 @@ impl Cluster {
             Report::Status(incarnation, status) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_status(boot, incarnation.program, status);
             }
-            Report::Checkpointed { incarnation, checkpoint, from }
+            Report::Checkpointed { incarnation, checkpoint, from, waited_after }
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
                 self.fleet.change(incarnation.program, |it| {
-                    it.deferred = Deferred { checkpoint, ..Deferred::default() }
+                    it.deferred = Deferred { checkpoint, waited_after, ..Deferred::default() }
                 });
                 self.advance_history(incarnation.program);
             }

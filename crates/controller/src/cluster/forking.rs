@@ -3,12 +3,13 @@
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::fork::Rescue;
-use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId};
+use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId, Spec};
 use rand::Rng;
 
 use super::commands::check_namespace;
+use super::fleet::Program;
 use super::goals::Goal;
-use super::pending_fork::{PendingFork, Source};
+use super::pending_fork::{PendingFork, Source, cannot_fork};
 use super::{Answer, Cluster, RequestId};
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Pending, Unavailable};
@@ -82,18 +83,30 @@ impl Cluster {
             return Ok(id);
         }
         let parent = self.surviving(pending.parent())?;
-        let (parents, record) = (parent.spec.clone(), pending.record(parent, past, rescue));
+        let parents = match rescue.as_ref().is_some_and(|it| it.is_before_upgrade) {
+            true => self.spec_before_upgrade(parent)?.into(),
+            false => parent.spec.clone(),
+        };
+        let record = pending.record(parent, &parents, past, rescue);
         self.check_quota(&parents.app, 1, parents.memory_bytes)?;
-        let owner = self.home_for(&parents.module, Some(parents.id))?;
+        let layers_of = record.history.parent().map_or(parents.id, |it| it.id);
+        let owner = self.home_for(&parents.module, Some(layers_of))?;
         let spec =
             parents.for_program(self.fleet.next_id(), self.leader.random_uid(), name.clone());
         self.record_event(name.clone(), format!("was forked from {}", parents.name));
         let child = self.launch(spec, record, owner);
-        self.tell_holders(parents.id);
+        self.tell_holders(layers_of);
         let changed = self.accesses.handle_fork(parents.id, child);
         self.save_accesses(changed);
         self.fork_children(parents.id, child, pending.is_rescue());
         Ok(child)
+    }
+
+    fn spec_before_upgrade(&self, parent: &Program) -> Result<Spec, Refusal> {
+        let old_code = parent.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let spec = old_code.and_then(|old| self.apps.before_upgrade(&parent.spec, old));
+        let why = "it has failed since its upgrade, and the revision that it had before is no longer kept";
+        spec.filter(|it| self.may_use_module(&it.module)).ok_or_else(|| cannot_fork(parent, why))
     }
 
     /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.

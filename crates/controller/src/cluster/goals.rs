@@ -14,8 +14,8 @@ use super::pending_fork::PendingFork;
 use super::policies::{evacuation, requests};
 use super::{Answer, Caller, Cluster, Output, RequestId};
 use crate::records::{Key, NameDigest};
-use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
+use crate::view::{Refusal, Upgrade};
 
 const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
@@ -47,11 +47,7 @@ pub enum Goal {
         from_epoch: Epoch,
         to: Option<String>,
     },
-    Upgraded {
-        id: ProgramId,
-        wait_ms: u64,
-        keep_code: bool,
-    },
+    Upgraded(ProgramId, Upgrade),
     Fork(Box<PendingFork>),
     Ticket(Box<Ticket>),
     Ended(ProgramId),
@@ -198,9 +194,7 @@ impl Cluster {
             Goal::Moved { id, from_epoch, to } => {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
-            &Goal::Upgraded { id, wait_ms, keep_code } => {
-                self.advance_upgrade(id, wait_ms, keep_code, waiter.since)?
-            }
+            Goal::Upgraded(id, how) => self.advance_upgrade(*id, how, waiter.since)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),

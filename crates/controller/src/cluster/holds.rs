@@ -17,7 +17,9 @@ impl Cluster {
     pub(super) fn release_hold(&mut self, name: &str, release: Release) -> Result<Goal, Refusal> {
         let id = self.program_named(name)?;
         if let Some(hold) = released(&self.surviving(id)?.record.hold, name, release)? {
-            self.fleet.change(id, |program| program.record.hold = hold);
+            self.fleet.change(id, |program| {
+                (program.record.hold, program.record.was_held) = (hold, false)
+            });
             self.unsaved.urgently(Key::Program(id));
             self.record_event(name.to_owned(), "was released");
         }

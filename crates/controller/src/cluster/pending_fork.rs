@@ -13,7 +13,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Outcome};
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId};
+use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId, Spec};
 
 use super::fleet::{Fleet, Program};
 use super::placer;
@@ -21,6 +21,9 @@ use super::policies::recovery;
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Conflict, Unavailable};
 use crate::view::{Fork, Refusal};
+
+/// Each makes the next one's record longer.
+const FAILED_FORKS_MAX: usize = 16;
 
 /// A fork that has been asked for, and not made yet.
 #[derive(Clone)]
@@ -45,7 +48,7 @@ pub enum Source {
     NotYet,
 }
 
-fn cannot_fork(parent: &Program, why: &str) -> Refusal {
+pub fn cannot_fork(parent: &Program, why: &str) -> Refusal {
     Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name))
 }
 
@@ -69,9 +72,11 @@ impl PendingFork {
             (_, Some(Outcome::Diverged(_))) => {
                 return Err(cannot_fork(parent, "its past cannot be replayed"));
             }
-            (_, Some(_)) if latest.parent.is_some() => {
-                let refusal = cannot_fork(parent, "it is a fork that failed at once");
-                return Err(refusal.help("fork its parent"));
+            (_, Some(_))
+                if latest.parent.as_ref().is_some_and(|it| it.forks.len() >= FAILED_FORKS_MAX) =>
+            {
+                let why = "too many forks in a row have failed before any had a checkpoint";
+                return Err(cannot_fork(parent, why).help("fork its parent"));
             }
             (_, Some(_)) => Source::Rescuer(placer::place(&recovery::rescuer(parent), fleet, now)?),
             // So no history ever names more than one other program.
@@ -127,21 +132,31 @@ impl PendingFork {
         let is_as_it_was = parent.incarnation() == self.parent
             && parent.record.outcome.is_some()
             && parent.has_past();
-        let is_rescued =
-            |it: &&Lineage| is_as_it_was && it.checkpoint == checkpoint && it.parent.is_none();
-        let lineage = parent.record.history.lineages().find(is_rescued).cloned();
+        let history = &parent.record.history;
+        let lineage = match rescue.is_before_upgrade {
+            true => history.refuge.as_ref().map(|it| &it.lineage),
+            false => history.kept().find(|it| it.checkpoint == checkpoint),
+        };
+        let lineage = lineage.filter(|_| is_as_it_was).cloned();
         Ok((lineage.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?, rescue))
     }
 
-    /// The fork's first record.
-    pub fn record(&self, parent: &Program, past: Lineage, rescue: Option<Rescue>) -> ProgramRecord {
+    /// The fork's first record. `spec` is that of its `past`.
+    pub fn record(
+        &self,
+        parent: &Program,
+        spec: &Spec,
+        past: Lineage,
+        mut rescue: Option<Rescue>,
+    ) -> ProgramRecord {
         let (request, labels) = (self.fork.request.clone(), parent.record.labels.clone());
         let mut record = ProgramRecord { request, labels, ..ProgramRecord::default() };
         // It may repeat whatever its parent does next. One that has failed does nothing more.
-        if !self.fork.release && (!self.is_rescue() || parent.record.hold.is_held()) {
+        let needs_hold = rescue.as_mut().is_none_or(|it| std::mem::take(&mut it.needs_hold));
+        if !self.fork.release && (needs_hold || parent.record.hold.is_held()) {
             record.hold = Hold::Held;
         }
-        record.history.latest.parent = Some(Box::new(Parent::new(&parent.spec, past, rescue)));
+        record.history.latest.parent = Some(Box::new(Parent::new(spec, past, rescue)));
         record
     }
 }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Status, millis};
-use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
+use driftwood_protocol::{
+    Boot, Epoch, FormatLevel, History, Lineage, ModuleHash, Position, ProgramId,
+};
 
 use super::Cluster;
 use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose, Readiness};
@@ -288,21 +290,33 @@ impl Cluster {
 
     /// No replica may be in the middle of a round, as what it reads may then be deleted.
     pub(super) fn apply_deferred(&mut self, id: ProgramId, owner: Boot) {
+        let watermarks =
+            self.fleet.executor(owner).map(|it| it.vitals.watermarks).unwrap_or_default();
+        let keeps_refuges = self.settings.format() >= FormatLevel::V3;
         let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let Deferred { checkpoint, adoption, drop_fallback } =
+        let Deferred { checkpoint, waited_after, adoption, drop_fallback } =
             std::mem::take(&mut program.deferred);
         if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
         }
-        let History { latest, fallback } = &program.record.history;
+        let History { latest, fallback, .. } = &program.record.history;
         let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
         // A damaged checkpoint must not take the fallback's place, which may be good or about to be repaired.
         let spared = fallback.as_ref().filter(|_| is_damaged(latest)).cloned();
         let may_drop_fallback = drop_fallback && !is_damaged(latest);
         let history = &mut program.record.history;
         adoption.into_iter().for_each(|shift| history.adopt(shift));
+        let displaced = history.fallback.clone().filter(|_| keeps_refuges && spared.is_none());
         let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
         let is_new = advanced == Some(Ok(true));
+        if let Some(displaced) = displaced.filter(|_| is_new) {
+            history.keep_last_wait(
+                displaced,
+                waited_after.unwrap_or(u64::MAX),
+                watermarks.fallback,
+            );
+        }
+        history.refuge.take_if(|_| may_drop_fallback);
         if may_drop_fallback || spared.is_some() {
             history.fallback = spared;
         }

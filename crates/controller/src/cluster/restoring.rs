@@ -155,6 +155,7 @@ impl Cluster {
         program.record.standbys.clear();
         if program.has_past() {
             let epoch = program.record.epoch;
+            program.record.was_held |= program.record.hold == Hold::Held;
             program.record.hold = Hold::Restored;
             // A long sleeper has no effect under way.
             if program.record.long_sleep.is_none() {

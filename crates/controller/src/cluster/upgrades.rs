@@ -27,16 +27,19 @@ const TRIES_MAX: u32 = 5;
 /// The old code serves its users for this long between two tries.
 const PAUSE: Duration = Duration::from_millis(250);
 
+/// A refusal may come while its command is between two requests.
+const REFUSAL_WAITS_FOR: Duration = Duration::from_secs(3);
+
 /// How far one program's upgrade has got. Only this module can tell or change that.
 pub struct Upgrade(State);
 
 enum State {
     /// The present incarnation has been told to make way for this spec, after so many earlier tries.
-    Ordered { spec: Arc<Spec>, wait_ms: u64, tries: u32 },
+    Ordered { spec: Arc<Spec>, wait_ms: u64, drop_files: bool, tries: u32 },
     /// So many tries in a row have been interrupted, the last at this time.
     Interrupted { at: Duration, tries: u32 },
-    /// The last one was called off at this time.
-    Refused(Duration, Refusal),
+    /// The last one was called off, at that time. That is the answer to commands that were given up to `until`.
+    Refused { at: Duration, until: Duration, refusal: Refusal },
 }
 
 /// What an upgrade needs next.
@@ -47,6 +50,7 @@ pub enum Step {
     Done,
     /// It has that spec and no executor, so only its record has to be saved.
     AwaitCommit,
+    Refused(Refusal),
     Change(Box<Spec>, Way),
 }
 
@@ -71,23 +75,28 @@ impl Program {
         since: Duration,
         now: Duration,
     ) -> Result<Step, Refusal> {
-        let Spec { name, module, edits, args, env, .. } = &*self.spec;
+        let name = &self.spec.name;
         let cannot = |why: &str| Conflict.because(format!("cannot upgrade `{name}`: {why}"));
         if !self.needs_module() || self.record.stopping || self.removed {
             return Err(cannot("it has ended"));
-        }
-        match self.upgrade.as_deref().map(|it| &it.0) {
-            Some(State::Ordered { .. }) => {
-                return Err(Pending.because(format!("`{name}` is being upgraded")));
-            }
-            Some(State::Refused(at, refusal)) if *at >= since => return Err(refusal.clone()),
-            Some(State::Interrupted { at, .. }) if now < *at + PAUSE => return Ok(Step::Wait),
-            _ => {}
         }
         let (mut spec, has_failed) = (apps.respecify(&self.spec)?, self.record.outcome.is_some());
         if keep_code {
             let Spec { module, edits, args, env, .. } = Spec::clone(&self.spec);
             spec = Spec { module, edits, args, env, ..spec };
+        }
+        let is_in_place = spec.has_code_of(&self.spec);
+        match self.upgrade.as_deref().map(|it| &it.0) {
+            // New limits and rules do not wait behind new code, which nobody may want any more.
+            Some(State::Ordered { spec, .. }) if !is_in_place || spec.uid == self.spec.uid => {
+                return Err(Pending.because(format!("`{name}` is being upgraded")));
+            }
+            _ if is_in_place => {}
+            Some(State::Refused { until, refusal, .. }) if *until >= since => {
+                return Ok(Step::Refused(refusal.clone()));
+            }
+            Some(State::Interrupted { at, .. }) if now < *at + PAUSE => return Ok(Step::Wait),
+            _ => {}
         }
         let is_at_rest = has_failed || self.long_sleep().is_some();
         if spec == *self.spec {
@@ -97,9 +106,6 @@ impl Program {
                 false => Step::Wait,
             });
         }
-        // A running program has read its arguments and its environment, so those count as code.
-        let is_in_place =
-            (&spec.module, &spec.edits, &spec.args, &spec.env) == (module, edits, args, env);
         let way = match self.record.owner() {
             Some(_) if !self.is_movable() => return Ok(Step::Wait),
             Some(_) if is_in_place => Way::Release,
@@ -115,12 +121,25 @@ impl Program {
         Ok(Step::Change(Box::new(spec), way))
     }
 
-    pub fn begin_upgrade(&mut self, spec: Spec, wait_ms: u64) {
+    pub fn begin_upgrade(&mut self, spec: Spec, wait_ms: u64, drop_files: bool) {
         let tries = match self.upgrade.as_deref() {
             Some(Upgrade(State::Interrupted { tries, .. })) => *tries,
             _ => 0,
         };
-        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, tries });
+        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, drop_files, tries });
+    }
+
+    /// A command has had the refusal, so a later one is a new try.
+    pub fn handle_refusal_told(&mut self) {
+        if let Some(Upgrade(State::Refused { at, until, .. })) = self.upgrade.as_deref_mut() {
+            *until = *at;
+        }
+    }
+
+    /// Whether an upgrade that was ordered now would lead to `ordered`.
+    pub fn is_still_due(&self, ordered: &Spec, apps: &Apps) -> bool {
+        let (uid, predecessor) = (ordered.uid.clone(), ordered.predecessor.clone());
+        apps.respecify(&self.spec).is_ok_and(|due| Spec { uid, predecessor, ..due } == *ordered)
     }
 
     fn set_upgrade(&mut self, state: State) {
@@ -129,9 +148,17 @@ impl Program {
 
     /// The order that its owner is carrying out, if it is to get new code.
     pub fn upgrade_order(&self) -> Option<Order> {
-        let State::Ordered { spec, wait_ms, .. } = &self.upgrade.as_deref()?.0 else { return None };
-        let (incarnation, spec, wait_ms) = (self.incarnation(), spec.clone(), *wait_ms);
-        (spec.uid != self.spec.uid).then_some(Order::Upgrade { incarnation, spec, wait_ms })
+        let State::Ordered { ref spec, wait_ms, drop_files, .. } = self.upgrade.as_deref()?.0
+        else {
+            return None;
+        };
+        let (incarnation, spec) = (self.incarnation(), spec.clone());
+        (spec.uid != self.spec.uid).then_some(Order::Upgrade {
+            incarnation,
+            spec,
+            wait_ms,
+            drop_files,
+        })
     }
 
     pub fn ordered_spec(&self) -> Option<Arc<Spec>> {
@@ -189,7 +216,7 @@ impl Program {
             NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
             NotUpgraded::Refused(_) => Conflict.because(error),
         };
-        self.set_upgrade(State::Refused(now, refusal));
+        self.set_upgrade(State::Refused { at: now, until: now + REFUSAL_WAITS_FOR, refusal });
         true
     }
 }

@@ -4,29 +4,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::refuge::Refuge;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, Position, ProgramId, Spec};
+use driftwood_protocol::{Boot, FormatLevel, Position, ProgramId, Spec};
 
 use super::Cluster;
 use super::fleet::Program;
 use super::upgrades::{Step, Way};
 use crate::records::Key;
 use crate::view::RefusalKind::Pending;
-use crate::view::{Ending, Refusal};
+use crate::view::{Ending, Refusal, Upgrade};
+
+const WAIT_MS_DEFAULT: u64 = 120_000;
 
 impl Cluster {
     pub(super) fn advance_upgrade(
         &mut self,
         id: ProgramId,
-        wait_ms: u64,
-        keep_code: bool,
+        &Upgrade { wait_ms, keep_code, drop_files }: &Upgrade,
         since: Duration,
     ) -> Result<(), Refusal> {
-        let program = self.surviving(id)?;
+        let (program, wait_ms) = (self.surviving(id)?, wait_ms.unwrap_or(WAIT_MS_DEFAULT));
         let (mut spec, way) =
             match program.next_upgrade_step(&self.apps, keep_code, since, self.now)? {
                 Step::Wait => return Err(Pending.because(self.describe(program))),
                 Step::Done => return Ok(()),
+                Step::Refused(refusal) => {
+                    self.fleet.change(id, Program::handle_refusal_told);
+                    return Err(refusal);
+                }
                 Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
                 Step::Change(spec, way) => (*spec, way),
             };
@@ -44,13 +50,16 @@ impl Cluster {
                 }));
             }
             Way::Release => {
-                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms));
+                if let (Some(_), Some(owner)) = (program.upgrade_order(), program.record.owner()) {
+                    self.order(owner, Order::Abandon(id));
+                }
+                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files));
                 self.order_release(id, Ending::Upgraded);
             }
             Way::HandOver(owner) => {
                 // Effect keys are made from it, and the new code counts its own from one.
                 spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
-                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms));
+                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files));
                 let order = self.fleet.program(id).and_then(Program::upgrade_order);
                 order.into_iter().for_each(|order| self.order(owner, order));
             }
@@ -85,7 +94,8 @@ impl Cluster {
         let history = program.history_of_successor(owner, at, successor, &self.audit);
         let upgraded = history.and_then(|history| Some((program.ordered_spec()?, history)));
         let is_stopping = program.record.stopping;
-        // Its module may have been replaced and collected while the program was busy.
+        // The release may have been withdrawn, and its module collected, while the program was busy.
+        let upgraded = upgraded.filter(|(spec, _)| program.is_still_due(spec, &self.apps));
         let upgraded = upgraded.filter(|(spec, _)| self.may_use_module(&spec.module));
         let ending = if upgraded.is_some() { Ending::Upgraded } else { Ending::GivenUp };
         self.fleet.change(id, |it| it.upgrade.take_if(|_| upgraded.is_some()));
@@ -97,7 +107,13 @@ impl Cluster {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
-        self.fleet.change(id, |it| it.record.history = history);
+        let keeps_refuges = self.settings.format() >= FormatLevel::V3;
+        self.fleet.change(id, |program| {
+            let lineage = std::mem::replace(&mut program.record.history, history).latest;
+            let old_code = self.apps.old_code(&program.spec).filter(|_| keeps_refuges);
+            program.record.history.refuge =
+                old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
+        });
         let may_stay =
             !is_stopping && self.fleet.executor(owner).is_some_and(|it| it.is_eligible());
         self.adopt_spec(id, spec);

@@ -180,6 +180,7 @@ impl Cluster {
             labels: saved.labels.clone(),
             state: self.state(program),
             held: saved.hold.is_held(),
+            held_in_original: saved.was_held,
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),

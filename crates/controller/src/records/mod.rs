@@ -257,6 +257,9 @@ pub struct ProgramRecord {
     pub labels: crate::view::Labels,
     #[serde(default, skip_serializing_if = "Hold::is_default")]
     pub hold: Hold,
+    /// It has come from a backup, and was held in the original too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_held: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub child_of: Option<ChildOf>,
     /// Its parent has removed it, so it and its descendants are to be stopped and deleted.

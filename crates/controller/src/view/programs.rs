@@ -30,6 +30,9 @@ pub struct ProgramView {
     /// Whether its effects and outgoing connections wait for its release.
     #[serde(default)]
     pub held: bool,
+    /// Whether that was so even before it was backed up and restored. It is then released only by name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held_in_original: bool,
     /// Who owns it, unless it has ended or has nowhere to go.
     pub executor: Option<String>,
     /// Rises with every move and failover.
@@ -59,6 +62,9 @@ pub struct Forked {
     pub unlisted_effects: u64,
     /// If its parent had failed: how many of the parent's last inputs the new program has not had.
     pub inputs_left_out: u64,
+    /// Whether it runs its parent's old code, since the new code only fails.
+    #[serde(default)]
+    pub before_upgrade: bool,
 }
 
 /// What a program is doing.

@@ -48,6 +48,9 @@ pub struct Upgrade {
     /// Whether to apply only the limits and egress rules.
     #[serde(default)]
     pub keep_code: bool,
+    /// Whether to give it new code even if its files cannot be handed over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop_files: bool,
 }
 
 /// The body of `POST /v1/programs/NAME/fork`.

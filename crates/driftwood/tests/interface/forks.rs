@@ -136,16 +136,73 @@ fn a_rescue_keeps_every_finished_turn_or_is_refused() -> Result<()> {
 }
 
 #[test]
-fn a_rescue_never_goes_back_to_before_new_code_had_its_state() -> Result<()> {
+fn a_rescue_begins_before_the_fatal_turn_however_long_that_computes_or_sleeps() -> Result<()> {
+    let cluster = cluster("")?;
+    for fatal in ["crunch", "fuse"] {
+        let mut user = User::connect(&cluster.start("probe", fatal, &[])?, "anchor-0")?;
+        user.ask("count")?;
+        user.send(fatal)?;
+        await_state(&cluster, fatal, "failed")?;
+        let rescue = fork(&cluster, fatal, &format!("after-{fatal}"))?;
+        assert_eq!(User::connect(&rescue, "anchor-0")?.ask("count")?, "2");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rescue_has_the_messages_that_came_in_one_piece_with_the_fatal_one() -> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    // The second outlasts a time slice.
+    for command in ["count", "hoard 20", "count", "exit 3", "count"] {
+        user.0.write(tungstenite::Message::text(command))?;
+    }
+    user.0.flush()?;
+    await_state(&cluster, "a", "failed")?;
+    let mut user = User::connect(&fork(&cluster, "a", "b")?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "3");
+    move_then_crash(&cluster, "b")?;
+    assert_eq!(user.ask("count")?, "4");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> Result<()> {
     let (listener, address) = server()?;
     let rule = format!("[[egress]]\nto = 'http://{address}'");
     let cluster = cluster(&rule)?;
     User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("count")?;
+    let mut user = User::connect(&cluster.start("probe", "served", &[])?, "anchor-0")?;
     deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
-    cluster.cli(&["upgrade", "a"])?;
+    for name in ["a", "served"] {
+        cluster.cli(&["upgrade", name])?;
+        user.ask("count")?;
+        answer(request(&listener)?.0)?;
+        await_state(&cluster, name, "failed")?;
+    }
+    assert!(refusal(&cluster, &["fork", "served", "--name", "b"]).contains("would fail too"));
+
+    let forked: Value =
+        serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
+    assert!(forked["before_upgrade"] == true && forked["held"] == true, "{forked}");
+    let mut user = User::connect(&cluster.program("b")?, "anchor-0")?;
+    assert_eq!([user.ask("count")?, user.ask("env FAIL_AFTER")?], ["2", ""]);
+    Ok(())
+}
+
+#[test]
+fn a_rescue_that_begins_before_a_release_is_held() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    cluster.start("probe", "a", &[])?;
+    cluster.cli(&["fork", "a", "--name", "b"])?;
+    let mut user = User::connect(&cluster.program("b")?, "anchor-0")?;
+    user.send(&format!("poison http://{address}/pay"))?;
+    wait::until("the effect to wait", || Ok(cluster.cli(&["inspect", "b"])?.contains("/pay")))?;
+    cluster.cli(&["release", "b"])?;
     answer(request(&listener)?.0)?;
-    await_state(&cluster, "a", "failed")?;
-    assert!(refusal(&cluster, &["fork", "a", "--name", "b"]).contains("since its upgrade"));
+    await_state(&cluster, "b", "failed")?;
+    assert!(cluster.cli(&["fork", "b", "--name", "c"])?.contains("It is held"));
     Ok(())
 }
 

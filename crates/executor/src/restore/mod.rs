@@ -7,7 +7,9 @@
 mod error;
 mod fork;
 mod preparation;
+mod rehearsal;
 mod replica;
+mod rescue;
 mod trial;
 
 use std::convert::Infallible;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::control::Recovery;
 use driftwood_protocol::{Checkpoint, Epoch, Position, Spec};
 use driftwood_runtime::Sleeper;
+use driftwood_worker::{Command, Event, Lost};
 
 use crate::holder::{Opened, Point};
 use crate::scheduled_worker::ScheduledWorker;
@@ -79,6 +80,14 @@ impl Replica {
 
     pub fn into_parts(self) -> (Restored, Option<Box<ScheduledWorker>>, Opened) {
         (self.restored, self.worker, self.chain)
+    }
+
+    pub(super) fn send(&mut self, command: Command) {
+        self.worker.as_mut().expect("it has been loaded").send(command);
+    }
+
+    pub(super) async fn recv(&mut self) -> Result<Event, Lost> {
+        self.worker.as_mut().expect("it has been loaded").recv().await
     }
 
     /// How many chunks were before the moment that was restored.

@@ -1,4 +1,4 @@
-//! Runs a program with no anchors, to see how it does before anything depends on that.
+//! Runs new code with no anchors, to see how it does before anything depends on that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +22,6 @@ const TAKE_OVER_WITHIN: Duration = Duration::from_secs(10);
 const RECORD_BYTES_MAX: usize = LEGACY_BYTES_MAX + (80 << 20);
 /// The log's other programs wait behind at most this much of a large state.
 const INSTALMENT_BYTES: usize = 2 << 20;
-/// A fork has survived if it waits, and has not failed, once its timers have had this long.
-const SETTLE_FOR: Duration = Duration::from_secs(1);
 
 /// A program on trial, and the chunks that it has made.
 pub struct Trial {
@@ -74,7 +72,7 @@ impl Restorer {
         }
         let trial = async {
             let replica = in_time(within, self.load(opened?)).await?;
-            let mut trial = Trial::begin(replica, Some(inheritance), clock);
+            let mut trial = Trial::begin(replica, inheritance, clock);
             let late = "does not listen. It gets no network until it has taken over";
             trial.run_until(within, late, |event| matches!(event, Event::Listening)).await?;
             Ok(trial)
@@ -108,11 +106,7 @@ impl Candidate {
 }
 
 impl Trial {
-    pub(super) fn begin(
-        replica: Replica,
-        inheritance: Option<Inheritance>,
-        clock: Arc<Clock>,
-    ) -> Self {
+    fn begin(replica: Replica, inheritance: Inheritance, clock: Arc<Clock>) -> Self {
         let level = clock.format_level();
         let mut trial = Self { replica, clock, chunks: Vec::new(), timer: None };
         trial.worker().send(Command::FormatLevel(level));
@@ -142,41 +136,6 @@ impl Trial {
         }
         (replica.restored.last_live, replica.cursor) = (id.epoch, (id.epoch, Position(u64::MAX)));
         replica
-    }
-
-    /// Whether a fork comes to rest without failing.
-    pub(super) async fn survives(&mut self) -> Result<bool, String> {
-        let settled_at = self.clock.uptime() + SETTLE_FOR;
-        let has_settled = |event: &Event| {
-            let Event::Status(status) = event else { return false };
-            matches!(status.activity, Activity::Blocked { until } if until.is_none_or(|at| at > settled_at))
-        };
-        // A status from before the trial says that it waits, too.
-        let mut has_run = false;
-        let is_over = |event: &Event| {
-            has_run |= matches!(event, Event::Chunk(_));
-            has_run && has_settled(event)
-        };
-        match self.run_until(TAKE_OVER_WITHIN, "", is_over).await {
-            Err(NotUpgraded::Interrupted(why)) => Err(why),
-            outcome => Ok(outcome.is_ok()),
-        }
-    }
-
-    /// If it comes to rest between turns, whether it has a connection to a server then.
-    pub(super) async fn rests_between_turns(mut self) -> Result<Option<bool>, String> {
-        if !self.survives().await? {
-            return Ok(None);
-        }
-        self.worker().send(Command::CheckTurn);
-        loop {
-            match self.next_event().await {
-                Ok(Event::Turn { is_over, has_server }) => return Ok(is_over.then_some(has_server)),
-                Ok(_) => {}
-                Err(NotUpgraded::Interrupted(why)) => return Err(why),
-                Err(_) => return Ok(None),
-            }
-        }
     }
 
     async fn run_until(

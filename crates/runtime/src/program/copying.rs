@@ -11,6 +11,8 @@ use crate::recorder::Recorder;
 
 const TOO_OLD: &str =
     "files of a program that Driftwood 0.3.0 started; deploy its app again, and upgrade it";
+const HAS_EXITED: &str =
+    "into a program that has exited, and only waits for its users to get its output";
 const NO_ROOM: &str = "so much: the program would outgrow the memory that its executor allows it";
 
 impl Program {
@@ -62,6 +64,9 @@ fn carry_out(
     match (work, files.copied_in(id)) {
         (Work::Read(wanted), _) => files.copy_out(wanted),
         (Work::Write(_), Some(outcome)) => outcome.map(|()| Vec::new()),
+        (Work::Write(_), None) if recorder.state.host.exit_code().is_some() => {
+            Err(HAS_EXITED.into())
+        }
         (Work::Write(changes), None) if bytes_for(changes) > free_bytes => Err(NO_ROOM.into()),
         (Work::Write(changes), None) => {
             // An idle guest's clock stands still, and the files get their times from it.

@@ -2,8 +2,11 @@
 
 use std::task::Poll;
 
+use driftwood_protocol::fork::Cut;
+
 use super::Program;
-use crate::Fault;
+use crate::recorder::Surveyor;
+use crate::{Fault, Survey};
 
 impl Program {
     /// Runs the guest through the next chunk, and checks that it does what it did the first time.
@@ -24,6 +27,23 @@ impl Program {
     /// Has replay compare only host calls and output, because another module made the recording.
     pub fn ignore_steps(&mut self) {
         self.recorder.lock().compares_steps = false;
+    }
+
+    /// Has the replay leave the journal at `cut`. No chunk may follow the one in which that lies.
+    pub fn cut_replay(&mut self, cut: Cut) {
+        self.recorder.lock().cut = Some((cut, false));
+    }
+
+    /// Watches the replay from here on, where the program has so many `chunks` behind it.
+    pub fn begin_survey(&mut self, chunks: u64) {
+        let mut recorder = self.recorder.lock();
+        recorder.surveyor = Some(Box::new(Surveyor::new(chunks, &recorder.state)));
+    }
+
+    /// What that has shown.
+    pub fn end_survey(&mut self) -> Survey {
+        let mut recorder = self.recorder.lock();
+        recorder.surveyor.take().map(|it| it.finish(&recorder.state)).unwrap_or_default()
     }
 
     /// Verifies the next chunk, and makes it the one that [`Self::replay_slice`] works through.
@@ -61,6 +81,7 @@ impl Program {
         let recorder = self.recorder.lock();
         match &self.fault {
             _ if recorder.is_replayed() => Ok(true),
+            Some(Fault::Trap { .. }) if recorder.is_cut() => Ok(true),
             Some(Fault::Trap { reason, .. }) => {
                 Err(recorder.stopped_early(&format!("trapped: {reason}")))
             }

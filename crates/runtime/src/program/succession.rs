@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::Spec;
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::Failure;
+use driftwood_protocol::{FormatLevel, Spec};
 
 use super::Program;
-use crate::host::Arrival;
+use crate::host::{Arrival, Inode};
 use crate::record::Record;
+use crate::recorder::Pause;
 
 /// How much of `/tmp` goes into one chunk.
 const FILES_PIECE_BYTES: usize = 512 << 10;
@@ -24,6 +25,13 @@ impl Program {
     /// Whether it has files that new code must [restore](Self::restore) from its last checkpoint.
     pub fn has_paged_files(&self) -> bool {
         self.recorder.lock().state.host.fs.has_paged_files()
+    }
+
+    /// Whether 0.3.0 built it from TypeScript. The `node:fs` of that release keeps files in the heap.
+    pub fn hides_files(&self) -> bool {
+        let host = &self.recorder.lock().state.host;
+        host.interface == FormatLevel::V1
+            && host.fs.lookup(Inode::ROOT, "driftwood-script.json", false).is_ok()
     }
 
     /// If 0.3.0 started it, its `/tmp`, for new code to [inherit](Self::inherit_files).
@@ -59,7 +67,10 @@ impl Program {
     ///
     /// This makes no record. It must be repeated after the same chunk whenever the fork is replayed.
     pub fn fork(&mut self, child: &Spec) {
-        self.recorder.lock().state.host.fork(child);
+        let mut recorder = self.recorder.lock();
+        recorder.state.host.fork(child);
+        (recorder.cut, recorder.pause) = (None, recorder.pause.and(Some(Pause::Yielded)));
+        drop(recorder);
         (self.id, self.owner.uid) = (child.id, child.uid.clone());
         self.rebase();
     }
@@ -73,9 +84,9 @@ impl Program {
         }
     }
 
-    /// Whether it has no work under way that the host can see, as an upgrade also requires.
-    pub fn is_between_turns(&self) -> bool {
-        self.recorder.lock().state.host.net.why_busy().is_none()
+    /// Has it fire no alarm, as its fork would have none.
+    pub fn hold_alarms(&mut self) {
+        self.recorder.lock().holds_alarms = true;
     }
 
     /// The effects that have begun since the last call. At the first, those that have no answer yet.

@@ -9,16 +9,20 @@ mod live;
 mod own_host;
 mod question;
 mod replay;
+mod survey;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FormatLevel, JournalMode, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::own_host::ALARMS_BYTES_MAX;
+pub(crate) use self::survey::Surveyor;
+pub use self::survey::{Cause, Juncture, Survey};
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};
@@ -114,6 +118,10 @@ pub(crate) struct Recorder {
     pub steps_so_far: u64,
     /// Whether replay compares steps. Only the very module that was recorded takes the same.
     pub compares_steps: bool,
+    /// Watches the replay, for a rescue.
+    pub surveyor: Option<Box<Surveyor>>,
+    /// Where the replay is to leave the journal, and whether it has.
+    pub cut: Option<(Cut, bool)>,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -150,6 +158,8 @@ impl Recorder {
             wanted_bytes: 0,
             steps_so_far: 0,
             compares_steps: false,
+            surveyor: None,
+            cut: None,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -192,6 +202,9 @@ impl Recorder {
         state.host.add_to_digest(import.id);
         state.host.finish_call();
         (state.calls, state.steps) = (state.calls + 1, steps);
+        if let Some(surveyor) = &mut self.surveyor {
+            surveyor.handle_call(state);
+        }
         self.apply_due();
         Attempt::Finished(result)
     }
@@ -199,7 +212,11 @@ impl Recorder {
     /// Why a call may not be attempted yet.
     fn reason_to_pause(&mut self, import: Import) -> Option<Pause> {
         let live = match &self.mode {
-            Mode::Replay { .. } => return self.is_replayed().then_some(Pause::Yielded),
+            Mode::Replay { .. } if self.is_replayed() => return Some(Pause::Yielded),
+            Mode::Replay { .. } => {
+                self.cut_if_due();
+                return None;
+            }
             Mode::Live(live) => live,
         };
         if live.writer.len().max(self.state.host.console.tapped_bytes()) >= SLICE_BYTES {

@@ -4,7 +4,8 @@ use driftwood_protocol::sabotage::Safeguard;
 
 use super::{Mode, Pause, Recorder};
 use crate::Fault;
-use crate::chunk::Summary;
+use crate::chunk::{Reader, Summary};
+use crate::host::Key;
 
 impl Recorder {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
@@ -12,12 +13,18 @@ impl Recorder {
             panic!("a live program cannot replay")
         };
         reader.load(&mut self.state.boundary, chunk)?;
+        self.surveyor.iter_mut().for_each(|it| it.begin_chunk(&self.state));
         self.apply_due();
         Ok(())
     }
 
     /// Whether the guest has got as far as the chunk can take it.
     pub fn is_replayed(&self) -> bool {
+        if let Some((cut, true)) = self.cut {
+            return self.pause == Some(Pause::Blocked)
+                || self.state.steps >= cut.steps_max
+                || self.state.host.exit_code().is_some();
+        }
         matches!(&self.mode, Mode::Replay { reader, has_invalid_record } if *has_invalid_record || self.state.calls >= reader.summary.calls)
     }
 
@@ -32,6 +39,7 @@ impl Recorder {
             None if self.pause == Some(Pause::Blocked) => {
                 Err(self.stopped_early(&format!("blocked in `{}`", self.last_import)))
             }
+            None if self.is_cut() => Ok(()),
             None => match &self.mode {
                 Mode::Replay { reader, .. } if self.steps_so_far > reader.summary.steps => {
                     self.check_steps(reader.summary, self.steps_so_far)
@@ -60,6 +68,10 @@ impl Recorder {
     /// Checks that the chunk led where it did the first time.
     pub fn finish_chunk(&mut self) -> Result<(), Fault> {
         self.state.host.net.streams.discard_output();
+        if self.is_cut() {
+            self.state.boundary.move_to(self.state.calls, self.state.steps);
+            return Ok(());
+        }
         let Mode::Replay { reader, has_invalid_record } = &self.mode else { return Ok(()) };
         let (expected, actual) = (reader.summary, self.state.host.digest());
         if *has_invalid_record || !reader.is_exhausted() || self.state.calls != expected.calls {
@@ -82,7 +94,27 @@ impl Recorder {
     pub(super) fn apply_due(&mut self) {
         let Mode::Replay { reader, has_invalid_record } = &mut self.mode else { return };
         while let Some(record) = reader.poll_due(self.state.calls) {
-            *has_invalid_record |= self.state.host.apply(record).is_err();
+            let applied = match &mut self.surveyor {
+                Some(surveyor) => surveyor.apply(record, &mut self.state),
+                None => self.state.host.apply(record),
+            };
+            *has_invalid_record |= applied.is_err();
+        }
+    }
+
+    /// Whether the guest has left its journal, and runs on with what it has been given.
+    pub fn is_cut(&self) -> bool {
+        matches!(self.cut, Some((_, true)))
+    }
+
+    pub(super) fn cut_if_due(&mut self) {
+        if let Some((cut, is_made @ false)) = &mut self.cut
+            && cut.calls == self.state.calls
+        {
+            *is_made = true;
+            let bytes = usize::try_from(cut.bytes).unwrap_or(usize::MAX);
+            self.state.host.net.streams.cut_input(Key(cut.stream), bytes, cut.spares_others);
+            self.mode = Mode::Replay { reader: Reader::default(), has_invalid_record: false };
         }
     }
 }

@@ -22,6 +22,7 @@ mod python;
 mod recursion;
 mod repeats;
 mod replay;
+mod rescues;
 mod resumed_answers;
 mod rig;
 mod scripted;

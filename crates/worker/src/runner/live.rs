@@ -387,6 +387,7 @@ impl Live {
 
 fn send_files(program: &Program, outbox: &mut Outbox) {
     outbox.events.extend(program.has_paged_files().then_some(Event::PagedFiles));
+    outbox.events.extend(program.hides_files().then_some(Event::HiddenFiles));
     let files = Bytes::from(program.export_files());
     let pieces = files.chunks(LEGACY_PIECE_BYTES).map(|piece| files.slice_ref(piece));
     outbox.events.extend(pieces.map(Event::Files));

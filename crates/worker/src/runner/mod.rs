@@ -7,7 +7,7 @@ mod trial;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use driftwood_image::{Backing, Corrupt, Image, Layer, Precopy, Prefetch, Snapshot, Source};
@@ -91,6 +91,7 @@ pub struct Runner {
     /// The layers that have come since the last command that took them.
     layers: Vec<Source>,
     commands: u64,
+    rehearsal_ends_at: Option<Duration>,
     /// The last status, and the uptime then.
     reported: (Status, Duration),
     outbox: Outbox,
@@ -100,10 +101,15 @@ impl Runner {
     pub fn new(code: Code, world: Arc<dyn World>) -> Self {
         Self {
             code,
-            world: Arc::new(LevelledWorld { world, level: FormatLevel::OLDEST.0.into() }),
+            world: Arc::new(LevelledWorld {
+                world,
+                level: FormatLevel::OLDEST.0.into(),
+                skipped_ns: 0.into(),
+            }),
             stage: Stage::Loading,
             layers: Vec::new(),
             commands: 0,
+            rehearsal_ends_at: None,
             reported: Default::default(),
             outbox: Outbox::default(),
         }
@@ -157,6 +163,7 @@ impl Runner {
         if let Err(failure) = ran {
             self.fail(failure);
         }
+        self.skip_wait();
         self.report(cpu);
     }
 
@@ -204,16 +211,30 @@ impl Runner {
                 program.resync(anchor, &seen)?;
             }
             (Command::Fork(child), Stage::Replaying(program, _)) => program.fork(&child),
-            (Command::ListEffects, Stage::Replaying(program, _)) => {
+            (
+                Command::ListEffects,
+                Stage::Replaying(program, _)
+                | Stage::OnTrial(program, _)
+                | Stage::Failed(Some(program)),
+            ) => {
                 let mut effects = program.watch_effects();
                 let unlisted = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len();
                 outbox.events.push_back(Event::Effects(effects, unlisted as u64));
             }
             (Command::Try(inheritance), Stage::Replaying(..)) => self.begin_trial(inheritance)?,
-            (Command::CheckTurn, Stage::OnTrial(program, _)) => {
-                let has_server = program.streams().iter().any(|stream| stream.to.is_some());
-                let is_over = program.is_between_turns();
-                outbox.events.push_back(Event::Turn { is_over, has_server });
+            (Command::BeginSurvey(chunks), Stage::Replaying(program, _)) => {
+                program.begin_survey(chunks)
+            }
+            (Command::EndSurvey, Stage::Replaying(program, _)) => {
+                outbox.events.push_back(Event::Surveyed(program.end_survey()));
+            }
+            (Command::Cut(cut), Stage::Replaying(program, _)) => program.cut_replay(cut),
+            (Command::Rehearse(time), Stage::Replaying(..)) => {
+                let mut program = self.take_program().expect("it is replaying");
+                program.go_live(self.world.clone(), None);
+                program.hold_alarms();
+                self.rehearsal_ends_at = Some(self.world.uptime() + time);
+                self.stage = Stage::OnTrial(program, Box::default());
             }
             (Command::Run, Stage::OnTrial(_, trial)) => trial.wake(),
             // A timer can come due just as a trial ends.
@@ -264,20 +285,39 @@ impl Runner {
         Ok(())
     }
 
-    fn begin_trial(&mut self, inheritance: Option<Inheritance>) -> Result<(), Failure> {
+    fn begin_trial(&mut self, Inheritance { clock, files }: Inheritance) -> Result<(), Failure> {
         let mut program = self.take_program().expect("it is replaying");
-        let (clock, files) = inheritance.map(|it| (it.clock, it.files.concat())).unzip();
-        let now = self.world.uptime();
-        program
-            .go_live(self.world.clone(), clock.map(|it| it.guest + now.saturating_sub(it.uptime)));
-        let chunks = program.inherit_files(&files.unwrap_or_default());
+        let since = self.world.uptime().saturating_sub(clock.uptime);
+        program.go_live(self.world.clone(), Some(clock.guest + since));
+        let chunks = program.inherit_files(&files.concat());
         let chunks = chunks
             .ok_or_else(|| trial::refusal(&program, "the old code's files do not fit its /tmp"))?;
         self.outbox.events.extend(chunks.into_iter().map(|chunk| Event::Chunk(chunk.into())));
-        // A fork that is tried out has no old code to wait for.
-        clock.inspect(|_| driftwood_runtime::Takeover::prepare(&mut program));
+        driftwood_runtime::Takeover::prepare(&mut program);
         self.stage = Stage::OnTrial(program, Box::default());
         Ok(())
+    }
+
+    /// Moves the clocks on to the next timer of a rehearsed guest that waits.
+    fn skip_wait(&mut self) {
+        let (Some(end), Stage::OnTrial(_, trial)) = (self.rehearsal_ends_at, &mut self.stage)
+        else {
+            return;
+        };
+        match trial.activity() {
+            Activity::Blocked { until: Some(at) } if at <= end => {
+                let wait = at.saturating_sub(self.world.uptime());
+                let ns = u64::try_from(wait.as_nanos()).unwrap_or_default();
+                self.world.skipped_ns.fetch_add(ns, Ordering::Relaxed);
+                self.outbox.events.push_back(Event::Skipped(wait));
+                trial.wake();
+            }
+            Activity::Blocked { .. } => {
+                self.rehearsal_ends_at = None;
+                self.outbox.events.push_back(Event::Rehearsed);
+            }
+            _ => {}
+        }
     }
 
     fn end_trial(&mut self) {
@@ -349,15 +389,23 @@ fn start(code: &Code, spec: &Spec, layers: Vec<Source>) -> Result<Program, Fault
 struct LevelledWorld {
     world: Arc<dyn World>,
     level: AtomicU8,
+    /// Only a program that is rehearsed, and then dropped, ever skips any time.
+    skipped_ns: AtomicU64,
+}
+
+impl LevelledWorld {
+    fn skipped(&self) -> Duration {
+        Duration::from_nanos(self.skipped_ns.load(Ordering::Relaxed))
+    }
 }
 
 impl World for LevelledWorld {
     fn uptime(&self) -> Duration {
-        self.world.uptime()
+        self.world.uptime() + self.skipped()
     }
 
     fn wall(&self) -> Duration {
-        self.world.wall()
+        self.world.wall() + self.skipped()
     }
 
     fn entropy(&self, out: &mut [u8]) {

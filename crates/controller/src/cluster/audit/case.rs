@@ -273,8 +273,8 @@ impl Case {
         let has_run =
             |it: &&Program| it.is_live() || matches!(it.record.outcome, Some(Outcome::Failed(_)));
         if let Some(program) = facts.program(&findings.subject).filter(has_run)
-            && let Some(fallback) = &program.record.history.fallback
-            && self.newest_damaged(program.id(), &fallback.checkpoint.layers).is_some()
+            && let mut earlier = program.record.history.kept().skip(1)
+            && earlier.any(|it| self.newest_damaged(program.id(), &it.checkpoint.layers).is_some())
             && self.is_sound(program, &program.record.history.latest, findings)
             && findings.ticket == self.last_check
             && self.is_lost(&findings.subject, facts)

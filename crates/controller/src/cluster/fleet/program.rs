@@ -80,6 +80,7 @@ pub enum Activity {
 #[derive(Default)]
 pub struct Deferred {
     pub checkpoint: Option<(Checkpoint, Position)>,
+    pub waited_after: Option<u64>,
     pub adoption: Option<ClockShift>,
     pub drop_fallback: bool,
 }

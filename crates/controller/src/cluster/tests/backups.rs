@@ -93,6 +93,18 @@ fn a_backup_whose_command_is_silent_is_given_up_and_cannot_go_on() {
 }
 
 #[test]
+fn a_restore_tells_the_programs_that_were_held_in_the_original_from_the_rest() {
+    let mut original = World::with_programs(1, 1, 1);
+    let fork = crate::view::Fork { name: "f".into(), ..Default::default() };
+    original.command(Command::Fork("p0".into(), fork)).unwrap();
+    let ((programs, catalog), mut world) = (original.back_up(), World::restoring());
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+    let views = ["p0", "f"].map(|name| world.inspect(name).program);
+    assert_eq!(views.map(|it| (it.held, it.held_in_original)), [(true, false), (true, true)]);
+}
+
+#[test]
 fn a_backup_is_given_only_what_is_saved() {
     let mut world = World::with_programs(1, 1, 2);
     world.backup_step(BackupStep::Begin(ID.into())).unwrap();

@@ -75,10 +75,64 @@ fn new_code_and_its_history_are_saved_together() {
     world.command(upgrade()).unwrap();
     world.elect();
 
-    let past = world.cluster.past("p0").unwrap();
+    let mut past = world.cluster.past("p0").unwrap();
+    let refuge = past.history.refuge.take().unwrap();
+    assert!(refuge.old_code.is_some() && refuge.lineage.checkpoint.layers.len() == 1);
     assert!(past.spec.module.0 == "new" && past.spec.uid != uid && world.owner("p0") == owner);
     assert_eq!(past.history.layers().count(), 0);
     assert_eq!(Vec::from_iter(past.history.spans().map(|span| span.epoch)), [Epoch(2), Epoch(3)]);
+}
+
+#[test]
+fn the_old_codes_past_is_kept_only_for_as_long_as_the_takeover_is() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.checkpoint("p0", &[1]);
+    world.deploy("new");
+    world.command(upgrade()).unwrap();
+    for (serial, is_kept) in [(1, true), (2, false)] {
+        world.checkpoint("p0", &[serial]);
+        world.pass(secs(6));
+        assert_eq!(world.inspect("p0").history.refuge.is_some(), is_kept);
+    }
+}
+
+#[test]
+fn an_upgrade_that_has_waited_does_not_install_a_release_which_was_withdrawn_meanwhile() {
+    let mut world = World::with_programs(1, 1, 1);
+    let good = world.inspect("p0").module;
+    world.deploy("bad");
+    world.node("e0").defers_orders = true;
+    world.ask(upgrade());
+    world.pass(ms(100));
+    world.ask(deployment(&good.0));
+    world.node("e0").defers_orders = false;
+    world.pass(secs(2));
+    assert!(world.nodes["e0"].received.iter().any(|it| matches!(it, Order::Upgrade { .. })));
+    let is_bad = |it: &Order| matches!(it, Order::Assign(it) if it.spec.module != good);
+    assert!(!world.nodes["e0"].received.iter().any(is_bad));
+}
+
+#[test]
+fn a_fork_that_fails_before_its_first_checkpoint_is_rescued_through_its_parents_past() {
+    let mut world = World::with_programs(1, 1, 1);
+    let layers = world.checkpoint("p0", &[1]);
+    let fork = |of: &str, name: &str| {
+        Command::Fork(of.into(), Fork { name: name.into(), ..Fork::default() })
+    };
+    world.command(fork("p0", "child")).unwrap();
+    world.end("child", Outcome::Failed("trap".into()));
+    let request = world.ask(fork("child", "rescue"));
+    let question = world.nodes["e0"].received.iter().find_map(|order| match order {
+        Order::Rescue(question, _) => Some(*question),
+        _ => None,
+    });
+    world.report("e0", Report::Rescued(question.unwrap(), Ok(Default::default())));
+    world.wait(request).unwrap();
+
+    let (failed, rescue) = (world.inspect("child").history, world.inspect("rescue").history);
+    assert_eq!(rescue.parent().unwrap().lineage(), failed.latest);
+    assert_eq!(rescue.parent().unwrap().checkpoint.layers, layers);
+    assert!(failed.spans().all(|span| rescue.spans().any(|it| it == span)));
 }
 
 #[test]
@@ -141,7 +195,7 @@ fn a_failed_program_that_is_removed_while_it_is_being_forked_leaves_no_fork_with
     });
     world.is_metadata_down = true;
     world.ask(Command::Remove("p0".into()));
-    let rescue = Rescue { chunks: 5, inputs_left_out: 1, effects: vec![], unlisted_effects: 0 };
+    let rescue = Rescue { chunks: 5, inputs_left_out: 1, ..Rescue::default() };
     world.report("e0", Report::Rescued(question.unwrap(), Ok((Checkpoint::default(), rescue))));
     world.is_metadata_down = false;
     world.pass(secs(1));

@@ -98,8 +98,7 @@ impl Family {
             if let Some(Order::Rescue(question, past)) =
                 self.world.node(node).received.last().cloned()
             {
-                let (effects, unlisted_effects) = Default::default();
-                let rescue = Rescue { chunks: 1, inputs_left_out: 1, effects, unlisted_effects };
+                let rescue = Rescue { chunks: 1, ..Default::default() };
                 let rescued = Ok((past.history.latest.checkpoint, rescue));
                 self.world.report(node, Report::Rescued(question, rescued));
             }

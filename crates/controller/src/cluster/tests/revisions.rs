@@ -89,7 +89,7 @@ fn an_upgrade_that_keeps_the_code_changes_only_limits_and_rules() {
     let before = world.cluster.past("p0").unwrap().spec;
     world.deploy("new");
     deploy_with(&mut world, "args = ['new']\nmemory = '5MiB'\negress = [{ to = 'http://a' }]");
-    let upgrade = crate::view::Upgrade { keep_code: true, wait_ms: None };
+    let upgrade = crate::view::Upgrade { keep_code: true, ..Default::default() };
     world.command(Command::Upgrade("p0".into(), upgrade)).unwrap();
     let after = world.cluster.past("p0").unwrap().spec;
     assert_eq!(

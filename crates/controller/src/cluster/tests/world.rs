@@ -524,7 +524,10 @@ impl World {
         let layers: Vec<_> = serials.iter().map(layer).collect();
         let checkpoint = Checkpoint { layers: layers.clone(), chunks: 1 };
         let from = self.nodes[&owner].vitals.durable;
-        self.report(&owner, Report::Checkpointed { incarnation, checkpoint, from });
+        self.report(
+            &owner,
+            Report::Checkpointed { waited_after: None, incarnation, checkpoint, from },
+        );
         layers
     }
 

@@ -94,8 +94,12 @@ impl Fork {
         drop(progress);
         self.format.print(
             &forked?,
-            |Forked { program, effects, unlisted_effects, inputs_left_out }| {
+            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }| {
                 let mut text = sentence_and_urls(program);
+                if *before_upgrade {
+                    text +=
+                        &format!("It runs the code that {} had before its upgrade.\n", self.parent);
+                }
                 if *inputs_left_out > 0 {
                     text += &format!(
                         "It is a copy of {} from before the last {inputs_left_out} of its inputs. \

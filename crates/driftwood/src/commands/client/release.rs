@@ -48,6 +48,13 @@ impl Args {
         let pages = client.programs(query);
         let held = pages.map_ok(|page| stream::iter(page.into_iter().filter(|it| it.held).map(Ok)));
         let releases = held.try_flatten().map_ok(async |program| {
+            if program.held_in_original {
+                eprintln!(
+                    "{} stays held, as it was in the original; release it by name",
+                    program.name
+                );
+                return Ok(None);
+            }
             match client.release(&program, release).await {
                 Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
                 released => released.map(Some),

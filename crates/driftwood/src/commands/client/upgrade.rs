@@ -54,6 +54,9 @@ pub struct Args {
     /// Apply only the limits and egress rules, which asks nothing of the program
     #[arg(long)]
     keep_code: bool,
+    /// Give new code even to a TypeScript program that 0.3.0 built, which then loses its /tmp
+    #[arg(long, conflicts_with = "keep_code")]
+    drop_files: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -64,6 +67,8 @@ struct Roll {
     up_to_date: usize,
     /// Those that have no handler for their state.
     left_alone: Vec<String>,
+    /// Those that had failed before, and have got only the limits and rules.
+    had_failed: Vec<String>,
     failed: Vec<Failure>,
     not_tried: usize,
     #[serde(skip)]
@@ -97,6 +102,7 @@ impl Args {
         let upgrade = Upgrade {
             wait_ms: Some(millis(Duration::from_secs(self.wait))),
             keep_code: self.keep_code,
+            drop_files: self.drop_files,
         };
         match (&self.name, &self.app) {
             (Some(name), _) => {
@@ -117,7 +123,7 @@ impl Args {
         let is_deployed = client.apps().await?.iter().any(|it| it.name == app);
         ensure!(is_deployed, "there is no app `{app}`");
         let query = ProgramQuery { app: Some(app.to_owned()), ..ProgramQuery::default() };
-        let mut programs = client.find_programs(query, |it| it.outcome.is_none()).await?;
+        let mut programs = client.find_programs(query, |it| !has_ended_well(it)).await?;
         // Sleepers go last, so that none is woken for code that fails.
         programs.sort_by_key(|program| program.state == ProgramState::Sleeping);
 
@@ -128,7 +134,7 @@ impl Args {
         loop {
             let room = roll.may_risk().saturating_sub(under_way.len() + on_probation.len());
             let next = waiting.by_ref().take(room.min(usize::from(self.at_once) - under_way.len()));
-            under_way.extend(next.map(async |it| (it, client.upgrade(it, upgrade).await)));
+            under_way.extend(next.map(async |it| (it, upgrade_in_roll(client, it, upgrade).await)));
             tokio::select! {
                 biased;
                 Some(program) = on_probation.next() => roll.handle_probation(&program),
@@ -158,6 +164,31 @@ impl Args {
         self.format.print(&roll, Roll::text)?;
         roll.verdict()?;
         Ok(last_look?)
+    }
+}
+
+fn has_ended_well(program: &ProgramView) -> bool {
+    matches!(program.outcome, Some(Outcome::Exited(_) | Outcome::Stopped))
+}
+
+/// One that has failed gets the limits and rules, in case it is retried. One that has ended well is not found.
+async fn upgrade_in_roll(
+    client: &Client,
+    program: &ProgramView,
+    upgrade: &Upgrade,
+) -> Result<ProgramView, Refusal> {
+    let keep_code = upgrade.keep_code || program.outcome.is_some();
+    match client.upgrade(program, &Upgrade { keep_code, ..*upgrade }).await {
+        Err(refusal) if refusal.kind == RefusalKind::Conflict => {
+            let seen = client.inspect(&program.name).await.map(|it| it.program);
+            // With another revision, it is the new code that has exited.
+            let is_gone = match seen {
+                Ok(it) => has_ended_well(&it) && it.revision == program.revision,
+                Err(refusal) => refusal.kind == RefusalKind::NotFound,
+            };
+            Err(if is_gone { RefusalKind::NotFound.because(refusal.error) } else { refusal })
+        }
+        outcome => outcome,
     }
 }
 
@@ -218,6 +249,7 @@ impl Roll {
         self.not_tried -= 1;
         let name = before.name.clone();
         match outcome {
+            Ok(_) if before.outcome.is_some() => self.had_failed.push(name),
             Ok(after) if after.epoch != before.epoch => return Some(after),
             Ok(after) => self.count_as_up_to_date(&after),
             Err(refusal) if refusal.kind == RefusalKind::NotFound => {}
@@ -267,6 +299,12 @@ impl Roll {
             self.left_alone
                 .iter()
                 .map(|name| format!("{name} was left alone: it has no state handler\n")),
+        );
+        let had_failed = self.had_failed.iter();
+        text.extend(
+            had_failed.map(|name| {
+                format!("{name} had failed, so it has only the new limits and rules\n")
+            }),
         );
         text.extend(self.failed.iter().map(|failure| format!("{}\n", failure.error)));
         text

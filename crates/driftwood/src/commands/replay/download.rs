@@ -45,19 +45,7 @@ pub async fn past(cluster: &Discovery, name: &str, from_fallback: bool) -> anyho
     let Assignment { spec, history, .. } = client.past(name).await?;
     let lineage = if from_fallback { history.fallback } else { Some(history.latest) };
     let lineage = lineage.context("it has no checkpoint before its latest")?;
-    let (program, tail) = match &lineage.parent {
-        None => fetch(client, &code, &spec, &lineage).await?,
-        Some(parent) => {
-            let (mut program, past) =
-                fetch(client, &code, &parent.spec(&spec), &parent.lineage()).await?;
-            let end = parent.rescue.as_ref().map_or(u64::MAX, |rescue| rescue.chunks);
-            for (_, (place, chunk)) in (parent.checkpoint.chunks..end).zip(past) {
-                program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
-            }
-            program.fork(&spec);
-            (program, tail(client, spec.id, &lineage).await?)
-        }
-    };
+    let (program, tail) = fetch(client, &code, &spec, &lineage).await?;
     Ok(Past { program, tail, has_failed: inspection.program.state == ProgramState::Failed })
 }
 
@@ -67,6 +55,17 @@ async fn fetch(
     spec: &Spec,
     lineage: &Lineage,
 ) -> anyhow::Result<(Program, Tail)> {
+    if let Some(parent) = &lineage.parent {
+        let (parents, past) = (parent.spec(spec), parent.lineage());
+        let (mut program, chunks) = Box::pin(fetch(client, code, &parents, &past)).await?;
+        let (end, cut) = parent.last_rescue().map_or((u64::MAX, None), |it| (it.chunks, it.cut));
+        cut.into_iter().for_each(|cut| program.cut_replay(cut));
+        for (_, (place, chunk)) in (past.checkpoint.chunks..end).zip(chunks) {
+            program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
+        }
+        program.fork(spec);
+        return Ok((program, tail(client, spec.id, lineage).await?));
+    }
     let (layers, tail) =
         tokio::join!(layers(client, spec.id, lineage), tail(client, spec.id, lineage));
     let program = match layers.help(RETRY_ADVICE)? {

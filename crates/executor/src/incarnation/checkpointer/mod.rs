@@ -73,6 +73,8 @@ pub struct Checkpointer {
     captured_bytes: Option<u64>,
     /// So many chunks are to be in the store at once, whatever the policy says, and whether users wait for that.
     hurry: Option<(u64, bool)>,
+    /// For the report of each checkpoint.
+    waited_after: Option<u64>,
 }
 
 impl Checkpointer {
@@ -100,6 +102,7 @@ impl Checkpointer {
             shift,
             captured_bytes,
             hurry: None,
+            waited_after: None,
         }
     }
 
@@ -147,6 +150,11 @@ impl Checkpointer {
     pub fn handle_run(&mut self, took: Duration, memory_bytes: u64) {
         self.policy.handle_run(took, memory_bytes);
         self.captured_bytes.get_or_insert(memory_bytes);
+    }
+
+    /// What a guest that has so many `chunks` is doing.
+    pub fn handle_activity(&mut self, is_waiting: bool, chunks: u64) {
+        self.waited_after = Some(if is_waiting { chunks } else { self.waited_after.unwrap_or(0) });
     }
 
     pub fn handle_chunk(&mut self, now: Duration, bytes: usize) {
@@ -211,7 +219,7 @@ impl Checkpointer {
         let id = Incarnation { program: self.program, epoch: self.span.epoch };
         actions.extend([
             Action::BuildOn(self.checkpoint.layers.clone()),
-            Action::Tell(News::Checkpointed(id, self.checkpoint.clone(), from)),
+            Action::Tell(News::Checkpointed(id, self.checkpoint.clone(), from, self.waited_after)),
         ]);
         let shift = self.shift.filter(|_| top.epoch < self.span.epoch);
         actions.extend(shift.map(|shift| Action::Tell(News::Adopted(id, shift))));

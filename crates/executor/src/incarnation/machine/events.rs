@@ -114,6 +114,9 @@ impl Incarnation {
                 self.end(now, End::Ended(outcome));
             }
         }
+        let (is_waiting, chunks) =
+            (matches!(status.activity, Activity::Blocked { .. }), self.usage.chunks);
+        self.checkpointing(|it, _| it.handle_activity(is_waiting, chunks));
         self.checkpointing(|it, _| it.handle_run(took.unwrap_or_default(), status.memory_bytes));
     }
 

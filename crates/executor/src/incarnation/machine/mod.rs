@@ -333,7 +333,7 @@ impl Incarnation {
                 self.lost_layer = self.lost_layer.max(Some(layer));
                 self.keeping(|it, _| it.handle_loss(layer));
             }
-            Mail::Upgrade(spec, wait, _) => self.handle_upgrade(spec, wait),
+            Mail::Upgrade(spec, terms, _) => self.handle_upgrade(spec, terms),
             Mail::Release => self.end(now, End::Released),
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::Report;
-use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, Successor};
+use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, Successor, Terms};
 use driftwood_protocol::{Layer, Position, Spec};
 use driftwood_worker::{ClockReading, Command, Event, Inheritance};
 
@@ -36,8 +36,7 @@ const FROZEN_STEP_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Upgrade {
     spec: Arc<Spec>,
-    /// How long the old code is asked for its state, however long the steps before that have taken.
-    wait: Duration,
+    terms: Terms,
     step: Step,
     /// The new code's monotonic clock goes on from the old one's.
     clock: ClockReading,
@@ -95,11 +94,11 @@ impl Upgrade {
 }
 
 impl Incarnation {
-    pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, wait: Duration) {
+    pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, terms: Terms) {
         if self.upgrade.is_none() {
             self.upgrade = Some(Box::new(Upgrade {
                 spec,
-                wait,
+                terms,
                 step: Step::Due,
                 clock: ClockReading::default(),
                 early_start_took: Duration::ZERO,
@@ -136,6 +135,11 @@ impl Incarnation {
             return;
         };
         match (*step, event) {
+            (_, Event::HiddenFiles) if !upgrade.terms.drop_files => {
+                let why = "it is a TypeScript program that 0.3.0 built, which keeps /tmp in its heap, so new code \
+                    would lack any files there. If it needs none, upgrade it with --drop-files";
+                return self.call_off_upgrade(NotUpgraded::Refused(why.into()));
+            }
             (_, Event::PagedFiles) => return upgrade.has_paged_files = true,
             (_, Event::Files(piece)) if has_room(exported_files) => {
                 return exported_files.push(piece);
@@ -210,7 +214,7 @@ impl Incarnation {
                 if started.is_ok() {
                     upgrade.early_start_took = now.saturating_sub(since);
                 }
-                let until = now.saturating_add(upgrade.wait);
+                let until = now.saturating_add(upgrade.terms.wait);
                 (upgrade.false_start, upgrade.step) = (started.err(), Step::Asking);
                 self.command(Command::HandOver(until));
             }

@@ -96,7 +96,7 @@ impl Streams {
     }
 
     /// Whether an arrival neither begins nor ends anything.
-    pub(in crate::host::net) fn is_mid_stream(&self, arrival: Arrival<'_>) -> bool {
+    pub fn is_mid_stream(&self, arrival: Arrival<'_>) -> bool {
         match arrival {
             Arrival::Data(key, _) => self.all.get(&key).is_some_and(Stream::has_received),
             Arrival::Ack(..) => true,

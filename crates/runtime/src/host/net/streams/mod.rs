@@ -14,6 +14,7 @@ mod pings;
 mod resting;
 mod resumables;
 mod severing;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -112,6 +113,8 @@ pub(crate) struct Streams {
     has_spoken_since_answer: bool,
     /// Whether it has done that, or has changed any file, since the host made its call.
     has_acted_since_question: bool,
+    /// How often it has written to a user since it was loaded.
+    writes_to_users: u64,
 }
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
@@ -189,6 +192,7 @@ impl Streams {
         }
         let (is_local, is_first) = (stream.is_local(), stream.sender.kept_bytes() == 0);
         stream.sender.write(bytes);
+        self.writes_to_users += u64::from(!is_local && self.get(key).opening.is_none());
         if let Some(dialogue) = self.all.get_mut(&key).and_then(|it| it.dialogue.as_mut()) {
             let mut user = self.resumables.open.get_mut(&key);
             dialogue.handle_output(bytes, |part| {
@@ -286,7 +290,8 @@ convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
     all, last_key, serials, route, backlog, refusing, is_held, parents_calls, resumables,
 } without {
-    placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question
+    placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
+    writes_to_users
 } then Self::indexed);
 
 /// Loading.

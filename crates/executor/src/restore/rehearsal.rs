@@ -1,0 +1,59 @@
+//! Runs a failed program on from an earlier moment, with no anchors, to see whether it would fail again.
+//!
+//! Its waits take no time, so it can be watched until after the moment at which it failed before.
+
+use std::time::Duration;
+
+use driftwood_protocol::FormatLevel;
+use driftwood_worker::{Activity, Command, Event, FailureKind};
+use tokio::time::timeout;
+
+use super::Replica;
+
+/// It must outlive the failure by this much. A failure after less waiting than this comes at once.
+const MARGIN: Duration = Duration::from_secs(1);
+/// One that has come to no verdict in this much real time is taken to be on its way to the failure.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+
+/// How a program has fared, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Verdict {
+    FailsAtOnce,
+    /// It served for a while first.
+    FailsLater,
+    /// It has computed for much longer than it took to fail before, and is still at it.
+    NeverRests,
+    Lives,
+}
+
+/// Rehearses a program that failed `time_left` after this moment, by its own clock.
+pub(super) async fn rehearse(
+    replica: &mut Replica,
+    time_left: Duration,
+    level: FormatLevel,
+) -> Result<Verdict, String> {
+    replica.send(Command::FormatLevel(level));
+    replica.send(Command::Rehearse(time_left + MARGIN));
+    let (mut waited, mut first_cpu) = (Duration::ZERO, None);
+    let watch = async {
+        loop {
+            match replica.recv().await.map_err(|lost| lost.to_string())? {
+                Event::Rehearsed => return Ok(Some(Verdict::Lives)),
+                Event::Skipped(time) => waited += time,
+                Event::Status(status) if status.activity == Activity::Busy => {
+                    let cpu = status.cpu.saturating_sub(*first_cpu.get_or_insert(status.cpu));
+                    if cpu > 3 * (time_left + MARGIN) {
+                        return Ok(Some(Verdict::NeverRests));
+                    }
+                }
+                Event::Failed(why) => match why.kind {
+                    FailureKind::Trap | FailureKind::NoRoom(_) => return Ok(None),
+                    _ => return Err(why.to_string()),
+                },
+                _ => {}
+            }
+        }
+    };
+    let verdict = timeout(GIVE_UP_AFTER, watch).await.unwrap_or(Ok(None))?;
+    Ok(verdict.unwrap_or(if waited < MARGIN { Verdict::FailsAtOnce } else { Verdict::FailsLater }))
+}

@@ -1,0 +1,327 @@
+//! Finds where a failed program can be forked.
+//!
+//! ```text
+//!   turn ─ turn ─ TURN ─ answer ─ timer ─ turn ─ turn ─ failure
+//!                 └── the fork begins ──┘ └ it would fail with no more input
+//!                     before one of these
+//! ```
+//!
+//! The last turn before which the program was not bound to fail is the only one that may be the fatal one.
+//! A rescue never goes back further, so it has every turn before that, or is refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::control::Assignment;
+use driftwood_protocol::fork::{Cut, EFFECTS_LISTED_MAX, Rescue, SentEffect};
+use driftwood_protocol::{Checkpoint, FormatLevel, Lineage, Spec};
+use driftwood_runtime::{Cause, Juncture, Survey};
+use driftwood_worker::{Command, Event};
+
+use super::fork::Tail;
+use super::rehearsal::{Verdict, rehearse};
+use super::{Failed, Replica, Restorer};
+use crate::platform::Clock;
+
+/// How many moments after that turn are tried. Each costs up to three restores.
+const MOMENTS_TRIED_MAX: usize = 32;
+
+/// One of the failed program's lineages.
+struct Past<'a> {
+    spec: Arc<Spec>,
+    lineage: &'a Lineage,
+    tail: Tail,
+}
+
+#[derive(Clone)]
+struct Moment<'a> {
+    past: Arc<Past<'a>>,
+    at: Juncture,
+}
+
+/// What is rehearsed.
+#[derive(Clone, Copy)]
+enum Role {
+    /// The program itself, whose connections are whole and silent.
+    Itself,
+    /// A fork, whose calls wait for ever. In the fatal turn, that would make it seem well.
+    Fork,
+    /// A fork whose calls are refused.
+    OfflineFork,
+}
+
+struct Search<'a> {
+    restorer: &'a Restorer,
+    level: FormatLevel,
+    /// Oldest first.
+    moments: Vec<Moment<'a>>,
+    earliest: Option<Arc<Past<'a>>>,
+    /// By the guest's clock.
+    failed_at: Duration,
+    released_in: Option<u64>,
+    has_served_since_upgrade: Option<bool>,
+}
+
+impl Restorer {
+    /// Finds the last moment of a failed program from which a fork does not fail too.
+    pub async fn rescue(
+        &self,
+        Assignment { spec, history, .. }: &Assignment,
+        clock: &Arc<Clock>,
+    ) -> Result<(Checkpoint, Rescue), String> {
+        let mut search = Search::new(self, clock.format_level());
+        let mut turn = None;
+        // The latest checkpoint may be from after the fatal input.
+        let (hand_over, last_wait): (Vec<_>, Vec<_>) =
+            history.refuge.iter().partition(|it| it.old_code.is_some());
+        for lineage in history.lineages().chain(last_wait.iter().map(|it| &it.lineage)) {
+            match search.survey(spec, lineage).await {
+                Ok(count) => turn = search.last_sound_turn(count).await?,
+                Err(why) if search.moments.is_empty() => return Err(why),
+                Err(why) => tracing::warn!(why, "an earlier checkpoint is of no use to a rescue"),
+            }
+            if turn.is_some() || search.has_served_since_upgrade.is_some() {
+                break;
+            }
+        }
+        let (verdict, best) = search.choose(turn).await?;
+        if let (Some(refuge), Some(false)) = (hand_over.first(), search.has_served_since_upgrade)
+            && verdict < Verdict::Lives
+        {
+            return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade().await?));
+        }
+        match best {
+            Some(index) => search.conclude(index).await,
+            None if search.has_served_since_upgrade.is_some() && turn.is_none() => {
+                Err("a fork would fail too, from each wait since its upgrade".into())
+            }
+            None if turn.is_some() => Err("a fork would fail too, as the program does when its \
+                connections break, unless it lacked turns that did no harm"
+                .into()),
+            None => Err("a fork would fail too, from each wait that is kept".into()),
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    fn new(restorer: &'a Restorer, level: FormatLevel) -> Self {
+        let (moments, failed_at, released_in, has_served_since_upgrade) = Default::default();
+        Self {
+            restorer,
+            level,
+            moments,
+            earliest: None,
+            failed_at,
+            released_in,
+            has_served_since_upgrade,
+        }
+    }
+
+    /// Adds the moments that only `lineage` has, and returns how many those are.
+    async fn survey(&mut self, spec: &Arc<Spec>, lineage: &'a Lineage) -> Result<usize, String> {
+        let tail = self.restorer.tail(spec, lineage).await?;
+        let past = Arc::new(Past { spec: spec.clone(), lineage, tail });
+        let mut replica = self.replay(&past, 0, None).await?;
+        replica.send(Command::BeginSurvey(lineage.checkpoint.chunks));
+        self.restorer.replay_more(spec, &mut replica, &past.tail, u64::MAX).await?;
+        let survey = replica.survey().await?;
+        self.failed_at = self.failed_at.max(survey.clock);
+        self.released_in = self.released_in.max(survey.released_in);
+        self.has_served_since_upgrade = survey.has_served_since_upgrade;
+
+        let known_from =
+            self.moments.first().map_or(u64::MAX, |it| it.past.lineage.checkpoint.chunks);
+        let is_new = |at: &Juncture| at.chunks - u64::from(at.cut.is_some()) < known_from;
+        // A program that has never run has nothing to rescue.
+        let has_run = |at: &Juncture| at.chunks > 0 || lineage.parent.is_some();
+        let new = survey.junctures.into_iter().filter(has_run).filter(is_new);
+        let known = self.moments.len();
+        self.moments.splice(..0, new.map(|at| Moment { past: past.clone(), at }));
+        self.earliest = Some(past);
+        Ok(self.moments.len() - known)
+    }
+
+    /// The last of the first `count` moments that is before a turn, and at which the program was not about
+    /// to fail by itself.
+    async fn last_sound_turn(&self, count: usize) -> Result<Option<usize>, String> {
+        let turns = Vec::from_iter((0..count).filter(|it| self.is_turn(*it)));
+        // Nearly always it is the very last, but a slow death may see any number of requests.
+        let (mut sound, mut doomed, mut stride) = (0, turns.len(), 1);
+        while sound < doomed {
+            let middle = doomed.saturating_sub(stride).max(sound.midpoint(doomed));
+            match self.is_doomed(turns[middle]).await? {
+                true => (doomed, stride) = (middle, 4 * stride),
+                false => sound = middle + 1,
+            }
+        }
+        Ok(turns[..sound].last().copied())
+    }
+
+    /// The best moment from `turn` until the next, and how a fork would fare there.
+    async fn choose(&self, turn: Option<usize>) -> Result<(Verdict, Option<usize>), String> {
+        let first = turn.map_or(0, |it| it + 1);
+        let end = (first..self.moments.len()).find(|it| self.is_turn(*it));
+        let later = (first..end.unwrap_or(self.moments.len())).rev().take(MOMENTS_TRIED_MAX);
+        let mut sound = Vec::new();
+        for index in later.chain(turn) {
+            if Some(index) != turn && self.is_doomed(index).await? {
+                continue;
+            }
+            let moment = &self.moments[index];
+            // What a timer sets off after a turn has been answered is no part of that turn.
+            let role = match moment.at.cause {
+                Cause::Time { is_between_turns: true, .. } => Role::Fork,
+                _ => Role::OfflineFork,
+            };
+            if self.rehearse(moment, role).await?.0 == Verdict::Lives {
+                return Ok((Verdict::Lives, Some(index)));
+            }
+            sound.push(index);
+        }
+        // It calls out wherever it begins, since its connections break. Failing all else, a fork that serves
+        // for a while lets its files be copied and its code be upgraded.
+        let mut best = (Verdict::FailsAtOnce, None);
+        for index in sound {
+            match self.rehearse(&self.moments[index], Role::Fork).await?.0 {
+                Verdict::Lives => return Ok((Verdict::Lives, Some(index))),
+                verdict if verdict > best.0 => best = (verdict, Some(index)),
+                _ => {}
+            }
+        }
+        Ok(best)
+    }
+
+    async fn conclude(&self, index: usize) -> Result<(Checkpoint, Rescue), String> {
+        let mut moment = self.moments[index].clone();
+        let later_turns = (index + 1..self.moments.len()).filter(|it| self.is_turn(*it)).count();
+        let is_end = moment.at.cut.is_none()
+            && moment.past.tail.last().is_none_or(|(.., last)| last.sequence < moment.at.chunks);
+        let mut inputs_left_out = later_turns as u64 + u64::from(!is_end);
+        if self.level < FormatLevel::V3 {
+            let chunks = moment.at.whole_chunks.filter(|_| moment.past.lineage.parent.is_none());
+            let too_old = "its rescue cannot be recorded before `driftwood raise-format`";
+            (moment.at.chunks, moment.at.cut) = (chunks.ok_or(too_old)?, None);
+        } else if let Some(cut) = moment.at.cut.filter(|_| moment.at.turns_waiting > 0) {
+            let mut with_others = moment.clone();
+            with_others.at.cut = Some(Cut { spares_others: true, ..cut });
+            if self.rehearse(&with_others, Role::OfflineFork).await?.0 == Verdict::Lives {
+                inputs_left_out = inputs_left_out.saturating_sub(moment.at.turns_waiting).max(1);
+                moment = with_others;
+            }
+        }
+        let Moment { past, at: Juncture { chunks, cut, .. } } = moment.clone();
+        let whole_chunks = chunks - u64::from(cut.is_some());
+        let (effects, unlisted_effects) = self.effects_since(&past, whole_chunks).await?;
+        let needs_hold = self.released_in.is_some_and(|chunk| chunk >= whole_chunks)
+            || !effects.is_empty() && self.would_call(&moment).await?;
+        let is_before_upgrade = false;
+        let rescue = Rescue {
+            is_before_upgrade,
+            chunks,
+            cut,
+            needs_hold,
+            inputs_left_out,
+            effects,
+            unlisted_effects,
+        };
+        Ok((past.lineage.checkpoint.clone(), rescue))
+    }
+
+    /// A rescue that has all of the old code's past, and none of the new code's.
+    async fn undo_upgrade(&self) -> Result<Rescue, Failed> {
+        let past = self.earliest.as_ref().expect("its takeover has been surveyed");
+        let (effects, unlisted_effects) = self.effects_since(past, 0).await?;
+        Ok(Rescue {
+            chunks: u64::MAX,
+            cut: None,
+            is_before_upgrade: true,
+            // The old code may have been about to make the same calls.
+            needs_hold: !effects.is_empty() || self.released_in.is_some(),
+            inputs_left_out: (0..self.moments.len()).filter(|it| self.is_turn(*it)).count() as u64,
+            effects,
+            unlisted_effects,
+        })
+    }
+
+    /// Those that were under way after so many `chunks`, or began later: the first few, and how many more.
+    async fn effects_since(
+        &self,
+        past: &Past<'_>,
+        chunks: u64,
+    ) -> Result<(Vec<SentEffect>, u64), Failed> {
+        let mut replica = self.replay(past, chunks, None).await?;
+        let (mut effects, open) = replica.effects().await?;
+        self.restorer.replay_more(&past.spec, &mut replica, &past.tail, u64::MAX).await?;
+        let (later, more) = replica.effects().await?;
+        effects.extend(later);
+        let surplus = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len() as u64;
+        Ok((effects, open.saturating_add(more).saturating_add(surplus)))
+    }
+
+    /// Whether a fork would make a call by itself. A repeat may differ in its URL, so any call may be one.
+    async fn would_call(&self, moment: &Moment<'_>) -> Result<bool, String> {
+        let (made, _) = self.rehearse(moment, Role::Fork).await?.1.effects().await?;
+        Ok(!made.is_empty())
+    }
+
+    fn is_turn(&self, index: usize) -> bool {
+        self.moments[index].at.cause == Cause::Turn
+    }
+
+    async fn is_doomed(&self, index: usize) -> Result<bool, String> {
+        Ok(self.rehearse(&self.moments[index], Role::Itself).await?.0 == Verdict::FailsAtOnce)
+    }
+
+    async fn rehearse(
+        &self,
+        Moment { past, at }: &Moment<'_>,
+        role: Role,
+    ) -> Result<(Verdict, Replica), String> {
+        let mut replica = self.replay(past, at.chunks, at.cut).await?;
+        match role {
+            Role::Itself => {}
+            Role::Fork => replica.send(Command::Fork(past.spec.clone())),
+            Role::OfflineFork => {
+                let offline = Spec { egress: Vec::new(), ..Spec::clone(&past.spec) };
+                replica.send(Command::Fork(Arc::new(offline)));
+            }
+        }
+        let time_left = self.failed_at.saturating_sub(at.clock);
+        Ok((rehearse(&mut replica, time_left, self.level).await?, replica))
+    }
+
+    async fn replay(
+        &self,
+        past: &Past<'_>,
+        chunks: u64,
+        cut: Option<Cut>,
+    ) -> Result<Replica, Failed> {
+        self.restorer.replay_until(&past.spec, past.lineage, &past.tail, chunks, cut).await
+    }
+}
+
+impl From<Failed> for String {
+    fn from(failed: Failed) -> Self {
+        failed.error.to_string()
+    }
+}
+
+impl Replica {
+    async fn survey(&mut self) -> Result<Survey, Failed> {
+        self.send(Command::EndSurvey);
+        loop {
+            if let Event::Surveyed(survey) = self.recv().await? {
+                return Ok(survey);
+            }
+        }
+    }
+
+    async fn effects(&mut self) -> Result<(Vec<SentEffect>, u64), Failed> {
+        self.send(Command::ListEffects);
+        loop {
+            if let Event::Effects(effects, unlisted) = self.recv().await? {
+                return Ok((effects, unlisted));
+            }
+        }
+    }
+}

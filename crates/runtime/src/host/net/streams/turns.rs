@@ -1,0 +1,66 @@
+//! Where users' requests and messages begin in what the guest has yet to read, for a rescue.
+
+use driftwood_http::websocket::Messages;
+use driftwood_protocol::stream::{Receiver, ReceiverState};
+
+use super::{Key, Streams};
+use crate::host::net::dialogue::Dialogue;
+
+impl Streams {
+    /// Nothing, unless the guest has accepted this stream or will, and still reads it.
+    pub fn unread_from_user(&self, key: Key) -> Option<usize> {
+        let stream = self.all.get(&key).filter(|it| it.opening.is_none())?;
+        (!stream.receiver.is_stopped()).then(|| stream.receiver.unread().len())
+    }
+
+    /// The streams of users that have anything to read.
+    pub fn with_unread_from_users(&self) -> impl Iterator<Item = (Key, usize)> {
+        let unread = self.all.keys().filter_map(|key| Some((*key, self.unread_from_user(*key)?)));
+        unread.filter(|(_, bytes)| *bytes > 0)
+    }
+
+    /// For each request or message that begins in the next `bytes` of a user, how far from their end it does.
+    pub fn turns_in(&self, key: Key, bytes: &[u8]) -> Vec<usize> {
+        let Some(stream) = self.all.get(&key) else { return Vec::new() };
+        match stream.dialogue.as_deref() {
+            Some(Dialogue::WebSocket { input, .. }) => messages_in(input.clone(), bytes),
+            // A resuming user's request comes with its connection.
+            _ if stream.has_received() || self.resumables.open.contains_key(&key) => Vec::new(),
+            _ => vec![bytes.len()],
+        }
+    }
+
+    pub fn writes_to_users(&self) -> u64 {
+        self.writes_to_users
+    }
+
+    /// Whether the guest may yet get an answer to an effect.
+    pub fn awaits_effect(&self) -> bool {
+        self.all.values().any(|it| !it.closed && it.summary().key.is_some())
+    }
+
+    /// Leaves only so many `bytes` to read on the stream `key`. This is replayed.
+    pub fn cut_input(&mut self, key: Key, bytes: usize, spares_others: bool) {
+        for (other, stream) in self.all.iter_mut().filter(|(_, it)| it.opening.is_none()) {
+            if *other == key || !spares_others && !stream.receiver.unread().is_empty() {
+                let mut state = ReceiverState { ending: None, ..stream.receiver.state() };
+                state.unread.truncate(if *other == key { bytes } else { 0 });
+                stream.receiver = Receiver::restore(state);
+            }
+        }
+    }
+}
+
+fn messages_in(mut input: Messages, mut bytes: &[u8]) -> Vec<usize> {
+    const IS_CONTROL_FRAME: u8 = 0x08;
+    let mut starts = Vec::new();
+    while let Some(first) = bytes.first() {
+        if input.is_between_messages() && first & IS_CONTROL_FRAME == 0 {
+            starts.push(bytes.len());
+        }
+        let (step, rest) = bytes.split_at(input.payload_bytes.clamp(1, bytes.len()));
+        input.push(step);
+        bytes = rest;
+    }
+    starts
+}

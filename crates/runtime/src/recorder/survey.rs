@@ -1,0 +1,317 @@
+//! Watches the replay of a failed program, and notes the moments that a rescue could go back to.
+//!
+//! Chunks say little about that. One may hold many requests, and one turn may compute through thousands.
+//! So a turn counts from where the guest *reads* its first byte.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use driftwood_protocol::fork::Cut;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::host::{Arrival, InvalidArrival, Key};
+use crate::record::Record;
+
+const JUNCTURES_MAX: usize = 16_384;
+/// A guest whose clock moves this far at once has been waiting, and was not merely preempted.
+const LONG_WAIT_US: u64 = 1_000_000;
+
+/// What a replay has shown.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// The latest, in order.
+    pub junctures: Vec<Juncture>,
+    /// The guest's clock when it last ran.
+    pub clock: Duration,
+    /// The last chunk in which it was released.
+    pub released_in: Option<u64>,
+    /// Set if it has taken over from old code, before which there is no juncture: whether it has
+    /// written to a user or been given a file since.
+    pub has_served_since_upgrade: Option<bool>,
+}
+
+/// The moment just before an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Juncture {
+    /// How many chunks lead there.
+    pub chunks: u64,
+    /// Set if it lies within the last of those.
+    pub cut: Option<Cut>,
+    /// How many whole chunks lead to an earlier moment, since which no turn has begun and no user was answered.
+    pub whole_chunks: Option<u64>,
+    /// The input.
+    pub cause: Cause,
+    /// The guest's clock.
+    pub clock: Duration,
+    /// How many turns of other users had arrived, if the guest went on to read them all.
+    pub turns_waiting: u64,
+}
+
+/// A kind of input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A user's or a parent's request or message, an alarm, the question for its state, or a copied file.
+    Turn,
+    /// The beginning of a server's answer, or the end of any stream.
+    News,
+    /// More from a server or a user.
+    More,
+    /// The clock has moved.
+    Time {
+        /// Whether the guest had long been waiting.
+        is_long: bool,
+        /// Whether its last turn had been answered, and no effect was under way.
+        is_between_turns: bool,
+    },
+}
+
+/// The start of a chunk.
+#[derive(Clone, Copy, Default)]
+struct Start {
+    chunks: u64,
+    clock: Duration,
+    /// How many turns had been read, and how many writes had gone to users.
+    served: (u64, u64),
+    has_unread_turns: bool,
+}
+
+/// A turn that has arrived.
+struct Unread {
+    /// How many unread bytes come before it.
+    offset: usize,
+    /// The order of arrival, over all streams.
+    serial: u64,
+    arrived: Start,
+}
+
+#[derive(Default)]
+struct Inbox {
+    bytes: usize,
+    turns: VecDeque<Unread>,
+}
+
+#[derive(Default)]
+pub(crate) struct Surveyor {
+    /// Each with the last serial that had arrived by then.
+    junctures: VecDeque<(Juncture, u64)>,
+    inboxes: BTreeMap<Key, Inbox>,
+    start: Start,
+    next_chunk: u64,
+    /// Whether this chunk has had a record that could wake the guest.
+    has_cause: bool,
+    arrived_turns: u64,
+    read_turns: u64,
+    writes_at_last_turn: u64,
+    clock: Duration,
+    released_in: Option<u64>,
+    copies: u64,
+    served_at_upgrade: Option<u64>,
+}
+
+impl Surveyor {
+    /// For a program that has so many `chunks` behind it.
+    pub fn new(chunks: u64, state: &State) -> Self {
+        let mut this = Self { next_chunk: chunks, clock: clock(state), ..Self::default() };
+        this.start = Start { has_unread_turns: true, ..this.start_here(state) };
+        for (key, bytes) in state.host.net.streams.with_unread_from_users() {
+            this.handle_turns(key, bytes, [bytes]);
+        }
+        this
+    }
+
+    pub fn begin_chunk(&mut self, state: &State) {
+        (self.start, self.has_cause) = (self.start_here(state), false);
+        self.next_chunk += 1;
+    }
+
+    /// Applies a record, and notes what it brings.
+    pub fn apply(&mut self, record: Record<'_>, state: &mut State) -> Result<(), InvalidArrival> {
+        if state.host.exit_code().is_some() {
+            return state.host.apply(record);
+        }
+        let streams = &state.host.net.streams;
+        let (last_key, mut turns) = (streams.last_key(), None);
+        if let Record::Network(Arrival::Data(key, bytes)) = record {
+            let starts = Some(streams.turns_in(key, bytes)).filter(|it| !it.is_empty());
+            turns = Some(key).zip(streams.unread_from_user(key)).zip(starts);
+        }
+        match turns {
+            Some(_) => self.has_cause = true,
+            None => self.handle_record(record, state),
+        }
+        state.host.apply(record)?;
+
+        let streams = &state.host.net.streams;
+        let unread = |key| streams.unread_from_user(key).unwrap_or(0);
+        if let Some(((key, before), starts)) = turns {
+            // What the guest has been given before does not reach it again.
+            let is_new = |from_end: &usize| before + from_end <= unread(key);
+            self.handle_turns(key, unread(key), starts.into_iter().filter(is_new));
+        } else if streams.last_key() != last_key && unread(streams.last_key()) > 0 {
+            let key = streams.last_key();
+            self.handle_turns(key, unread(key), [unread(key)]);
+        }
+        self.inboxes.retain(|key, inbox| {
+            inbox.bytes = unread(*key);
+            inbox.bytes > 0
+        });
+        Ok(())
+    }
+
+    /// The guest has finished a host call.
+    pub fn handle_call(&mut self, state: &State) {
+        self.clock = clock(state);
+        let (streams, mut read) = (&state.host.net.streams, Vec::new());
+        for (key, inbox) in &mut self.inboxes {
+            let Some(bytes) = streams.unread_from_user(*key).filter(|it| *it < inbox.bytes) else {
+                continue;
+            };
+            let count = std::mem::replace(&mut inbox.bytes, bytes) - bytes;
+            while let Some(turn) = inbox.turns.pop_front_if(|it| it.offset < count) {
+                read.push((*key, turn));
+            }
+            inbox.turns.iter_mut().for_each(|it| it.offset -= count);
+        }
+        read.into_iter().for_each(|(key, turn)| self.handle_read(key, &turn, state));
+        self.inboxes.retain(|_, inbox| !inbox.turns.is_empty());
+    }
+
+    pub fn finish(mut self, state: &State) -> Survey {
+        // The failure may not have been the guest's own doing.
+        if state.host.exit_code().is_none() {
+            self.start = self.start_here(state);
+            self.note_start(Cause::News);
+        }
+        let finish = |(mut it, last_serial): (Juncture, u64)| {
+            if let Some(cut) = &mut it.cut {
+                // The same turns may take a few more steps when they come alone.
+                cut.steps_max = state.steps.saturating_add(1 << 24);
+                let others = self.inboxes.iter().filter(|(key, _)| key.0 != cut.stream);
+                if others.filter_map(|(_, it)| it.turns.front()).any(|it| it.serial <= last_serial)
+                {
+                    it.turns_waiting = 0;
+                }
+            }
+            it
+        };
+        let served = state.host.net.streams.writes_to_users() + self.copies;
+        Survey {
+            junctures: self.junctures.iter().copied().map(finish).collect(),
+            clock: self.clock,
+            released_in: self.released_in,
+            has_served_since_upgrade: self.served_at_upgrade.map(|then| then != served),
+        }
+    }
+
+    fn start_here(&self, state: &State) -> Start {
+        Start {
+            chunks: self.next_chunk,
+            clock: clock(state),
+            served: self.served(state),
+            has_unread_turns: !self.inboxes.is_empty(),
+        }
+    }
+
+    fn served(&self, state: &State) -> (u64, u64) {
+        (self.read_turns, state.host.net.streams.writes_to_users())
+    }
+
+    fn handle_turns(&mut self, key: Key, bytes: usize, from_end: impl IntoIterator<Item = usize>) {
+        for from_end in from_end {
+            self.arrived_turns += 1;
+            let inbox = self.inboxes.entry(key).or_default();
+            let (offset, serial) = (bytes - from_end, self.arrived_turns);
+            inbox.turns.push_back(Unread { offset, serial, arrived: self.start });
+            inbox.bytes = bytes;
+        }
+    }
+
+    fn handle_record(&mut self, record: Record<'_>, state: &State) {
+        let streams = &state.host.net.streams;
+        match record {
+            Record::Network(Arrival::Ack(..)) => return,
+            Record::Network(it @ Arrival::Data(..)) if streams.is_mid_stream(it) => {
+                self.note_start(Cause::More);
+            }
+            Record::Network(
+                Arrival::Data(..)
+                | Arrival::End(..)
+                | Arrival::Stop(_)
+                | Arrival::Reset(..)
+                | Arrival::Refuse(_)
+                | Arrival::AnchorLost(_),
+            ) => self.note_start(Cause::News),
+            Record::Network(Arrival::Hold(false)) => self.released_in = Some(self.start.chunks),
+            Record::Elapsed { us } if !self.has_cause => {
+                let is_answered =
+                    self.read_turns == 0 || streams.writes_to_users() > self.writes_at_last_turn;
+                let is_between_turns = is_answered && !streams.awaits_effect();
+                self.note_start(Cause::Time { is_long: us >= LONG_WAIT_US, is_between_turns });
+            }
+            Record::Copy { .. } => {
+                self.copies += 1;
+                self.note_start(Cause::Turn);
+            }
+            Record::Predecessor(_) => {
+                self.junctures.clear();
+                self.served_at_upgrade = Some(streams.writes_to_users() + self.copies);
+                self.start.chunks = self.next_chunk;
+            }
+            _ => {}
+        }
+        self.has_cause = true;
+    }
+
+    fn handle_read(&mut self, key: Key, Unread { offset, arrived, .. }: &Unread, state: &State) {
+        let others = self.inboxes.iter().filter(|(other, _)| **other != key);
+        let turns_waiting = others.map(|(_, it)| it.turns.len() as u64).sum();
+        let latest = self.junctures.back().map(|(it, _)| it);
+        let is_first = *offset == 0 && arrived.served == self.served(state);
+        let is_alone = turns_waiting == 0
+            && !arrived.has_unread_turns
+            && latest.is_none_or(|it| it.chunks <= arrived.chunks);
+        let whole_chunks = is_first.then_some(arrived.chunks);
+        let mut it = Juncture { whole_chunks, turns_waiting, ..arrived.before(Cause::Turn) };
+        if !(is_first && is_alone) {
+            let (calls, stream, bytes) = (state.calls - 1, key.0, *offset as u64);
+            it.cut = Some(Cut { calls, stream, bytes, spares_others: false, steps_max: 0 });
+            (it.chunks, it.clock) = (self.next_chunk, self.clock);
+        }
+        self.note(it);
+        self.read_turns += 1;
+        self.writes_at_last_turn = state.host.net.streams.writes_to_users();
+    }
+
+    /// Notes the start of this chunk, unless a later moment has been noted already.
+    fn note_start(&mut self, cause: Cause) {
+        let new = self.start.before(cause);
+        if self.junctures.back().is_none_or(|(it, _)| it.chunks <= new.chunks && *it != new) {
+            self.note(new);
+        }
+    }
+
+    /// Of a run of minor inputs, only the first is kept, and the last of each kind.
+    fn note(&mut self, new: Juncture) {
+        let is_minor = |it: &Juncture| matches!(it.cause, Cause::More | Cause::Time { .. });
+        let run = self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
+        let mut after_first = (self.junctures.len() - run..self.junctures.len()).skip(1);
+        if let Some(same) = after_first.find(|index| self.junctures[*index].0.cause == new.cause) {
+            self.junctures.remove(same);
+        } else if self.junctures.len() == JUNCTURES_MAX {
+            self.junctures.pop_front();
+        }
+        self.junctures.push_back((new, self.arrived_turns));
+    }
+}
+
+impl Start {
+    fn before(&self, cause: Cause) -> Juncture {
+        let Self { chunks, clock, .. } = *self;
+        Juncture { chunks, cut: None, whole_chunks: Some(chunks), cause, clock, turns_waiting: 0 }
+    }
+}
+
+fn clock(state: &State) -> Duration {
+    Duration::from_nanos(state.host.clock.now())
+}

@@ -1,0 +1,67 @@
+//! What a survey finds in a journal, and a replay that leaves the journal at a cut.
+
+use driftwood_protocol::copy::{Change, Request, Work};
+use driftwood_protocol::fork::Cut;
+use driftwood_protocol::{FileLimits, Spec};
+use driftwood_runtime::{Cause, Input, Juncture, Program};
+
+use crate::rig::{Disruption, spec};
+use crate::scripted::*;
+use crate::sockets::accept;
+
+fn turns(guest: &ScriptedGuest) -> Vec<Juncture> {
+    let mut program = Program::new(&guest.code, &guest.spec).unwrap();
+    program.begin_survey(0);
+    guest.chunks.iter().for_each(|chunk| program.replay(chunk).unwrap());
+    program.end_survey().junctures.into_iter().filter(|it| it.cause == Cause::Turn).collect()
+}
+
+#[test]
+fn each_message_that_the_guest_reads_is_a_turn_and_a_fork_between_two_can_be_replayed() {
+    let guest = &mut ScriptedGuest::new();
+    let (user, fd) = accept(guest);
+    guest.peer(user).sender.write(b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
+    guest.read(fd).unwrap();
+    guest.write(fd, "HTTP/1.1 101 \r\n\r\n").unwrap();
+    // Two messages around a pong, and then one that is never read.
+    guest.peer(user).sender.write(b"\x81\x01a\x8a\x00\x81\x02bb");
+    guest.start_read(fd);
+    guest.outcome().unwrap().unwrap();
+    guest.peer(user).sender.write(b"\x81\x01c");
+    guest.run_until_idle();
+
+    let [handshake, first, second] = turns(guest)[..] else { panic!("{:?}", turns(guest)) };
+    assert!(handshake.whole_chunks.is_some() && first.whole_chunks.is_some());
+    assert!(matches!(second.cut, Some(Cut { bytes: 5, .. })) && second.whole_chunks.is_none());
+
+    let fork = || {
+        let mut program = Program::new(&guest.code, &guest.spec).unwrap();
+        program.tap_console();
+        program.cut_replay(second.cut.unwrap());
+        (0..second.chunks).zip(&guest.chunks).for_each(|(_, it)| program.replay(it).unwrap());
+        program.fork(&guest.spec);
+        program
+    };
+    let mut live = fork();
+    let seen = Vec::from_iter(live.take_console().into_iter().flat_map(|(_, bytes)| bytes));
+    let has_seen = |message: &[u8]| seen.windows(message.len()).any(|it| it == message);
+    assert!(has_seen(b"\x81\x01a") && !has_seen(b"\x81\x02bb"));
+    live.go_live(guest.world.clone(), None);
+    live.deliver(command("sched_yield", &[], (0, 0), b""));
+    live.run().unwrap();
+    fork().replay(&live.take_chunk().unwrap()).unwrap();
+}
+
+#[test]
+fn no_file_is_copied_into_a_program_that_has_exited() {
+    let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
+    let mut guest = ScriptedGuest::with(spec, Disruption::Nothing);
+    let copy = |program: &mut Program, id| {
+        let work = Work::Write(vec![(format!("/workspace/{id}"), Change::Directory)]);
+        program.copy(Request { id, work }).unwrap().outcome
+    };
+    copy(&mut guest.program, 1).unwrap();
+    guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
+    guest.run_until_idle();
+    assert!(copy(&mut guest.program, 2).unwrap_err().contains("has exited"));
+}
