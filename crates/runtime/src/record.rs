@@ -57,6 +57,8 @@ pub(crate) enum Record<'a> {
     Egress(&'a [u8]),
     /// The same, as level 1 encoded them.
     EgressWithoutResume(&'a [u8]),
+    /// These rules come next. Effects whose terms they change get no further attempt.
+    LastAttempts(&'a [u8]),
     /// What `http://self.driftwood` says to the request that waits on this socket.
     OwnAnswer {
         socket: SocketId,
@@ -130,6 +132,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::FileDetails => Stored::FileDetails,
             Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
+            Self::LastAttempts(rules) => Stored::LastAttempts(rules),
             Self::EgressWithoutResume(rules) => Stored::Egress(rules),
             Self::OwnAnswer { socket, bytes } => {
                 Stored::OwnAnswer { socket: socket.store(), bytes }
@@ -185,6 +188,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::FileLimits(limits) => return Convert::load(limits).map(Self::FileLimits),
             Stored::FileDetails => return Ok(Self::FileDetails),
             Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
+            Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),

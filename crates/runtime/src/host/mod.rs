@@ -131,6 +131,7 @@ impl Host {
             Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
             Record::EgressWithoutResume(rules) => self.grant::<stored::RuleWithoutResume>(rules)?,
+            Record::LastAttempts(rules) => self.end_attempts(rules)?,
             Record::OwnAnswer { socket, bytes } => self.net.answer_own_request(socket, bytes)?,
             Record::SetAlarm { id, due_ms, path, cron } => {
                 self.alarms

@@ -4,7 +4,7 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::{EgressRule, Offset, Spec, Target};
 use serde::de::DeserializeOwned;
 
-use super::{Host, InvalidArrival};
+use super::{Grants, Host, InvalidArrival};
 use crate::format::{self, Convert, Malformed, stored};
 
 impl Host {
@@ -25,6 +25,14 @@ impl Host {
         let rules: Vec<Stored> = format::decode_whole(rules)?;
         self.grants.set(Convert::load(rules)?);
         self.net.regrant(&self.grants);
+        Ok(())
+    }
+
+    pub(super) fn end_attempts(&mut self, rules: &[u8]) -> Result<(), InvalidArrival> {
+        let (rules, mut next) =
+            (format::decode_whole::<Vec<stored::EgressRule>>(rules)?, Grants::default());
+        next.set(Convert::load(rules)?);
+        self.net.end_attempts(&next);
         Ok(())
     }
 

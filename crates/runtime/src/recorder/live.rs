@@ -61,6 +61,9 @@ impl Recorder {
         }
         self.keep_file_details();
         if let Some(rules) = self.state.host.new_egress() {
+            if self.state.calls > 0 && self.format_level() >= FormatLevel::V3 {
+                self.admit_own(Record::LastAttempts(&rules));
+            }
             self.admit_own(Record::Egress(&rules));
         }
         // An upgrade that was under way ended with the last incarnation.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
-use driftwood_protocol::{FileLimits, Spec, StreamId};
-use driftwood_runtime::{CHUNK_BYTES_MAX, Handover, Takeover};
+use driftwood_protocol::{FileLimits, FormatLevel, Retry, Spec, StreamId};
+use driftwood_runtime::{CHUNK_BYTES_MAX, Handover, Input, Takeover};
 
-use crate::rig::{ANCHOR, DISRUPTIONS, egress, spec};
+use crate::rig::{ANCHOR, DISRUPTIONS, OTHER_ANCHOR, egress, spec};
 use crate::scripted::*;
 use crate::sockets::accept;
 
@@ -228,4 +228,27 @@ fn what_waits_for_absent_users_goes_to_new_code_in_chunks_that_the_journal_takes
 
     let too_much = hand_over(&mut with_absent_users(&[4_095]), 0);
     assert!(too_much.is_ok_and(|it| it.is_none()), "no record has room for that");
+}
+
+#[test]
+fn an_effect_gets_no_further_attempt_once_its_rule_has_other_terms() {
+    for (host, retry, is_sent_again) in [
+        ("model:80", Retry::Default, true),
+        ("model:80", Retry::Idempotent, false),
+        ("bank:443", Retry::Default, false),
+    ] {
+        let mut guest = ScriptedGuest::new();
+        let fd = guest.connect(host).unwrap();
+        guest.write(fd, &format!("GET / HTTP/1.1\r\nHost: {host}\r\n\r\n")).unwrap();
+        guest.spec.egress.iter_mut().for_each(|rule| rule.retry = retry);
+        guest.program = guest.replay_on(&guest.code).unwrap();
+        let world = guest.world.clone();
+        world.set_format_level(FormatLevel::V3);
+        guest.program.go_live(world, None);
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        guest.lose_anchor(ANCHOR);
+        guest.run_until_idle();
+        assert_eq!(guest.peers.contains_key(&egress(OTHER_ANCHOR, 1)), is_sent_again, "{host}");
+        guest.replay_on(&guest.code).unwrap();
+    }
 }

@@ -132,4 +132,6 @@ pub(crate) enum Record<'a> {
     },
     /// From level 3 on.
     FileDetails,
+    /// From level 3 on. Holds the same as the `Rules` that follow it.
+    LastAttempts(#[serde(with = "serde_bytes")] &'a [u8]),
 }

@@ -259,6 +259,14 @@ impl Net {
         self.streams.withdraw(key)
     }
 
+    pub(super) fn end_attempts(&mut self, next: &Grants) {
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                connection.end_attempts(next, &mut self.streams);
+            }
+        }
+    }
+
     pub(super) fn regrant(&mut self, grants: &Grants) {
         self.streams.regrant(grants);
         self.advance_all(|connection| connection.regrant(grants));

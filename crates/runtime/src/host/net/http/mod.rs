@@ -172,6 +172,24 @@ impl Connection {
         }
     }
 
+    /// An effect that may have been sent is not sent again with other headers, or under another `retry`.
+    pub fn end_attempts(&mut self, next: &Grants, streams: &mut Streams) {
+        let (Some(new), Answer::Awaited(effect)) = (next.in_place_of(&self.rule), &mut self.answer)
+        else {
+            return;
+        };
+        let is_unsent =
+            effect.sends == 1 && matches!(streams.get(effect.stream).place, Place::Unrouted { .. });
+        if is_unsent || (&new.headers, new.retry) == (&self.rule.headers, self.rule.retry) {
+            return;
+        }
+        // Its anchor may have yet to hear of this attempt.
+        if effect.sends > 1 && new.headers != self.rule.headers {
+            streams.sever(effect.stream);
+        }
+        effect.sends = effect.sends.max(new.retry.attempts_max());
+    }
+
     /// The parent will send the requests that have been begun, so a fork must not.
     pub fn fork(&mut self) {
         self.disown_answer();
