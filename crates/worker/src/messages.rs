@@ -282,6 +282,10 @@ pub enum Activity {
         is_drained: bool,
         /// Whether a connection still waits for a user who may resume.
         has_absent_users: bool,
+        /// How much output users who can resume have yet to confirm.
+        unconfirmed_bytes: u64,
+        /// Whether one who is connected is owed more than its anchor can hold.
+        has_unsent_output: bool,
         /// Whether it is attached to every anchor that holds one of its streams.
         is_attached: bool,
     },

@@ -223,6 +223,16 @@ impl Program {
         self.recorder.lock().state.host.net.streams.has_absent_users()
     }
 
+    /// How much output users who can resume have yet to confirm. An end counts as a byte.
+    pub fn unconfirmed_bytes(&self) -> u64 {
+        self.recorder.lock().state.host.net.streams.unconfirmed_bytes()
+    }
+
+    /// Whether a user who is connected is owed more than its anchor can hold.
+    pub fn has_unsent_output(&self) -> bool {
+        self.recorder.lock().state.host.net.streams.has_unsent_output()
+    }
+
     /// Whether all output has been acknowledged, except what waits for absent users.
     pub fn is_drained(&self) -> bool {
         self.recorder.lock().state.host.net.streams.is_drained()
@@ -339,6 +349,7 @@ fn owner(code: &Code, spec: &Spec) -> Owner {
 fn idle(recorder: &Recorder) -> Step {
     match recorder.state.host.exit_code() {
         _ if !recorder.inbox.is_empty() || recorder.has_own_work() => Step::Yielded,
+        Some(_) if recorder.next_loss_at().is_some() => Step::Yielded,
         Some(code) => Step::Exited(code),
         None => Step::Blocked { until: recorder.wake_at() },
     }

@@ -76,12 +76,17 @@ impl Program {
     }
 
     /// Tells a program that has just gone live that its past is a backup's. The original may since have sent
-    /// what was waiting for an anchor, so that fares as if its anchor had died.
+    /// what was waiting for an anchor, so that fares as if its anchor had died. It may also have told its users
+    /// more, so none of them can take its connection up.
     pub fn doubt_unsent(&mut self) {
         let mut recorder = self.recorder.lock();
         for stream in recorder.state.host.net.streams.unrouted() {
             recorder.admit_own(Record::Network(Arrival::Reset(stream, Failure::Unknown)));
         }
+        for arrival in recorder.state.host.net.streams.dismissals() {
+            recorder.admit_own(Record::Network(arrival));
+        }
+        recorder.state.host.net.streams.discard_output();
     }
 
     /// Has it fire no alarm, as its fork would have none.

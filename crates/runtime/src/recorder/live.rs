@@ -1,11 +1,12 @@
 //! Recording: what is admitted and when, and where chunks are cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{Boot, FormatLevel};
+use driftwood_protocol::stream::Failure;
+use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
 use crate::checkpoint::Idle;
@@ -51,6 +52,7 @@ impl Recorder {
             unsynced: false,
             is_still: false,
             trial: None,
+            lost_streams: BTreeMap::new(),
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
@@ -108,6 +110,10 @@ impl Recorder {
         while self.has_room()
             && let Some(input) = self.inbox.pop_front()
         {
+            if matches!(input, Input::Frame(id, Frame::Reset(Failure::Unknown)) if self.defer_loss(id))
+            {
+                continue;
+            }
             let streams = &self.state.host.net.streams;
             let record = match &input {
                 Input::Frame(id, frame) => {
@@ -149,11 +155,36 @@ impl Recorder {
                 self.admit_own(Record::Network(reset));
             }
         }
+        self.admit_due_losses();
         self.serve_own_host();
         // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
         // guest could read a time from before these inputs, and set a timer that fires early.
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
             self.refresh_clock(true);
+        }
+    }
+
+    /// Returns whether the stream's user is given time to come back before it counts as absent.
+    fn defer_loss(&mut self, id: StreamId) -> bool {
+        let grace = self.state.host.net.streams.grace(id);
+        let (Mode::Live(live), Some(grace)) = (&mut self.mode, grace) else { return false };
+        live.lost_streams.entry(id).or_insert(live.world.uptime() + grace);
+        true
+    }
+
+    fn admit_due_losses(&mut self) {
+        let Mode::Live(Live { lost_streams, world, .. }) = &mut self.mode else { return };
+        let host = &self.state.host;
+        let is_due = |id: &StreamId, at: &mut Duration| {
+            *at <= world.uptime()
+                || host.exit_code().is_some()
+                || host.net.streams.grace(*id).is_none()
+        };
+        for (id, _) in Vec::from_iter(lost_streams.extract_if(.., is_due)) {
+            let reset = Frame::Reset(Failure::Unknown);
+            if let Ok(Some(arrival)) = self.state.host.net.streams.deduplicate(id, &reset) {
+                self.admit_own(Record::Network(arrival));
+            }
         }
     }
 
@@ -214,13 +245,24 @@ impl Recorder {
             .chain(self.alarm_deadline())
             .min())
         .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
+        .into_iter()
+        .chain(self.next_loss_at())
+        .min()
+    }
+
+    /// The uptime at which a slow reader whose socket has closed next counts as absent.
+    pub fn next_loss_at(&self) -> Option<Duration> {
+        let Mode::Live(live) = &self.mode else { return None };
+        live.lost_streams.values().min().copied()
     }
 
     /// Whether the guest, as the journal has it, will do nothing until new input or a timer.
     pub fn idle(&self) -> Option<Idle> {
         let host = &self.state.host;
         let is_idle = !host.is_runnable() && host.exit_code().is_none() && !self.has_own_work();
-        is_idle.then(|| Idle { timer_ns: self.wake_at().map(nanos) })
+        // A sleeper would forget a loss that the host has yet to hear of.
+        (is_idle && self.next_loss_at().is_none())
+            .then(|| Idle { timer_ns: self.wake_at().map(nanos) })
     }
 
     pub fn take_unsynced(&mut self) -> bool {

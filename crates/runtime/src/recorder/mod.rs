@@ -11,13 +11,13 @@ mod question;
 mod replay;
 mod survey;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use driftwood_protocol::fork::Cut;
-use driftwood_protocol::{FormatLevel, JournalMode, Spec};
+use driftwood_protocol::{FormatLevel, JournalMode, Spec, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::own_host::ALARMS_BYTES_MAX;
@@ -143,6 +143,9 @@ struct Live {
     /// See [`Recorder::hold_still`].
     is_still: bool,
     trial: Option<own_host::Trial>,
+    /// Streams that slow readers have lost, and the uptime at which the host is to hear of it. After a crash,
+    /// their anchors say so again.
+    lost_streams: BTreeMap<StreamId, Duration>,
 }
 
 impl Recorder {

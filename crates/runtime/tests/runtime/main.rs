@@ -24,6 +24,7 @@ mod repeats;
 mod replay;
 mod rescues;
 mod resumed_answers;
+mod resuming_users;
 mod rig;
 mod scripted;
 mod sockets;

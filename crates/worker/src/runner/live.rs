@@ -173,6 +173,8 @@ impl Live {
                 code,
                 is_drained: program.is_drained(),
                 has_absent_users: program.has_absent_users(),
+                unconfirmed_bytes: program.unconfirmed_bytes(),
+                has_unsent_output: program.has_unsent_output(),
                 is_attached: program.anchors().all(|it| self.attachments.link(it).is_some()),
             },
             Phase::Runnable | Phase::Resting(Step::Yielded) => Activity::Busy,

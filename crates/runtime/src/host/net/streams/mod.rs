@@ -6,6 +6,7 @@
 
 mod alarm_calls;
 mod arrivals;
+mod departures;
 mod handover;
 mod holding;
 mod output;

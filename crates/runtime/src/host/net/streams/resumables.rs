@@ -49,9 +49,9 @@ pub(super) struct Resumables {
 
 pub(super) struct Resumable {
     /// The latest that was granted.
-    claim: Claim,
+    pub claim: Claim,
     /// The answer's head, which each anchor must check.
-    head: Vec<u8>,
+    pub head: Vec<u8>,
     has_whole_head: bool,
     /// How many of the user's bytes have arrived, and how many of those will do so again.
     input_bytes: u64,

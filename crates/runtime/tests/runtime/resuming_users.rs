@@ -1,0 +1,86 @@
+//! When a user who can resume is absent, and when it is given up.
+
+use std::time::Duration;
+
+use driftwood_protocol::stream::{Claim, Failure, Opening};
+use driftwood_protocol::{Frame, StreamId};
+use driftwood_runtime::{Input, Step};
+
+use crate::rig::ANCHOR;
+use crate::scripted::*;
+
+const HEAD: &str = "HTTP/1.1 200 OK\r\n\r\n";
+const PIECE_BYTES: u64 = 200_000;
+
+fn claim(guest: &mut ScriptedGuest, attempt: u32) -> StreamId {
+    let claim = Claim { attempt, is_new: true, window_ms: 120_000, ..Claim::default() };
+    guest.connect_as(
+        ANCHOR,
+        Opening::Resumable { claim, request: b"GET / HTTP/1.1\r\n\r\n"[..].into() },
+    )
+}
+
+fn answered(guest: &mut ScriptedGuest) -> (StreamId, u64) {
+    let user = claim(guest, 1);
+    let listener = guest.get("listen", &[], b"").unwrap();
+    let fd = guest.get("sock_accept", &[listener, 0], b"").unwrap();
+    guest.write(fd, HEAD).unwrap();
+    (user, fd)
+}
+
+fn lose(guest: &mut ScriptedGuest, user: StreamId, failure: Failure) {
+    guest.peers.remove(&user);
+    guest.program.deliver(Input::Frame(user, Frame::Reset(failure)));
+    guest.run_until_idle();
+}
+
+fn blocked_on_a_slow_reader() -> (ScriptedGuest, StreamId) {
+    let mut guest = ScriptedGuest::new();
+    let (user, fd) = answered(&mut guest);
+    while guest.write_zeros(fd, PIECE_BYTES).is_some() {}
+    (guest, user)
+}
+
+#[test]
+fn a_slow_reader_that_changes_its_socket_is_never_absent() {
+    let (mut guest, user) = blocked_on_a_slow_reader();
+    lose(&mut guest, user, Failure::Unknown);
+    assert!(guest.outcome().is_none() && guest.sleeper().is_none());
+    let user = claim(&mut guest, 2);
+    guest.world.advance(Duration::from_secs(60));
+    assert!(guest.outcome().is_none() && !guest.program.has_absent_users());
+    assert!(guest.peer(user).read().starts_with(HEAD));
+    assert!(matches!(guest.outcome(), Some(Ok(_))));
+}
+
+#[test]
+fn a_slow_reader_that_stays_away_holds_the_guest_up_for_ten_seconds_and_a_silent_one_no_longer() {
+    for (failure, seconds) in [(Failure::Unknown, 10), (Failure::AnchorLost, 0)] {
+        let (mut guest, user) = blocked_on_a_slow_reader();
+        lose(&mut guest, user, failure);
+        assert!(matches!(guest.run_until_idle(), Step::Blocked { until: Some(_) }));
+        guest.world.advance(Duration::from_secs(seconds));
+        assert!(matches!(guest.outcome(), Some(Ok(_))) && guest.program.has_absent_users());
+    }
+}
+
+#[test]
+fn no_connection_of_the_original_is_taken_up_at_a_program_from_a_backup() {
+    for (is_absent, confirmed_bytes) in [(false, 1), (true, 1), (true, PIECE_BYTES)] {
+        under_every_disruption(|guest| {
+            let (user, fd) = answered(guest);
+            guest.write_zeros(fd, confirmed_bytes).unwrap().unwrap();
+            guest.peer(user).read();
+            guest.run_until_idle();
+            if is_absent {
+                lose(guest, user, Failure::AnchorLost);
+            }
+            guest.program.doubt_unsent();
+            guest.lose_anchor(ANCHOR);
+            assert_eq!(guest.write(fd, "more"), Err(RESET));
+            let user = claim(guest, 9);
+            guest.run_until_idle();
+            assert_eq!(guest.peer(user).final_frame, Some(Frame::Reset(Failure::Aborted)));
+        });
+    }
+}
