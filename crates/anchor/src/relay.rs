@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::session::{Session, Shutdown};
 use crate::switchboard::Stream;
 use crate::wire::Wire;
 
-/// How long a user waits for a program that has not attached. Once the connection has been
+/// How long a new user waits for a program that has not attached. Once the connection has been
 /// announced to the program, there is no timeout.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a peer has to read the final error and close its side, if the stream was broken off.
@@ -35,11 +36,19 @@ pub fn start(port: Port, wire: Wire, session: Session) {
 
 pub fn resume(port: Port, wire: Wire, State { session, reading, writing }: State) {
     let hub = port.hub.clone();
-    let mut relay = Relay { port, wire, session, reading, writing, timer: Timer::Off };
+    let mut relay = Relay {
+        port,
+        wire,
+        session,
+        reading,
+        writing,
+        timer: Timer::Off,
+        began_at: Instant::now(),
+    };
     hub.clone().scheduler.spawn(async move {
         let ended = hub.gate.unless_frozen(pin!(poll_fn(|cx| relay.poll(cx)))).await;
         let may_reuse = relay.is_ready_for_reuse();
-        let Relay { port, wire, session, reading, writing, timer: _ } = relay;
+        let Relay { port, wire, session, reading, writing, .. } = relay;
         if ended.is_none() {
             port.park(Some(wire), Task::Relay(Box::new(State { session, reading, writing })));
         } else if may_reuse {
@@ -84,6 +93,8 @@ enum Timer {
     Off,
     Fixed(Limit, Pin<Box<Sleep>>),
     Linger(Box<Linger>, Pin<Box<Sleep>>),
+    /// The socket has ended, and the session still holds input for the program.
+    LastInput(Pin<Box<Sleep>>),
 }
 
 struct Relay {
@@ -93,10 +104,29 @@ struct Relay {
     reading: bool,
     writing: Writing,
     timer: Timer,
+    began_at: Instant,
 }
 
 impl Relay {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            let Timer::LastInput(timer) = &mut self.timer else {
+                ready!(self.poll_socket(cx));
+                if !self.session.is_tunnel() {
+                    return Poll::Ready(());
+                }
+                self.timer = Timer::LastInput(Box::pin(sleep(self.port.hub.linger)));
+                continue;
+            };
+            let is_done = self.port.with(|stream| {
+                stream.watch(cx.waker());
+                self.session.handle_socket_end(stream)
+            });
+            return if is_done { Poll::Ready(()) } else { timer.as_mut().poll(cx) };
+        }
+    }
+
+    fn poll_socket(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let (more_output, wants_input, limit) = self.port.with(|stream| {
             stream.watch(cx.waker());
             let more_output = self.writing == Writing::Open && self.session.pull(stream);
@@ -122,7 +152,7 @@ impl Relay {
                     (self.writing, again) = (Writing::Answered, true);
                 }
                 (Poll::Ready(Err(_)), _) => {
-                    if self.port.with(Stream::suspend) {
+                    if self.session.is_tunnel() {
                         return Poll::Ready(());
                     }
                     // Keep reading: the peer may have sent data before it closed.
@@ -157,10 +187,14 @@ impl Relay {
             self.port.with(Stream::handle_delivered);
         }
         if is_out_of_time {
+            let is_cut_off = self.port.hub.is_cut_off.load(Ordering::Relaxed);
             match limit {
                 Limit::Attach => self.port.with(|stream| stream.cut(Failure::Unreachable)),
-                Limit::Silence if wants_input && self.session.check_silence() => {
-                    self.port.with(Stream::suspend);
+                Limit::Silence if self.has_waited_in_vain() => {
+                    self.port.with(|stream| stream.cut(Failure::Unreachable));
+                }
+                Limit::Silence if wants_input && self.session.check_silence(is_cut_off) => {
+                    self.port.with(Stream::handle_silence);
                     return Poll::Ready(());
                 }
                 Limit::Silence => self.timer = Timer::Off,
@@ -173,6 +207,12 @@ impl Relay {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    /// A user who takes a connection up has no such limit: only its program decides when the window has passed.
+    fn has_waited_in_vain(&self) -> bool {
+        self.began_at.elapsed() >= ATTACH_TIMEOUT
+            && self.port.with(|stream| !stream.is_announced() && !stream.is_taken_up())
     }
 
     /// The stream stays until the answer has arrived, so that a drain or an exit waits for that.
@@ -247,10 +287,10 @@ impl Relay {
 fn limit(stream: &Stream, session: &Session, writing: Writing, reading: bool) -> Limit {
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
+        _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
         _ if !stream.is_announced() => Limit::Attach,
-        _ if session.checks_silence() => Limit::Silence,
         _ => Limit::None,
     }
 }

@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, s
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::frames::accept_key;
-use crate::message::{self, SUBPROTOCOL};
+use crate::message::{self, SUBPROTOCOL, header_bytes, header_text};
 use crate::{Connection, Error, Head};
 
 const PING_AFTER: Duration = Duration::from_secs(2);
@@ -47,35 +47,20 @@ pub async fn carry(
     let Ok(head) = read_head(&mut local).await else { return Ok(()) };
     let (request, _) = Request::parse(&head)?.ok_or(Malformed::LONG_HEAD)?;
     let connection = Connection::new(secret, describe(&request)?);
-    let mut carrier = Carrier { local, request: &request, connection, has_answered: false };
+    let mut carrier = Carrier {
+        local,
+        request: &request,
+        connection,
+        has_answered: false,
+        is_local_open: true,
+        window: FIRST_WINDOW,
+        first_opened_at: None,
+        left_at: None,
+    };
     let mut search = Search { dialler, path: &request.target, next: 0, failures: 0 };
-    let (mut window, mut lost_at, mut next) = (FIRST_WINDOW, None, None);
-    loop {
-        let socket = match next.take() {
-            Some(socket) => Ok(socket),
-            None => search.try_next().await,
-        };
-        let loss = match socket {
-            Ok(socket) => {
-                let ended = carrier.run_socket(socket, &mut search).await;
-                if let Some(granted) = carrier.connection.window() {
-                    (window, lost_at, search.failures) = (granted, None, 0);
-                }
-                match ended {
-                    Ok(None) => return carrier.connection.outcome().cloned().unwrap_or(Ok(())),
-                    Ok(better) => {
-                        next = better;
-                        continue;
-                    }
-                    Err(loss) => loss,
-                }
-            }
-            Err(loss) => loss,
-        };
-        if lost_at.get_or_insert_with(Instant::now).elapsed() >= window {
-            return Err(Error::Unreachable { waited: window, last: loss.to_string() });
-        }
-    }
+    let carried = carrier.run(&mut search).await;
+    _ = carrier.pass_rest_on().await;
+    carrier.connection.outcome().cloned().unwrap_or(carried)
 }
 
 /// Goes round the anchors.
@@ -131,22 +116,81 @@ struct Carrier<'a, L> {
     connection: Connection,
     /// Whether `local` has been given a head.
     has_answered: bool,
+    is_local_open: bool,
+    window: Duration,
+    first_opened_at: Option<Instant>,
+    /// When the goodbye was first said.
+    left_at: Option<Instant>,
 }
 
 impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
+    async fn run<D: Dialler>(&mut self, search: &mut Search<'_, D>) -> Result<(), Error> {
+        let (mut lost_at, mut next) = (None, None);
+        loop {
+            let socket = match next.take() {
+                Some(socket) => Ok(socket),
+                None => search.try_next().await,
+            };
+            let loss = match socket {
+                Ok(socket) => {
+                    let ended = self.run_socket(socket, search).await;
+                    if self.connection.window().is_some() {
+                        (lost_at, search.failures) = (None, 0);
+                    }
+                    match ended {
+                        Ok(None) => return Ok(()),
+                        Ok(better) => {
+                            next = better;
+                            continue;
+                        }
+                        Err(loss) => loss,
+                    }
+                }
+                Err(loss) => loss,
+            };
+            if lost_at.get_or_insert_with(Instant::now).elapsed() >= self.window {
+                return Err(Error::Unreachable { waited: self.window, last: loss.to_string() });
+            }
+        }
+    }
+
+    /// Passes on the head and a clean end, and says goodbye once either side has finished.
+    async fn follow_connection(&mut self) {
+        self.window = self.connection.window().unwrap_or(self.window);
+        self.is_local_open &= self.pass_head_on().await.is_ok();
+        let has_ended = self.connection.outcome() == Some(&Ok(()));
+        if has_ended && self.connection.unread().is_empty() && self.is_local_open {
+            self.is_local_open = false;
+            _ = self.local.shutdown().await;
+        }
+        if has_ended || !self.is_local_open {
+            self.connection.say_goodbye();
+            self.left_at.get_or_insert_with(Instant::now);
+        }
+    }
+
     /// Returns a socket to move to, or none once the connection is over. Fails if the socket is lost.
     async fn run_socket<D: Dialler>(
         &mut self,
         socket: D::Socket,
         search: &mut Search<'_, D>,
     ) -> io::Result<Option<D::Socket>> {
-        self.connection.handle_socket();
+        self.connection
+            .handle_socket(self.first_opened_at.get_or_insert_with(Instant::now).elapsed());
         let ((mut reader, mut writer), mut better) = (split(socket), pin!(search.until_found()));
         let (mut from_anchor, mut from_user) = (vec![0; READ_BYTES], vec![0; READ_BYTES]);
         let (mut output, mut is_flushed) = (Vec::new(), true);
         let (mut heard_at, mut has_pinged) = (Instant::now(), false);
         let mut silence = pin!(sleep_until(heard_at + PING_AFTER));
-        while self.connection.outcome().is_none() && self.pass_head_on().await.is_ok() {
+        let mut spoke_at = heard_at;
+        loop {
+            self.follow_connection().await;
+            // A program that reads no more confirms nothing. The anchor keeps the goodbye for it.
+            if self.connection.is_over()
+                || self.left_at.is_some_and(|at| heard_at > at + self.window)
+            {
+                return Ok(None);
+            }
             let connection = &mut self.connection;
             output.extend(connection.poll_output());
             let (room, (mut user_reader, mut user_writer)) =
@@ -157,19 +201,24 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                 count = write_or_flush(&mut writer, &output), if !output.is_empty() || !is_flushed => {
                     is_flushed = output.is_empty();
                     output.drain(..count?);
+                    spoke_at = Instant::now();
                 }
                 count = user_reader.read(&mut from_user[..room]), if room > 0 => match count {
                     Ok(count @ 1..) => connection.write(&from_user[..count]),
-                    _ => break,
+                    _ => self.is_local_open = false,
                 },
-                count = user_writer.write(connection.unread()), if !connection.unread().is_empty() => {
-                    let Ok(count) = count else { break };
-                    connection.consume(count);
-                }
+                count = user_writer.write(connection.unread()), if self.is_local_open && !connection.unread().is_empty() => match count {
+                    Ok(count) => connection.consume(count),
+                    Err(_) => self.is_local_open = false,
+                },
                 count = reader.read(&mut from_anchor) => {
                     let count @ 1.. = count? else { return Err(io::ErrorKind::UnexpectedEof.into()) };
                     connection.handle_input(&from_anchor[..count]);
                     (heard_at, has_pinged) = (Instant::now(), false);
+                    // On a slow line, the anchor's own ping waits behind its output.
+                    if heard_at > spoke_at + PING_AFTER && output.is_empty() {
+                        connection.ping();
+                    }
                 }
                 () = &mut silence => {
                     if has_pinged {
@@ -185,16 +234,6 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                 }
             }
         }
-        self.connection.say_goodbye();
-        output.extend(self.connection.poll_output());
-        // Closing with input unread would reset the socket, and might destroy the goodbye.
-        let goodbye = async {
-            writer.write_all(&output).await?;
-            writer.shutdown().await?;
-            tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
-        };
-        _ = tokio::join!(biased; self.pass_rest_on(), timeout(ANSWER_TIMEOUT, goodbye));
-        Ok(None)
     }
 
     async fn pass_head_on(&mut self) -> io::Result<()> {
@@ -206,7 +245,6 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
     }
 
     async fn pass_rest_on(&mut self) -> io::Result<()> {
-        self.pass_head_on().await?;
         self.local.write_all(self.connection.unread()).await?;
         match self.connection.outcome() {
             Some(Err(Error::Refused { status, message, .. })) if !self.has_answered => {
@@ -242,9 +280,7 @@ fn describe(request: &Request) -> Result<message::Request, Malformed> {
     let headers = request.headers.iter();
     Ok(message::Request {
         method: request.method.clone(),
-        headers: headers
-            .map(|(name, it)| (name.into(), String::from_utf8_lossy(it).into()))
-            .collect(),
+        headers: headers.map(|(name, it)| (name.into(), header_text(it))).collect(),
         body_bytes,
         websocket: request.headers.lists("upgrade", "websocket"),
     })
@@ -252,11 +288,16 @@ fn describe(request: &Request) -> Result<message::Request, Malformed> {
 
 fn encode_head(head: &Head, request: &Request) -> Vec<u8> {
     let mut headers = Headers::default();
-    head.headers.iter().for_each(|(name, value)| headers.add(name, value.as_str()));
+    head.headers.iter().for_each(|(name, value)| headers.add(name, header_bytes(value)));
     // The program has answered the socket's key.
     if let (101, Some(key)) = (head.status, request.headers.values("sec-websocket-key").next()) {
         headers.set("Sec-WebSocket-Accept", accept_key(key));
     }
-    Response { minor_version: 1, status: head.status, reason: head.reason.as_str().into(), headers }
-        .encode()
+    Response {
+        minor_version: 1,
+        status: head.status,
+        reason: String::from_utf8_lossy(&header_bytes(&head.reason)).into(),
+        headers,
+    }
+    .encode()
 }

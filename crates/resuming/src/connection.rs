@@ -8,7 +8,8 @@ use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
 
 use crate::frames::{Decoder, encode, encode_json};
 use crate::message::{
-    CONFIRM_BYTES, FromClient, INPUT_WINDOW_BYTES, MESSAGE_BYTES_MAX, Open, Request, ToClient,
+    CONFIRM_BYTES, FromClient, INPUT_WINDOW_BYTES, NORMAL_CLOSURE, Open, PIECE_BYTES, Request,
+    ToClient,
 };
 
 /// A head of 64 KiB is several times that as JSON.
@@ -47,7 +48,16 @@ pub struct Connection {
     head: Option<Head>,
     window: Option<Duration>,
     outcome: Option<Result<(), Error>>,
+    goodbye: Goodbye,
     socket: Socket,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goodbye {
+    Unsaid,
+    /// It is repeated on each socket.
+    Said,
+    Confirmed,
 }
 
 /// What concerns only the present socket.
@@ -73,14 +83,16 @@ impl Socket {
 impl Connection {
     /// `secret` must have 32 to 128 characters, and at least 128 random bits.
     pub fn new(secret: String, request: Request) -> Self {
-        let open = Open { secret, attempt: 0, is_new: true, sent: 0, received: 0, request };
+        let open =
+            Open { secret, attempt: 0, is_new: true, age_ms: 0, sent: 0, received: 0, request };
         let (unacknowledged, unread, head, window, outcome) = Default::default();
-        Self { open, unacknowledged, unread, head, window, outcome, socket: Socket::new(0) }
+        let (goodbye, socket) = (Goodbye::Unsaid, Socket::new(0));
+        Self { open, unacknowledged, unread, head, window, outcome, goodbye, socket }
     }
 
     /// How much may be [written](Self::write) now.
     pub fn room(&self) -> usize {
-        INPUT_WINDOW_BYTES - self.unacknowledged.len()
+        if self.has_said_goodbye() { 0 } else { INPUT_WINDOW_BYTES - self.unacknowledged.len() }
     }
 
     /// Adds to the request's body, or to the WebSocket's frames.
@@ -114,27 +126,43 @@ impl Connection {
         self.outcome.as_ref()
     }
 
-    /// Tells the program that nobody will come back. The socket is to be closed once its outbox is empty.
+    /// Ends the input. The connection needs sockets until it [is over](Self::is_over).
     pub fn say_goodbye(&mut self) {
-        self.send_input();
-        self.say(&FromClient::Bye);
-        encode(CLOSE, &[], MASK, &mut self.socket.outbox);
+        if !self.has_said_goodbye() {
+            self.goodbye = Goodbye::Said;
+            self.send_goodbye();
+        }
+    }
+
+    /// Whether the input has been ended.
+    pub fn has_said_goodbye(&self) -> bool {
+        self.goodbye != Goodbye::Unsaid
+    }
+
+    /// Whether the goodbye is confirmed, or the connection has failed.
+    pub fn is_over(&self) -> bool {
+        self.goodbye == Goodbye::Confirmed || matches!(self.outcome, Some(Err(_)))
     }
 }
 
 /// The socket's side.
 impl Connection {
-    /// A new socket has finished its handshake. Nothing more may be passed on from the last.
-    pub fn handle_socket(&mut self) {
+    /// A new socket has finished its handshake, `age` after the first. Nothing more may be passed on from the last.
+    pub fn handle_socket(&mut self, age: Duration) {
         self.socket = Socket::new(self.open.received);
         self.open.attempt += 1;
+        self.open.age_ms = age.as_millis().try_into().unwrap_or(u64::MAX);
+        self.open.is_new &= !self.has_said_goodbye();
         self.say(&FromClient::Open(self.open.clone()));
+        if self.has_said_goodbye() {
+            self.send_goodbye();
+        }
     }
 
     /// Takes what the socket has received.
     pub fn handle_input(&mut self, bytes: &[u8]) {
         self.socket.decoder.push(bytes);
-        while self.outcome.is_none() {
+        while !self.is_over() {
             match self.handle_next_message() {
                 Ok(true) => {}
                 Ok(false) => break,
@@ -178,6 +206,12 @@ impl Connection {
                 )?;
             }
             PING => encode(PONG, &payload, MASK, &mut self.socket.outbox),
+            CLOSE
+                if self.has_said_goodbye()
+                    && payload.starts_with(&NORMAL_CLOSURE.to_be_bytes()) =>
+            {
+                self.goodbye = Goodbye::Confirmed;
+            }
             _ => {}
         }
         Ok(true)
@@ -200,24 +234,55 @@ impl Connection {
                 self.unacknowledged.advance(count);
                 (self.open.sent, self.socket.sent_bytes) = (sent, self.socket.sent_bytes - count);
             }
-            ToClient::End => self.outcome = Some(Ok(())),
+            ToClient::End { is_reading: false } => self.outcome = Some(Ok(())),
+            // The goodbye had arrived through an earlier socket, or nobody is left to hear it.
+            ToClient::Error { .. } if self.has_said_goodbye() => self.goodbye = Goodbye::Confirmed,
             ToClient::Error { status, code, message } => {
                 self.outcome = Some(Err(Error::Refused { status, code, message }));
             }
             ToClient::Move => self.socket.is_draining = true,
-            ToClient::Pong | ToClient::Unknown => {}
+            ToClient::End { is_reading: true } | ToClient::Pong | ToClient::Unknown => {}
         }
         Ok(())
     }
 
     fn send_input(&mut self) {
         let sent_bytes = std::mem::replace(&mut self.socket.sent_bytes, self.unacknowledged.len());
-        for piece in self.unacknowledged[sent_bytes..].chunks(MESSAGE_BYTES_MAX) {
+        for piece in self.unacknowledged[sent_bytes..].chunks(PIECE_BYTES) {
             encode(BINARY, piece, MASK, &mut self.socket.outbox);
+            // On a slow line, a ping behind all the input would be answered too late.
+            if piece.len() == PIECE_BYTES {
+                encode_json(&FromClient::Ping, MASK, &mut self.socket.outbox);
+            }
         }
+    }
+
+    fn send_goodbye(&mut self) {
+        self.send_input();
+        self.say(&FromClient::Bye);
     }
 
     fn say(&mut self, message: &FromClient) {
         encode_json(message, MASK, &mut self.socket.outbox);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_input_and_the_goodbye_go_on_each_socket_until_one_confirms_them() {
+        let mut connection = Connection::new("s".repeat(32), Request::default());
+        connection.handle_socket(Duration::ZERO);
+        connection.write(b"good night");
+        connection.say_goodbye();
+        for (code, is_over) in [(1012, false), (NORMAL_CLOSURE, true)] {
+            connection.handle_socket(Duration::from_secs(1));
+            let output = String::from_utf8_lossy(&connection.poll_output()).into_owned();
+            assert!(output.contains("good night") && output.ends_with(r#"{"type":"bye"}"#));
+            connection.handle_input(&[[0x88, 2], code.to_be_bytes()].concat());
+            assert_eq!(connection.is_over(), is_over);
+        }
     }
 }

@@ -10,6 +10,21 @@ pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
 pub const INPUT_WINDOW_BYTES: usize = 256 << 10;
 /// A client confirms at least this often.
 pub const CONFIRM_BYTES: u64 = 32 << 10;
+/// The longest binary message that we send. A browser shows nothing of one until it is whole, so even on a slow line
+/// it must arrive before the socket is taken for lost.
+pub const PIECE_BYTES: usize = 4 << 10;
+/// The close code that confirms a `Bye`.
+pub const NORMAL_CLOSURE: u16 = 1000;
+
+/// A header's value as the Fetch standard has it: one character for each byte.
+pub fn header_text(bytes: &[u8]) -> String {
+    bytes.iter().copied().map(char::from).collect()
+}
+
+/// The reverse of [`header_text`]. Text that is beyond Latin-1 can only be meant as UTF-8.
+pub fn header_bytes(text: &str) -> Vec<u8> {
+    text.chars().map(u8::try_from).collect::<Result<_, _>>().unwrap_or_else(|_| text.into())
+}
 
 /// From a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,8 +39,13 @@ pub enum FromClient {
     },
     /// Answered by `Pong`.
     Ping,
-    /// It will not come back.
+    /// Its bytes end here. A Close with [`NORMAL_CLOSURE`] confirms that.
     Bye,
+    /// Its page is being unloaded, so the end of this socket stands for `Bye`.
+    Leaving {
+        /// The offset after its last whole frame.
+        sent: u64,
+    },
     /// From a later version.
     #[serde(other)]
     Unknown,
@@ -40,6 +60,9 @@ pub struct Open {
     pub attempt: u32,
     /// Whether the client has never been accepted.
     pub is_new: bool,
+    /// How long ago the client sent its first `Open`.
+    #[serde(default)]
+    pub age_ms: u64,
     /// The offset of the client's first byte on this socket.
     pub sent: u64,
     /// The offset of the program's.
@@ -77,8 +100,11 @@ pub enum ToClient {
     Head { status: u16, reason: String, headers: Vec<(String, String)> },
     /// The client's bytes before this offset are in the journal.
     Ack { sent: u64 },
-    /// The program has closed the connection, and all its bytes have been sent.
-    End,
+    /// All the program's bytes have been sent. If it still reads the request's body, this comes again once it stops.
+    End {
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_reading: bool,
+    },
     /// The connection is over, with this HTTP status or WebSocket close code.
     Error { status: u16, code: u16, message: String },
     /// The anchor is draining.

@@ -10,7 +10,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use ring::digest::{SHA256, digest};
 use serde_json::Value;
 
-use super::{Claims, forbidden, signatures, unauthorized};
+use super::{Claims, Purpose, forbidden, signatures, unauthorized};
 use crate::hub::Hub;
 
 /// How far the issuer's clock may be ahead. A token is used as soon as it has been made.
@@ -21,6 +21,7 @@ pub async fn check(
     settings: &AnchorSettings,
     token: &str,
     name: &str,
+    purpose: Purpose,
 ) -> Result<(Proof, Claims), Notice> {
     let header = jsonwebtoken::decode_header(token)
         .map_err(|_| unauthorized("that is neither a ticket nor a signed JWT"))?;
@@ -32,7 +33,7 @@ pub async fn check(
         return Err(unauthorized(format!("a JWT that is signed with {:?} is refused", header.alg)));
     }
     let keys = hub.key_sets.find(hub, app, &auth.jwks, &header).await?;
-    let claims = verify(token, header.alg, &keys, auth)?;
+    let claims = verify(token, header.alg, &keys, auth, purpose)?;
     if claims.get(&auth.name_claim).and_then(Value::as_str) != Some(name) {
         return Err(forbidden(format!("the JWT's `{}` is not this name", auth.name_claim)));
     }
@@ -49,12 +50,14 @@ fn verify(
     algorithm: Algorithm,
     keys: &[DecodingKey],
     auth: &JwtAuth,
+    purpose: Purpose,
 ) -> Result<Claims, Notice> {
     signatures::install();
     let mut validation = Validation::new(algorithm);
     validation.set_required_spec_claims(&["exp", "iss", "aud"]);
     validation.set_issuer(&[&auth.issuer]);
     validation.set_audience(&[&auth.audience]);
+    validation.validate_exp = purpose == Purpose::Begin;
     validation.validate_nbf = true;
     // The second takes the leeway back from `exp`.
     validation.leeway = CLOCK_SKEW_S;

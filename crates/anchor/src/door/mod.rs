@@ -43,6 +43,15 @@ const OVERRIDES: [&str; 5] = [
 
 type Claims = Map<String, Value>;
 
+/// What a credential is shown for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A new connection.
+    Begin,
+    /// A new socket for a connection that is open. Expiry closes none of those, so it is not checked.
+    TakeUp,
+}
+
 /// Checks the credential that came with `request`, and puts its claims in its place.
 ///
 /// A `?ticket=` goes before a bearer, which is then the program's business: a webhook's sender may have its own.
@@ -51,13 +60,20 @@ pub async fn authenticate(
     settings: &AnchorSettings,
     Address { name, ticket }: &Address,
     request: &mut Request,
+    purpose: Purpose,
 ) -> Result<Proof, Notice> {
     let credential = ticket.clone().or_else(|| take_bearer(request)).ok_or_else(|| {
         unauthorized("this needs a ticket or a JWT, as `?ticket=` or as `Authorization: Bearer`")
     })?;
     let (proof, claims) = match credential.starts_with(ticket::PREFIX) {
-        true => check_ticket(&credential, &settings.url_key, name, request, SystemTime::now())?,
-        false => jwt::check(hub, settings, &credential, name).await?,
+        true => {
+            let valid_at = match purpose {
+                Purpose::Begin => SystemTime::now(),
+                Purpose::TakeUp => SystemTime::UNIX_EPOCH,
+            };
+            check_ticket(&credential, &settings.url_key, name, request, valid_at)?
+        }
+        false => jwt::check(hub, settings, &credential, name, purpose).await?,
     };
     // Proxies repeat the query and the bearer, under many names.
     let signature = credential.rsplit('.').next().unwrap_or_default().as_bytes();

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::naming::{Denial, Lookup};
-use driftwood_protocol::stream::Opening;
 
 use super::route::Route;
 use super::{Admission, Visitor, begin_session, conclude, explain, open_stream};
 use crate::door;
 use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
-use crate::switchboard::Refusal;
+use crate::switchboard::{Refusal, Resumption};
 
 pub struct Authenticated {
     pub route: Route,
@@ -47,10 +46,10 @@ pub fn admit(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>, user: Box<Auth
 pub async fn open(
     hub: &Arc<Hub>,
     lookup: &Lookup,
-    opening: Option<Opening>,
+    user: Option<Resumption>,
 ) -> Result<Port, Notice> {
     let holder = hub.directory.find(hub, lookup).await?;
-    let port = open_stream(hub, holder.url, opening).await.map_err(|refusal| match refusal {
+    let port = open_stream(hub, holder.url, user).await.map_err(|refusal| match refusal {
         Refusal::UrlRotated => door::explain(Denial::revoked()),
         refusal => explain(refusal),
     })?;

@@ -18,7 +18,6 @@ use driftwood_http::{Notice, Request, StatusCode, may_have_ended};
 use driftwood_net::{Listener, Socket, pre_auth};
 use driftwood_protocol::control::{AnchorSettings, UrlId};
 use driftwood_protocol::naming::Lookup;
-use driftwood_protocol::stream::Opening;
 use driftwood_tasks::yield_turn;
 use driftwood_tls::{Acceptor, Records};
 pub use forwarded::{Front, Proxies, PublicUrl};
@@ -33,7 +32,7 @@ use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::session::Session;
 use crate::site::Recipient;
-use crate::switchboard::{Phase, Refusal};
+use crate::switchboard::{Phase, Refusal, Resumption};
 use crate::wire::Wire;
 use crate::{door, outside, relay};
 
@@ -221,7 +220,13 @@ async fn admit(
             Ok(Reception::Decided(begin_session(port, route, rest)))
         }
         Destination::Name(address) => {
-            let checking = door::authenticate(hub, settings, address, &mut route.request);
+            let checking = door::authenticate(
+                hub,
+                settings,
+                address,
+                &mut route.request,
+                door::Purpose::Begin,
+            );
             // Boxed, or every idle connection's task would carry the room for it.
             let proof = Box::pin(checking).await?;
             let lookup = Lookup { name: address.name.clone(), proof, may_create: true };
@@ -246,14 +251,14 @@ fn begin_session(port: Port, route: Route, rest: &[u8]) -> Admission {
 async fn open_stream(
     hub: &Arc<Hub>,
     url: UrlId,
-    opening: Option<Opening>,
+    user: Option<Resumption>,
 ) -> Result<Port, Refusal> {
     loop {
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
         // Under the lock, so that a freeze either counts this stream or prevents it.
         if hub.gate.is_open() {
-            return Ok(Port::new(hub.clone(), switchboard.admit_as(url, opening)?));
+            return Ok(Port::new(hub.clone(), switchboard.admit_as(url, user)?));
         }
     }
 }

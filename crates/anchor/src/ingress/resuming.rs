@@ -3,22 +3,28 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_http::websocket::frame::TEXT;
 use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_resuming::frames::{Decoder, accept_key};
-use driftwood_resuming::message::{self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL};
+use driftwood_resuming::message::{
+    self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL, header_bytes,
+};
 use ring::digest::{SHA256, digest};
 use tokio::io::AsyncWriteExt;
+use tokio::time::Instant;
 
 use super::forwarded::is_claim;
 use super::route::{Destination, Route};
 use super::{Admission, by_name, explain, open_stream};
+use crate::door::Purpose;
 use crate::hub::{Hub, Port};
 use crate::session::tunnel::{Tunnel, refusal};
 use crate::session::{POLICY_VIOLATION, Session};
+use crate::switchboard::{Age, Resumption};
 use crate::wire::Wire;
 use crate::{door, outside};
 
@@ -51,6 +57,7 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
          Sec-WebSocket-Accept: {}\r\nSec-WebSocket-Protocol: {SUBPROTOCOL}\r\n\r\n",
         accept_key(key)
     );
+    let answered_at = Instant::now();
     wire.write_all(answer.as_bytes()).await?;
     wire.flush().await?;
 
@@ -62,7 +69,8 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
         Ok(open) => open,
         Err(problem) => return refuse(problem.into()),
     };
-    let port = match Box::pin(connect(hub, &route, &open)).await {
+    let age = Age { stated: Duration::from_millis(open.age_ms), at: answered_at };
+    let port = match Box::pin(connect(hub, &route, &open, age)).await {
         Ok(port) => port,
         // Another anchor may take it.
         Err(notice) if notice.status == StatusCode::SERVICE_UNAVAILABLE => {
@@ -77,18 +85,23 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
 
 /// A ticket or a JWT is checked only now. The method and the bearer are in `open`, and a page cannot read why
 /// a handshake has failed.
-async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open) -> Result<Port, Notice> {
+async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result<Port, Notice> {
     let mut own = own_headers(&open.request)?;
     route.site.sanitize_request(&mut own);
     let mut head = merge(route.request.clone(), &open.request, &own);
     match &route.to {
         Destination::Url(url) => {
-            open_stream(hub, *url, Some(opening(&head, open)?)).await.map_err(explain)
+            open_stream(hub, *url, Some(Resumption { opening: opening(&head, open)?, age }))
+                .await
+                .map_err(explain)
         }
         Destination::Name(address) => {
-            let proof = door::authenticate(hub, &*hub.settings().await, address, &mut head).await?;
+            let purpose = if open.is_new { Purpose::Begin } else { Purpose::TakeUp };
+            let settings = hub.settings().await;
+            let proof = door::authenticate(hub, &settings, address, &mut head, purpose).await?;
             let lookup = Lookup { name: address.name.clone(), proof, may_create: open.is_new };
-            by_name::open(hub, &lookup, Some(opening(&head, open)?)).await
+            by_name::open(hub, &lookup, Some(Resumption { opening: opening(&head, open)?, age }))
+                .await
         }
     }
 }
@@ -113,7 +126,7 @@ async fn read_open(wire: &mut Wire, decoder: &mut Decoder) -> io::Result<Result<
 }
 
 fn opening(head: &Request, open: &Open) -> Result<Opening, Malformed> {
-    let Open { ref secret, attempt, is_new, sent, received, ref request } = *open;
+    let Open { ref secret, attempt, is_new, sent, received, ref request, .. } = *open;
     if !(32..=128).contains(&secret.len()) {
         return Err(Malformed("`secret` must have 32 to 128 characters"));
     }
@@ -139,8 +152,9 @@ fn opening(head: &Request, open: &Open) -> Result<Opening, Malformed> {
 fn own_headers(request: &message::Request) -> Result<Headers, Malformed> {
     let mut headers = Headers::default();
     for (name, value) in &request.headers {
+        let value = header_bytes(value);
         if name.parse::<http::HeaderName>().is_err()
-            || http::HeaderValue::from_bytes(value.as_bytes()).is_err()
+            || http::HeaderValue::from_bytes(&value).is_err()
         {
             return Err(Malformed("a header's name or value is invalid"));
         }
@@ -149,7 +163,7 @@ fn own_headers(request: &message::Request) -> Result<Headers, Malformed> {
             || RESERVED_PREFIXES.iter().any(|prefix| plain.starts_with(prefix))
             || is_claim(name);
         if !is_reserved || request.websocket && plain == PROTOCOL_HEADER {
-            headers.add(name, value.as_str());
+            headers.add(name, value);
         }
     }
     Ok(headers)
@@ -167,6 +181,11 @@ fn merge(mut head: Request, request: &message::Request, own: &Headers) -> Reques
         headers.remove_hop_by_hop();
         headers.retain(|name, _| !name.to_ascii_lowercase().starts_with("sec-websocket-"));
         headers.remove("content-length");
+        // A browser puts these on every handshake, whatever the page has asked for.
+        ["cache-control", "pragma"].iter().for_each(|it| headers.remove(it));
+        if own.contains("accept-language") {
+            headers.remove("accept-language");
+        }
         if request.body_bytes > 0 || !["GET", "HEAD"].contains(&&*request.method) {
             headers.add("Content-Length", request.body_bytes.to_string());
         }

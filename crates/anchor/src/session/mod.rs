@@ -134,10 +134,24 @@ impl Session {
         matches!(&self.stage, Stage::Tunnel(tunnel) if !tunnel.is_closed())
     }
 
-    /// See [`Tunnel::check_silence`].
-    pub fn check_silence(&mut self) -> bool {
+    /// See [`Tunnel::check_silence`]. An anchor that `is_cut_off` also advises its user to try another. It does so
+    /// only here, so that users go round slowly while all anchors are.
+    pub fn check_silence(&mut self, is_cut_off: bool) -> bool {
         let Stage::Tunnel(tunnel) = &mut self.stage else { return false };
+        if is_cut_off {
+            tunnel::advise_move(&mut self.outbox);
+        }
         tunnel.check_silence(&mut self.outbox)
+    }
+
+    pub fn is_tunnel(&self) -> bool {
+        matches!(self.stage, Stage::Tunnel(_))
+    }
+
+    /// See [`Tunnel::handle_socket_end`]. No other session holds input back.
+    pub fn handle_socket_end(&mut self, stream: &mut Stream) -> bool {
+        let Stage::Tunnel(tunnel) = &mut self.stage else { return true };
+        tunnel.handle_socket_end(stream)
     }
 
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream) {
@@ -180,7 +194,9 @@ impl Session {
         if let Stage::WebSocket(filter, _) = &self.stage {
             stream.write(filter.remainder());
         }
-        if !stream.suspend() {
+        if self.is_tunnel() {
+            self.handle_socket_end(stream);
+        } else {
             stream.end(ending);
         }
     }

@@ -9,14 +9,16 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::upgrade::STATE_HEADER;
 use driftwood_resuming::frames::{Decoder, encode, encode_json};
-use driftwood_resuming::message::{FromClient, INPUT_WINDOW_BYTES, Open, ToClient};
+use driftwood_resuming::message::{
+    FromClient, INPUT_WINDOW_BYTES, NORMAL_CLOSURE, Open, PIECE_BYTES, ToClient, header_text,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{INTERNAL_ERROR, POLICY_VIOLATION, PULL_BYTES, SERVICE_RESTART, explain};
 use crate::site::Site;
 use crate::switchboard::{Output, Stream};
 
-const NORMAL_CLOSURE: u16 = 1000;
+const GOING_AWAY: u16 = 1001;
 
 /// What is known of the user since the last check for silence.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,6 +66,12 @@ pub struct Tunnel {
     confirmed: u64,
     has_said_move: bool,
     presence: Presence,
+    /// The offset in the user's last `leaving`. Its socket ends within moments, so no successor is told.
+    #[serde(skip)]
+    leaving_at: Option<u64>,
+    /// Whether it has said `end` with `is_reading`, which a successor may repeat.
+    #[serde(skip)]
+    has_said_early_end: bool,
 }
 
 impl Tunnel {
@@ -88,6 +96,8 @@ impl Tunnel {
             confirmed: received,
             has_said_move: false,
             presence: Presence::Heard,
+            leaving_at: None,
+            has_said_early_end: false,
         }
     }
 
@@ -129,20 +139,15 @@ impl Tunnel {
         if !outbox.is_empty() || self.is_closed() {
             return !self.is_closed();
         }
+        if stream.has_had_goodbye() {
+            self.confirm_goodbye(stream, outbox);
+            return false;
+        }
         self.report_progress(stream, outbox);
-        if let Output::Bytes(bytes) = stream.output_after(self.passed_bytes) {
-            let bytes = &bytes[..bytes.len().min(PULL_BYTES)];
-            self.passed_bytes += bytes.len();
-            match self.handle_output(bytes, outbox) {
-                Ok(early_frames) if early_frames.is_empty() => {}
-                Ok(early_frames) => stream.write(&early_frames),
-                Err(problem) => {
-                    stream.cut(Failure::PeerLost);
-                    let message = format!("the program's answer cannot be passed on: {problem}");
-                    self.fail((INTERNAL_ERROR, StatusCode::BAD_GATEWAY, &message), outbox);
-                    return false;
-                }
-            }
+        if let Err(problem) = self.pass_output(stream, outbox) {
+            let message = format!("the program's answer cannot be passed on: {problem}");
+            self.fail((INTERNAL_ERROR, StatusCode::BAD_GATEWAY, &message), outbox);
+            return false;
         }
         if Safeguard::Confirmation.is_disabled() && !stream.is_cut() {
             self.confirm(self.received, stream);
@@ -153,6 +158,65 @@ impl Tunnel {
             Output::Ended(ending) => self.finish(ending, stream, outbox),
         }
         false
+    }
+
+    /// The socket carries no more input. Returns whether the program has been sent all that it did carry.
+    /// Until then, call it again whenever the stream changes.
+    pub fn handle_socket_end(&mut self, stream: &mut Stream) -> bool {
+        if let Some(offset) = self.leaving_at.take()
+            && !stream.has_had_goodbye()
+        {
+            if offset == self.sent && !matches!(self.input, Input::Body(_)) {
+                let mut close = Vec::new();
+                encode(CLOSE, &GOING_AWAY.to_be_bytes(), Some([0; 4]), &mut close);
+                _ = self.handle_bytes(&close, stream);
+            }
+            stream.handle_goodbye();
+        }
+        stream.suspend() || self.pass_goodbye_on(stream)
+    }
+
+    /// Ends the input behind the frames that wait for the answer's head. Returns whether that end is on its way.
+    fn pass_goodbye_on(&mut self, stream: &mut Stream) -> bool {
+        while self.held_bytes() > 0 && self.answer.is_some() {
+            match stream.output_after(self.passed_bytes) {
+                Output::Bytes(_) => _ = self.pass_output(stream, &mut Vec::new()),
+                Output::Pending => return false,
+                Output::Ended(_) => break,
+            }
+        }
+        if stream.is_cut() {
+            return true;
+        }
+        if stream.is_input_open() || self.passed_bytes > 0 {
+            stream.consume(std::mem::take(&mut self.passed_bytes));
+            stream.end(Ending::Clean);
+        }
+        stream.refuse_output();
+        stream.is_announced() || stream.is_orphaned() || !stream.is_taken_up()
+    }
+
+    fn confirm_goodbye(&mut self, stream: &mut Stream, outbox: &mut Vec<u8>) {
+        let is_passed_on = self.pass_goodbye_on(stream);
+        if stream.is_cut() {
+            // On its next socket, the user learns whether the goodbye is still needed.
+            self.close(SERVICE_RESTART, outbox);
+        } else if is_passed_on && (stream.is_input_finished() || !stream.is_announced()) {
+            self.close(NORMAL_CLOSURE, outbox);
+        }
+    }
+
+    /// Takes one slice at most, and cuts the stream if that is malformed.
+    fn pass_output(&mut self, stream: &mut Stream, outbox: &mut Vec<u8>) -> Result<(), Malformed> {
+        let Output::Bytes(bytes) = stream.output_after(self.passed_bytes) else { return Ok(()) };
+        let bytes = &bytes[..bytes.len().min(PULL_BYTES)];
+        self.passed_bytes += bytes.len();
+        let handled = self.handle_output(bytes, outbox);
+        let early_frames = handled.inspect_err(|_| stream.cut(Failure::PeerLost))?;
+        if !early_frames.is_empty() {
+            stream.write(&early_frames);
+        }
+        Ok(())
     }
 
     fn read_messages(
@@ -174,7 +238,7 @@ impl Tunnel {
                 }
                 PING => encode(PONG, &payload, None, outbox),
                 CLOSE => {
-                    stream.suspend();
+                    self.handle_socket_end(stream);
                     self.close(NORMAL_CLOSURE, outbox);
                 }
                 _ => {}
@@ -222,11 +286,9 @@ impl Tunnel {
             FromClient::Ping => encode_json(&ToClient::Pong, None, outbox),
             FromClient::Bye => {
                 stream.handle_goodbye();
-                stream.consume(std::mem::take(&mut self.passed_bytes));
-                stream.end(Ending::Clean);
-                stream.refuse_output();
-                self.close(NORMAL_CLOSURE, outbox);
+                self.pass_goodbye_on(stream);
             }
+            FromClient::Leaving { sent } => self.leaving_at = Some(sent),
             FromClient::Open(_) => return Err(Malformed("a socket takes only one `open`")),
             FromClient::Unknown => {}
         }
@@ -253,9 +315,10 @@ impl Tunnel {
         if std::mem::replace(&mut self.acknowledged, sent) < sent {
             encode_json(&ToClient::Ack { sent }, None, outbox);
         }
-        if !std::mem::replace(&mut self.has_said_move, stream.is_draining()) && stream.is_draining()
-        {
-            encode_json(&ToClient::Move, None, outbox);
+        // Once the program has gone, the rest of its output is only here.
+        let should_move = stream.is_draining() && !stream.is_orphaned();
+        if !std::mem::replace(&mut self.has_said_move, should_move) && should_move {
+            advise_move(outbox);
         }
     }
 
@@ -263,9 +326,7 @@ impl Tunnel {
     fn handle_output(&mut self, bytes: &[u8], outbox: &mut Vec<u8>) -> Result<Vec<u8>, Malformed> {
         let Some(answer) = &mut self.answer else {
             self.received = self.received.saturating_add(bytes.len() as u64);
-            if !bytes.is_empty() {
-                encode(BINARY, bytes, None, outbox);
-            }
+            bytes.chunks(PIECE_BYTES).for_each(|piece| encode(BINARY, piece, None, outbox));
             return Ok(Vec::new());
         };
         answer.push(bytes);
@@ -298,9 +359,9 @@ impl Tunnel {
         }
         // No browser would store it, and a script could read it.
         head.headers.remove("set-cookie");
-        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-        let headers = head.headers.iter().map(|(name, value)| (name.into(), text(value))).collect();
-        let reason = text(head.reason.as_ref());
+        let headers =
+            head.headers.iter().map(|(name, it)| (name.into(), header_text(it))).collect();
+        let reason = header_text(head.reason.as_ref());
         encode_json(&ToClient::Head { status: head.status, reason, headers }, None, outbox);
         Ok(early_frames)
     }
@@ -308,6 +369,9 @@ impl Tunnel {
     fn finish(&mut self, ending: Ending, stream: &mut Stream, outbox: &mut Vec<u8>) {
         match ending {
             Ending::Broken(Failure::AnchorLost) => self.close(SERVICE_RESTART, outbox),
+            Ending::Broken(Failure::Unreachable) if stream.is_taken_up() => {
+                self.close(SERVICE_RESTART, outbox);
+            }
             Ending::Broken(Failure::Aborted)
                 if self.phase == Phase::Claiming && stream.is_cut() =>
             {
@@ -321,8 +385,14 @@ impl Tunnel {
                 self.fail(explain(Failure::Aborted, stream), outbox);
             }
             Ending::Clean => {
-                if std::mem::replace(&mut self.phase, Phase::Ended) != Phase::Ended {
-                    encode_json(&ToClient::End, None, outbox);
+                let is_reading = stream.is_input_open()
+                    && matches!(self.input, Input::Body(length) if self.sent < length);
+                let was_said = match is_reading {
+                    true => std::mem::replace(&mut self.has_said_early_end, true),
+                    false => std::mem::replace(&mut self.phase, Phase::Ended) == Phase::Ended,
+                };
+                if !was_said {
+                    encode_json(&ToClient::End { is_reading }, None, outbox);
                 }
             }
         }
@@ -337,6 +407,11 @@ impl Tunnel {
         self.phase = Phase::Closed;
         encode(CLOSE, &code.to_be_bytes(), None, outbox);
     }
+}
+
+/// The user keeps this socket until it has another.
+pub fn advise_move(outbox: &mut Vec<u8>) {
+    encode_json(&ToClient::Move, None, outbox);
 }
 
 /// An `error`, and the socket's Close.

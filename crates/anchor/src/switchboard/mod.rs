@@ -5,6 +5,7 @@
 
 mod access;
 mod attach;
+mod claim;
 mod finding;
 mod gathering;
 mod handover;
@@ -21,6 +22,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use attach::Terms;
+pub use claim::{Age, Resumption};
 use driftwood_protocol::control::UrlId;
 use driftwood_protocol::link::{FromAnchor, Pace, Retirement, ToAnchor};
 use driftwood_protocol::sabotage::Safeguard;
@@ -173,7 +175,7 @@ impl Switchboard {
         if stream.opening.is_some() && !stream.orphaned {
             stream.orphan();
             if let Some(link) = stream.link {
-                let reset = Frame::Reset(Failure::AnchorLost);
+                let reset = Frame::Reset(stream.loss());
                 self.links.notify(link, FromAnchor::Frame(stream.program, stream.serial, reset));
             }
         }
@@ -393,8 +395,7 @@ impl Switchboard {
 /// The sockets' side.
 impl Switchboard {
     /// Gives a user a stream, which opens as soon as the program is attached.
-    /// Only one who can resume needs an `opening`.
-    pub fn admit_as(&mut self, url: UrlId, opening: Option<Opening>) -> Result<Slot, Refusal> {
+    pub fn admit_as(&mut self, url: UrlId, user: Option<Resumption>) -> Result<Slot, Refusal> {
         let UrlId { program: id, generation } = url;
         // Only the controller makes a URL, so a newer one works before its order has come.
         self.record(id);
@@ -403,13 +404,23 @@ impl Switchboard {
         if generation < self.programs[&id].url_generation {
             return Err(Refusal::UrlRotated);
         }
-        let slot = self.connect(id, opening)?;
+        let (opening, age) = user.map(|it| (it.opening, it.age)).unzip();
+        let slot = self.open_ingress(id, opening, age)?;
         self.streams[slot.0].came_by_url = true;
         Ok(slot)
     }
 
     /// The same for anybody, with or without a URL. A user needs no `opening`.
     pub fn connect(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
+        self.open_ingress(id, opening, None)
+    }
+
+    fn open_ingress(
+        &mut self,
+        id: ProgramId,
+        opening: Option<Opening>,
+        age: Option<Age>,
+    ) -> Result<Slot, Refusal> {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }
@@ -432,6 +443,7 @@ impl Switchboard {
         }
         let slot = self.insert(id, serial);
         self.streams[slot.0].set_opening(opening);
+        self.streams[slot.0].first_asked = age;
         if let Some(link) = link {
             self.announce(link, slot);
         }
@@ -533,7 +545,7 @@ impl Switchboard {
     fn announce(&mut self, link: LinkId, slot: Slot) {
         let stream = &mut self.streams[slot.0];
         if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut() {
-            claim.window_ms = self.programs[&stream.program].resume_ms;
+            claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms);
         }
         match stream.resume(link, Progress::default()) {
             Ok(()) => {

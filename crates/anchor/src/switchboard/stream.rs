@@ -14,6 +14,7 @@ use driftwood_protocol::{Frame, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
 
 use super::LinkId;
+use super::claim::Age;
 use super::gathering::Gathering;
 
 /// What the program has for the peer.
@@ -77,6 +78,12 @@ pub struct Stream {
     pub(super) came_by_url: bool,
     is_url_revoked: bool,
     continuity: Continuity,
+    /// Whether its socket was dropped for its user's silence.
+    #[serde(skip)]
+    is_silent: bool,
+    /// The earliest that its user may have first asked for the connection, if that is known.
+    #[serde(skip)]
+    pub(super) first_asked: Option<Age>,
     /// Whether the program is known to have taken it.
     pub(super) is_admitted: bool,
     is_draining: bool,
@@ -183,7 +190,37 @@ impl Stream {
 
     /// The user will not come back.
     pub fn handle_goodbye(&mut self) {
-        self.continuity = Continuity::Ends;
+        if !self.is_suspended() {
+            self.continuity = Continuity::Ends;
+        }
+    }
+
+    /// Only for a user who can resume.
+    pub fn has_had_goodbye(&self) -> bool {
+        self.continuity == Continuity::Ends
+    }
+
+    pub fn handle_silence(&mut self) {
+        self.is_silent = true;
+    }
+
+    /// Whether it carries a connection that an earlier stream began.
+    pub fn is_taken_up(&self) -> bool {
+        matches!(self.opening.as_deref(), Some(Opening::Resumable { claim, .. }) if !claim.is_new)
+    }
+
+    /// Whether the program will neither send nor receive anything more.
+    pub fn is_orphaned(&self) -> bool {
+        self.orphaned
+    }
+
+    pub fn is_input_open(&self) -> bool {
+        self.input.is_open()
+    }
+
+    /// Whether the input's end is in the journal, or the program reads no more.
+    pub fn is_input_finished(&self) -> bool {
+        self.input.is_finished()
     }
 
     /// How long the program would wait for a user who can resume, once it has taken the stream.
@@ -252,6 +289,8 @@ impl Stream {
             came_by_url: false,
             is_url_revoked: false,
             continuity: Continuity::Ends,
+            is_silent: false,
+            first_asked: None,
             is_admitted: false,
             is_draining: false,
             orphaned: false,
@@ -271,6 +310,15 @@ impl Stream {
 
     pub(super) fn is_suspended(&self) -> bool {
         self.continuity == Continuity::Suspended
+    }
+
+    /// What the program is told when the anchor gives the stream up. A resuming user who was heard until
+    /// just now may be at another anchor already, so it is not known to be absent.
+    pub(super) fn loss(&self) -> Failure {
+        match self.opening.as_deref() {
+            Some(Opening::Resumable { .. }) if !self.is_silent => Failure::Unknown,
+            _ => Failure::AnchorLost,
+        }
     }
 
     pub(super) fn set_draining(&mut self, is_draining: bool) {

@@ -103,7 +103,7 @@ impl Executor {
             epoch: self.epoch,
             app: APP.into(),
             max_delay_ms: 15,
-            resume_ms: 0,
+            resume_ms: 120_000,
             access: Default::default(),
             holdings,
         });

@@ -8,7 +8,8 @@ use driftwood_protocol::Term;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
 use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
 use driftwood_protocol::link::ToAnchor;
-use driftwood_protocol::naming::{Denial, JwtAuth, LookedUp};
+use driftwood_protocol::naming::{Denial, JwtAuth, LookedUp, Tenure};
+use driftwood_protocol::ticket::{Terms, Ticket};
 use parking_lot::Mutex;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde_json::{Value, json};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::effects::{expect_failure, post};
 use crate::rig::{Rig, settings};
+use crate::tunnels::Tunnel;
 
 /// What the leader says of whatever the anchor has accepted.
 const ACCEPTED: &str = "404 accepted";
@@ -205,5 +207,20 @@ async fn an_executors_word_withdraws_a_login_and_a_secret_and_nothing_older_brin
         product.0.order(AnchorOrder::CredentialsVersion(version(1, 9)));
         product.0.order(AnchorOrder::Settings(settings()));
         sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_credential_takes_a_connection_up_and_begins_none() {
+    let mut product = Product::with_jwks_at("http://127.0.0.1").await;
+    let terms = Terms { expires_at_ms: 1, ..Terms::default() };
+    let ticket = Ticket { name: "chat/a".into(), tenure: Tenure(1), generation: 0, terms };
+    let ticket = ticket.sign(&settings().url_key);
+    for credential in [token(1, &json!({ "exp": 1_000 })), ticket] {
+        for (is_new, status) in [(true, 401), (false, 404)] {
+            let path = format!("/apps/chat/a/?ticket={credential}");
+            let mut user = Tunnel::open(&product.0, &path, json!({ "is_new": is_new })).await;
+            assert_eq!(product.lead_until(user.next()).await["status"], status, "{credential}");
+        }
     }
 }

@@ -13,4 +13,5 @@ mod reports;
 mod reuse;
 mod rig;
 mod timeouts;
+mod tunnels;
 mod users;

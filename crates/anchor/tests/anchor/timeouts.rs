@@ -205,7 +205,7 @@ async fn a_resuming_user_is_kept_while_it_answers_pings_and_is_absent_soon_after
     assert!(user.read_head().await.starts_with("HTTP/1.1 101"));
     let request = serde_json::from_str("{}").unwrap();
     let mut connection = driftwood_resuming::Connection::new("s".repeat(32), request);
-    connection.handle_socket();
+    connection.handle_socket(Duration::ZERO);
     user.write(connection.poll_output()).await;
     executor.accept().await;
     for _ in 0..20 {

@@ -308,3 +308,27 @@ fn connect_is_handed_on_by_a_drained_anchor_and_outlives_a_killed_one() -> Resul
     assert!(!connect.wait()?.success());
     Ok(())
 }
+
+#[test]
+fn connect_sends_any_bytes_while_nobody_reads_its_output_and_finds_an_anchor_that_was_drained()
+-> Result<()> {
+    let cluster = cluster("")?;
+    cluster.start("probe", "a", &[])?;
+    cluster.cli(&["drain", "anchor-1"])?;
+    let mut connect = cluster.command();
+    let mut connect =
+        connect.args(["connect", "a"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let (mut input, mut output) =
+        (connect.stdin.take().unwrap(), BufReader::new(connect.stdout.take().unwrap()));
+    // It is more than a pipe holds.
+    let lines = [vec![b'a'; 500_000], b"caf\xe9".to_vec(), b"last".to_vec()];
+    lines.iter().try_for_each(|line| input.write_all(&[&line[..], b"\n"].concat()))?;
+    output.fill_buf()?;
+    cluster.undrain("anchor-1")?;
+    cluster.cli(&["drain", "anchor-0", "--deadline", "3600"])?;
+    let echoes = output.split(b'\n').take(lines.len()).collect::<Result<Vec<_>, _>>()?;
+    assert!(echoes == lines);
+    cluster.cli(&["stop", "a"])?;
+    assert!(!connect.wait()?.success());
+    Ok(())
+}

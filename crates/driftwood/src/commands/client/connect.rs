@@ -1,6 +1,7 @@
 //! `driftwood connect`.
 
-use std::io;
+use std::convert::Infallible;
+use std::io::{self, BufRead};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use futures::future::{FutureExt, join};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::net::TcpStream;
 use tokio::signal::ctrl_c;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -27,10 +28,13 @@ use crate::commands::print::emit;
 const BUFFER_BYTES: usize = 64 << 10;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
+const REFRESH_PAUSE: Duration = Duration::from_millis(500);
+/// Anchors that are no longer listed may come back while no controller answers.
+const FORMER_URLS_MAX: usize = 2;
 
 /// Talk to a program over a WebSocket that outlives lost networks and anchors
 ///
-/// Each line of input is sent as one message, and each of the program's messages is printed on a line.
+/// Each line of input is sent as one message, which is binary unless it is UTF-8, and each of the program's messages is printed on a line.
 /// It goes on until the program closes the connection, or until Ctrl-C.
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -43,14 +47,12 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let urls = client.inspect(&self.name).await?.program.urls.into_values();
-        let urls = urls.map(|url| Url::parse(&(url + self.path.trim_start_matches('/'))));
-        let urls = urls.collect::<Result<Vec<_>, _>>()?;
-        let first = urls.first().context("no anchor takes users; see `driftwood status`")?;
-        let path = first[url::Position::BeforePath..url::Position::AfterQuery].to_owned();
+        let urls = self.urls(client).await?;
+        let path = urls[0][url::Position::BeforePath..url::Position::AfterQuery].to_owned();
         let has_tls = urls.iter().any(|url| url.scheme() == "wss");
         let trust = if has_tls { Trust::system_and(&[])? } else { Trust::nobody() };
-        let anchors = Anchors { urls, tls: trust.client_config().into() };
+        let (urls, tls) = (watch::Sender::new(urls), trust.client_config().into());
+        let anchors = Anchors { urls, tls, dialled: Notify::new() };
 
         let ((near, far), secret) =
             (duplex(BUFFER_BYTES), format!("{:032x}", rand::random::<u128>()));
@@ -63,26 +65,52 @@ impl Args {
         let (carried, talked) = tokio::select! {
             both = join(carry(far, secret, &anchors), talked) => both,
             () = ctrl_c().then(|_| sleep(GOODBYE_TIMEOUT)) => return Ok(()),
+            never = self.keep_current(&anchors, client) => match never {},
         };
         carried.context("the connection is lost")?;
         talked
     }
+
+    /// At least one. They leave out the anchors that are drained or down.
+    async fn urls(&self, client: &Client) -> anyhow::Result<Vec<Url>> {
+        let urls = client.inspect(&self.name).await?.program.urls;
+        ensure!(!urls.is_empty(), "no anchor takes users; see `driftwood status`");
+        let path = self.path.trim_start_matches('/');
+        urls.into_values().map(|url| Ok(Url::parse(&(url + path))?)).collect()
+    }
+
+    /// Runs beside the dials, which must not wait for a controller.
+    async fn keep_current(&self, anchors: &Anchors, client: &Client) -> Infallible {
+        loop {
+            anchors.dialled.notified().await;
+            if let Ok(urls) = self.urls(client).await {
+                anchors.urls.send_modify(|known| {
+                    known.retain(|url| !urls.contains(url));
+                    known.truncate(FORMER_URLS_MAX);
+                    known.splice(..0, urls);
+                });
+            }
+            sleep(REFRESH_PAUSE).await;
+        }
+    }
 }
 
 struct Anchors {
-    urls: Vec<Url>,
+    urls: watch::Sender<Vec<Url>>,
     tls: TlsConnector,
+    dialled: Notify,
 }
 
 impl Dialler for Anchors {
     type Socket = Either<TcpStream, TlsStream<TcpStream>>;
 
     fn anchors(&self) -> usize {
-        self.urls.len()
+        self.urls.borrow().len()
     }
 
     async fn dial(&self, index: usize) -> io::Result<(String, Self::Socket)> {
-        let url = &self.urls[index];
+        self.dialled.notify_one();
+        let url = self.urls.borrow().get(index).cloned().ok_or(io::ErrorKind::NotFound)?;
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let socket =
             TcpStream::connect((&*host, url.port_or_known_default().unwrap_or_default())).await?;
@@ -117,14 +145,17 @@ async fn talk(mut stream: DuplexStream, path: &str) -> anyhow::Result<()> {
 
     let ((reader, mut writer), (frames, mut unsent)) = (split(stream), mpsc::channel(16));
     let lines = frames.clone();
-    // Reading a terminal cannot be cancelled, so this thread is left behind.
-    std::thread::spawn(move || {
-        io::stdin()
-            .lines()
-            .map_while(Result::ok)
-            .try_for_each(|it| lines.blocking_send(frame(TEXT, it.as_bytes())))
+    let reading = on_thread(move || send_lines(&lines));
+    let (messages, unprinted) = mpsc::channel(16);
+    let printed = on_thread(move || print_messages(unprinted));
+    let receiving = receive_messages((&received[length..]).chain(reader), &frames, messages);
+    let mut printing = pin!(async {
+        let mut printed = pin!(printed);
+        tokio::select! {
+            received = receiving => printed.await.and(received),
+            printed = &mut printed => printed,
+        }
     });
-    let mut printing = pin!(print_messages((&received[length..]).chain(reader), &frames));
     let sending = async {
         while let Some(frame) = unsent.recv().await
             && writer.write_all(&frame).await.is_ok()
@@ -132,22 +163,50 @@ async fn talk(mut stream: DuplexStream, path: &str) -> anyhow::Result<()> {
     };
     tokio::select! {
         printed = &mut printing => printed,
+        Err(error) = reading => Err(error),
         () = sending => printing.await,
     }
 }
 
-async fn print_messages(
+/// A terminal or a pipe may block for ever, and cannot be cancelled, so the thread may be left behind.
+fn on_thread(
+    work: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+) -> impl Future<Output = anyhow::Result<()>> {
+    let (done, outcome) = oneshot::channel();
+    std::thread::spawn(move || done.send(work()));
+    async { outcome.await? }
+}
+
+fn send_lines(frames: &mpsc::Sender<Vec<u8>>) -> anyhow::Result<()> {
+    for line in io::stdin().lock().split(b'\n') {
+        let line = line.context("cannot read the standard input")?;
+        let line = line.strip_suffix(b"\r").unwrap_or(&line);
+        let opcode = if str::from_utf8(line).is_ok() { TEXT } else { BINARY };
+        frames.blocking_send(frame(opcode, line))?;
+    }
+    Ok(())
+}
+
+fn print_messages(mut messages: mpsc::Receiver<Vec<u8>>) -> anyhow::Result<()> {
+    while let Some(message) = messages.blocking_recv()
+        && emit(&message)?
+    {}
+    Ok(())
+}
+
+async fn receive_messages(
     mut reader: impl AsyncRead + Unpin,
     frames: &mpsc::Sender<Vec<u8>>,
+    messages: mpsc::Sender<Vec<u8>>,
 ) -> anyhow::Result<()> {
     let (mut decoder, mut received) = (Decoder::new(MESSAGE_BYTES_MAX), vec![0; BUFFER_BYTES]);
     while let count @ 1.. = reader.read(&mut received).await? {
         decoder.push(&received[..count]);
         while let Some((opcode, payload)) = decoder.poll()? {
             match opcode {
-                TEXT | BINARY if !emit(&[&payload[..], b"\n"].concat())? => return Ok(()),
+                TEXT | BINARY => _ = messages.send([&payload[..], b"\n"].concat()).await,
                 PING => _ = frames.try_send(frame(PONG, &payload)),
-                CLOSE => return Ok(()),
+                CLOSE => return check_close(&payload),
                 _ => {}
             }
         }
@@ -155,8 +214,31 @@ async fn print_messages(
     Ok(())
 }
 
+/// Fails unless the program is done, is going away, or gives no code.
+fn check_close(payload: &[u8]) -> anyhow::Result<()> {
+    let Some((code, reason)) = payload.split_first_chunk() else { return Ok(()) };
+    let (code, reason) = (u16::from_be_bytes(*code), String::from_utf8_lossy(reason));
+    ensure!(
+        matches!(code, 1000 | 1001),
+        "the program closed the connection with code {code}: {reason:?}"
+    );
+    Ok(())
+}
+
 fn frame(opcode: u8, payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::new();
     encode(opcode, payload, Some(rand::random()), &mut frame);
     frame
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_close_that_reports_a_failure_is_an_error() {
+        assert!(check_close(b"").is_ok() && check_close(b"\x03\xe8done").is_ok());
+        let error = check_close(b"\x03\xf3failed").unwrap_err().to_string();
+        assert!(error.ends_with("code 1011: \"failed\""), "{error}");
+    }
 }

@@ -1,0 +1,192 @@
+//! The sockets of users who can resume. All in virtual time.
+
+use std::time::Duration;
+
+use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
+use driftwood_protocol::Frame;
+use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_resuming::frames::{Decoder, encode};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rig::{Peer, Rig};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const SWITCHING: &str = "HTTP/1.1 101 OK\r\n\r\n";
+const MESSAGE: &[u8] = b"\x81\x82\0\0\0\0hi";
+
+pub struct Tunnel(Peer);
+
+impl Tunnel {
+    /// Sends a first `open`, with these `changes`.
+    pub async fn open(rig: &Rig, path: &str, changes: Value) -> Self {
+        let handshake = format!(
+            "GET {path} HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+             Sec-WebSocket-Protocol: driftwood.resume.1\r\n\r\n"
+        );
+        let mut tunnel = Self(rig.user(&handshake).await);
+        assert!(tunnel.0.read_head().await.starts_with("HTTP/1.1 101"));
+        let mut open = json!({"type": "open", "secret": "s".repeat(32), "attempt": 1, "is_new": true, "sent": 0, "received": 0});
+        changes.as_object().into_iter().flatten().for_each(|(key, it)| open[key] = it.clone());
+        tunnel.say(open).await;
+        tunnel
+    }
+
+    async fn take_up_websocket(rig: &Rig) -> Self {
+        Self::open(rig, "/CREDENTIAL", json!({"attempt": 2, "is_new": false, "websocket": true}))
+            .await
+    }
+
+    async fn send(&mut self, opcode: u8, payload: &[u8]) {
+        let mut frame = Vec::new();
+        encode(opcode, payload, Some([0; 4]), &mut frame);
+        self.0.write(frame).await;
+    }
+
+    async fn say(&mut self, message: Value) {
+        self.send(TEXT, message.to_string().as_bytes()).await;
+    }
+
+    /// A text message, a binary one's length, or the close code. It answers pings.
+    pub async fn next(&mut self) -> Value {
+        let mut decoder = Decoder::new(1 << 20);
+        loop {
+            decoder.push(&self.0.read(1).await);
+            match decoder.poll().unwrap() {
+                Some((TEXT, text)) => return serde_json::from_slice(&text).unwrap(),
+                Some((BINARY, bytes)) => return json!({"bytes": bytes.len()}),
+                Some((CLOSE, code)) => {
+                    return json!({"close": u16::from_be_bytes([code[0], code[1]])});
+                }
+                Some((PING, payload)) => self.send(PONG, &payload).await,
+                _ => {}
+            }
+        }
+    }
+
+    async fn until(&mut self, kind: &str) -> Value {
+        loop {
+            let message = self.next().await;
+            if message["type"] == kind {
+                return message;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_goodbye_is_confirmed_only_once_the_program_has_it() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, mut user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    let serial = executor.accept().await;
+    executor.write(serial, SWITCHING);
+    user.until("head").await;
+    executor.crash();
+    user.send(BINARY, MESSAGE).await;
+    user.say(json!({"type": "bye"})).await;
+    assert!(timeout(Duration::from_secs(3), user.next()).await.is_err());
+    executor.resume(rig.link().await).await;
+    assert_eq!(executor.read(serial, MESSAGE.len()).await, MESSAGE);
+    assert_eq!(executor.during(user.next()).await, json!({"close": 1000}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_frames_of_a_user_who_has_gone_wait_for_the_program_and_its_head() {
+    let leaving = json!({"type": "leaving", "sent": MESSAGE.len()});
+    for (goodbye, close) in
+        [(json!({"type": "bye"}), &b""[..]), (leaving, b"\x88\x82\0\0\0\0\x03\xe9")]
+    {
+        let rig = Rig::on_pipes().await;
+        let mut user = Tunnel::take_up_websocket(&rig).await;
+        user.send(BINARY, MESSAGE).await;
+        user.say(goodbye).await;
+        user.send(CLOSE, &[]).await;
+        drop(user);
+        sleep(MINUTE).await;
+        let mut executor = rig.executor().await;
+        let serial = timeout(MINUTE, executor.accept()).await.unwrap();
+        executor.write(serial, SWITCHING);
+        let expected = [MESSAGE, close].concat();
+        assert_eq!(timeout(MINUTE, executor.read(serial, expected.len())).await.unwrap(), expected);
+        assert_eq!(executor.read_to_end(serial).await, (String::new(), Ending::Clean));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_is_found_silent_after_the_program_has_closed_too() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, _user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    let (serial, silent_since) = (executor.accept().await, Instant::now());
+    executor.write(serial, SWITCHING);
+    executor.close(serial);
+    let news = executor.next().await;
+    assert!(matches!(news, FromAnchor::Frame(_, _, Frame::Reset(Failure::AnchorLost))), "{news:?}");
+    assert!(silent_since.elapsed().as_secs() <= 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_whose_socket_closes_is_not_yet_known_to_be_absent() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    executor.accept().await;
+    drop(user);
+    let news = executor.next().await;
+    assert!(matches!(news, FromAnchor::Frame(_, _, Frame::Reset(Failure::Unknown))), "{news:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_no_executor_reaches_advises_a_move_and_gives_no_connection_up() {
+    let rig = Rig::on_pipes().await;
+    let (mut user, began) = (Tunnel::take_up_websocket(&rig).await, Instant::now());
+    while began.elapsed() < 15 * MINUTE {
+        assert_eq!(user.next().await, json!({"type": "move"}));
+    }
+    let mut executor = rig.executor().await;
+    let serial = executor.accept().await;
+    executor.write(serial, SWITCHING);
+    user.until("head").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_user_is_advised_to_move_too_and_waits_as_long_as_a_standard_one() {
+    let rig = Rig::on_pipes().await;
+    let (mut user, began) = (Tunnel::open(&rig, "/CREDENTIAL", json!({})).await, Instant::now());
+    assert_eq!(user.next().await, json!({"type": "move"}));
+    assert_eq!(user.until("error").await["status"], 503);
+    assert!((120..125).contains(&began.elapsed().as_secs()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_was_first_sent_before_the_window_begins_nothing() {
+    for (age_ms, wait_s, may_begin) in
+        [(0, 100, true), (110_000, 0, true), (110_000, 20, false), (u64::MAX, 0, false)]
+    {
+        let rig = Rig::on_pipes().await;
+        let mut user =
+            Tunnel::open(&rig, "/CREDENTIAL", json!({"attempt": 2, "age_ms": age_ms})).await;
+        _ = timeout(Duration::from_secs(wait_s), user.until("accepted")).await;
+        let news = rig.executor().await.next().await;
+        let FromAnchor::Frame(_, _, Frame::Open(opening)) = news else { panic!("{news:?}") };
+        assert!(
+            matches!(*opening, Opening::Resumable { claim, .. } if claim.is_new == may_begin),
+            "{age_ms} {wait_s}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_comes_in_small_messages_and_its_end_says_whether_the_upload_is_still_read() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let mut user =
+        Tunnel::open(&rig, "/CREDENTIAL", json!({"method": "POST", "body_bytes": 9})).await;
+    let serial = executor.accept().await;
+    executor.write(serial, format!("HTTP/1.1 202 OK\r\n\r\n{}", "a".repeat(9_000)));
+    executor.end(serial);
+    user.until("head").await;
+    assert_eq!(user.next().await, json!({"bytes": 4096}));
+    assert_eq!(user.until("end").await, json!({"type": "end", "is_reading": true}));
+    executor.stop_reading(serial);
+    assert_eq!(user.next().await, json!({"type": "end"}));
+}
