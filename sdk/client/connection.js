@@ -8,7 +8,8 @@ import { ByteQueue } from "./queue.js";
  * @typedef {object} SocketEvents
  * @property {() => void} open
  * @property {(message: string | Uint8Array) => void} message
- * @property {(why?: string, status?: number) => void} close
+ * @property {() => void} [progress] Part of a message has come.
+ * @property {(why?: string, status?: number, code?: number) => void} close With the handshake's status, or the close code.
  * @typedef {(url: string, protocol: string, events: SocketEvents) => Socket} Dial
  * @typedef {{method?: string, headers?: string[][], body_bytes?: number, websocket?: boolean}} RequestHead
  * @typedef {{status: number, reason: string, headers: [string, string][]}} Head
@@ -18,20 +19,56 @@ import { ByteQueue } from "./queue.js";
  * @property {() => void} end
  * @property {(error: {message: string, status?: number, code?: number}) => void} error
  * @property {(isPaused: boolean) => void} [paused]
- * @property {() => void} [leaving] The page is being unloaded.
  */
 
 const PROTOCOL = "driftwood.resume.1";
-const [MESSAGE_BYTES, AHEAD_BYTES, CONFIRM_BYTES] = [32 << 10, 256 << 10, 16 << 10];
+const [MESSAGE_BYTES, AHEAD_BYTES, CONFIRM_BYTES] = [4 << 10, 256 << 10, 16 << 10];
 const [PING_AFTER_MS, ANSWER_MS, RETRY_MS, FIRST_WINDOW_MS] = [2000, 3000, 250, 10_000];
 /** The most that those waits are multiplied by. Browsers hold back a page whose sockets keep failing. */
 const PATIENCE_MAX = 4;
 /** No other anchor, and no later try, would answer otherwise. */
 const REFUSALS = [401, 403, 404];
+/** The close code that confirms a goodbye. */
+const NORMAL = 1000;
+/** The default window. An anchor that ignores `age_ms` could have a request carried out again after that. */
+const REPEAT_MS_MAX = 120_000;
+/** @type {Events} */
+const UNHEARD = { head() {}, bytes() {}, end() {}, error() {} };
 
 /** @type {Set<Connection>} */
 const living = new Set();
-globalThis.addEventListener?.("pagehide", () => living.forEach((connection) => connection.leave()));
+let isPageLeaving = false;
+for (const type of ["pagehide", "pageshow"]) {
+  globalThis.addEventListener?.(type, () => {
+    if (isPageLeaving === (type === "pagehide")) return;
+    isPageLeaving = !isPageLeaving;
+    living.forEach((connection) => connection.followPage());
+  });
+}
+
+/** @returns {() => number} The time since this call. One clock stops while a machine sleeps, and the other can be set back. */
+function stopwatch() {
+  const [steady, wall] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - steady, Date.now() - wall);
+}
+
+/**
+ * Handshakes by origin, of which the first few are under way. A browser makes them one after another, and holds back a page
+ * that has many waiting. A wait in this queue is not taken for an anchor's silence.
+ * @typedef {{origin: string, isBegun: boolean, begin(): void, fail(): void}} Handshake
+ * @type {Map<string, Handshake[]>}
+ */
+const handshakes = new Map();
+
+/** @param {string} origin @param {Handshake[]} queue @param {number} [limit] */
+function setHandshakes(origin, queue, limit = Infinity) {
+  if (queue.length > 0) handshakes.set(origin, queue);
+  else handshakes.delete(origin);
+  const next = queue.find((it) => !it.isBegun);
+  if (!next || queue.filter((it) => it.isBegun).length >= limit) return;
+  next.isBegun = true;
+  next.begin();
+}
 
 /**
  * @param {Urls} urls
@@ -39,7 +76,8 @@ globalThis.addEventListener?.("pagehide", () => living.forEach((connection) => c
  * @returns {string[]} At least one, each whole and without a fragment.
  */
 export function resolve(urls, scheme) {
-  const resolved = [urls].flat().map((it) => new URL(it, globalThis.location?.href).href.replace(/#.*/, ""));
+  const base = globalThis.document?.baseURI ?? globalThis.location?.href;
+  const resolved = [urls].flat().map((it) => new URL(it, base).href.replace(/#.*/, ""));
   if (resolved.length === 0 || !resolved.every((it) => /^(http|ws)s?:/.test(it))) {
     throw new TypeError("a program needs one or more URLs that begin with ws:, wss:, http: or https:");
   }
@@ -47,6 +85,7 @@ export function resolve(urls, scheme) {
 }
 
 export class Connection {
+  /** @type {Dial & {handshakesMax?: number}} */
   #dial;
   #urls;
   #request;
@@ -57,12 +96,20 @@ export class Connection {
   #socket;
   /** @type {Socket | undefined} One whose handshake is under way. */
   #next;
-  /** @type {ReturnType<typeof setTimeout> | undefined} Runs while a socket is being sought. */
+  /** @type {Socket | undefined} One that was left for another. It stays until that is accepted, so that we are never absent. */
+  #earlier;
+  /** @type {Handshake | undefined} */
+  #handshake;
+  /** @type {ReturnType<typeof setTimeout> | undefined} For a handshake, or the pause before one. */
   #dialTimer;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #silenceTimer;
   #heardAt = 0;
-  #attempts = 0;
+  #spokeAt = 0;
+  #dials = 0;
+  #opens = 0;
+  /** @type {(() => number) | undefined} */
+  #sinceFirstOpen;
   /** Sockets that have failed since the program was last heard from. */
   #failures = 0;
   /** @type {number | undefined} */
@@ -77,6 +124,11 @@ export class Connection {
   #received = 0;
   #confirmed = 0;
   #hasHead = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} Set once it is closing. */
+  #goodbyeTimer;
+  #hasSaidBye = false;
+  /** Whether nobody wants the rest of our bytes. */
+  #isInputDropped = false;
 
   /** @param {Dial} dial @param {Urls} urls @param {RequestHead} request @param {Events} events */
   constructor(dial, urls, request, events) {
@@ -84,8 +136,8 @@ export class Connection {
     this.#urls = resolve(urls, "ws");
     this.#request = request;
     this.#events = events;
-    this.#seek();
     living.add(this);
+    this.#seek();
   }
 
   /** What has been written and has not left yet. */
@@ -95,6 +147,7 @@ export class Connection {
 
   /** @param {Uint8Array} bytes */
   write(bytes) {
+    if (this.#goodbyeTimer) return;
     this.#kept.push(bytes);
     this.#flush();
   }
@@ -106,37 +159,67 @@ export class Connection {
     this.#say({ type: "confirm", received: this.#received });
   }
 
-  /** No event follows. */
-  close() {
-    this.#say({ type: "bye" });
-    for (const socket of [this.#socket, this.#next]) socket?.close();
-    for (const timer of [this.#dialTimer, this.#silenceTimer]) clearTimeout(timer);
-    this.#socket = this.#next = undefined;
-    living.delete(this);
+  /**
+   * No event follows. It goes on by itself until the program has the goodbye.
+   * @param {{isAborted?: boolean}} [how] Unless it is aborted, all that has been written is delivered first.
+   */
+  close({ isAborted = false } = {}) {
+    if (!living.has(this)) return;
+    this.#events = { ...UNHEARD, bytes: () => this.confirm() };
+    this.#isInputDropped ||= isAborted;
+    if (this.#opens === 0) return this.#stop();
+    this.#awaitGoodbye();
+    this.#flush();
   }
 
-  leave() {
-    this.#events.leaving?.();
-    this.#fail({ message: "the page was left" });
+  /** The page is being unloaded, or is back from the browser's cache, and needs a socket whose end is no goodbye. */
+  followPage() {
+    if (isPageLeaving) this.#flush();
+    else if (!this.#isSeeking) this.#seek();
+  }
+
+  /** With no input at stake, a lost goodbye costs the program only a wait, so it is not worth keeping a process for long. */
+  #awaitGoodbye() {
+    clearTimeout(this.#goodbyeTimer);
+    const windowMs = this.#kept.length > 0 && !this.#isInputDropped ? (this.#windowMs ?? 0) : 0;
+    this.#goodbyeTimer = setTimeout(() => this.#stop(), Math.min(Math.max(windowMs, FIRST_WINDOW_MS), 2 ** 31 - 1));
+  }
+
+  #stop() {
+    this.#endHandshake();
+    for (const socket of [this.#socket, this.#next, this.#earlier]) socket?.close();
+    for (const timer of [this.#silenceTimer, this.#goodbyeTimer]) clearTimeout(timer);
+    this.#socket = this.#next = this.#earlier = undefined;
+    living.delete(this);
   }
 
   /** @param {Parameters<Events["error"]>[0]} error */
   #fail(error) {
-    this.close();
+    this.#stop();
     this.#events.error(error);
   }
 
   /** @param {object} message */
   #say(message) {
+    this.#spokeAt = performance.now();
     this.#socket?.send(JSON.stringify(message));
   }
 
   #flush() {
-    while (this.#socket && this.unsentBytes > 0 && this.#sent < this.#acknowledged + AHEAD_BYTES) {
+    if (!this.#socket || this.#hasSaidBye) return;
+    while (!this.#isInputDropped && this.unsentBytes > 0 && this.#sent < this.#acknowledged + AHEAD_BYTES) {
       const start = this.#sent - this.#acknowledged;
       const bytes = this.#kept.bytes.subarray(start, Math.min(start + MESSAGE_BYTES, AHEAD_BYTES));
       this.#socket.send(bytes);
       this.#sent += bytes.length;
+      // On a slow line, a ping behind all the input would be answered too late.
+      if (bytes.length === MESSAGE_BYTES) this.#say({ type: "ping" });
+    }
+    if (this.#goodbyeTimer && (this.#isInputDropped || this.unsentBytes === 0)) {
+      this.#hasSaidBye = true;
+      this.#say({ type: "bye" });
+    } else if (isPageLeaving) {
+      this.#say({ type: "leaving", sent: this.#sent + this.unsentBytes });
     }
   }
 
@@ -145,33 +228,82 @@ export class Connection {
     return Math.min(1 + Math.floor(this.#failures / this.#urls.length), PATIENCE_MAX);
   }
 
+  get #isSeeking() {
+    return Boolean(this.#dialTimer ?? this.#handshake);
+  }
+
   #seek() {
-    const socket = this.#dial(this.#urls[this.#attempts++ % this.#urls.length], PROTOCOL, {
-      open: () => this.#handleOpen(),
-      message: (message) => this.#handleMessage(message),
-      close: (why, status) => this.#handleLoss(socket, why, status),
-    });
-    this.#next = socket;
-    this.#dialTimer = setTimeout(() => this.#handleLoss(socket, "no answer"), ANSWER_MS * this.#patience);
+    const url = this.#urls[this.#dials++ % this.#urls.length];
+    const { origin } = new URL(url);
+    this.#dialTimer = undefined;
+    if (!this.#dial.handshakesMax) return this.#beginHandshake(url);
+    this.#handshake = { origin, isBegun: false, begin: () => this.#beginHandshake(url), fail: () => this.#handleLoss(false, "no answer") };
+    const others = handshakes.get(origin) ?? [];
+    // One that has begun has a window to keep.
+    setHandshakes(origin, this.#opens > 0 ? [this.#handshake, ...others] : [...others, this.#handshake], this.#dial.handshakesMax);
+  }
+
+  /** @param {string} url */
+  #beginHandshake(url) {
+    try {
+      /** @type {Socket} */
+      const socket = this.#dial(url, PROTOCOL, {
+        open: () => this.#handleOpen(),
+        message: (message) => socket === this.#socket && this.#handleMessage(message),
+        progress: () => socket === this.#socket && this.#hear(),
+        close: (why, status, code) => {
+          if (socket === this.#earlier) return;
+          if (socket === this.#socket && this.#hasSaidBye && code === NORMAL) this.#stop();
+          else this.#handleLoss(socket === this.#socket, why, status);
+        },
+      });
+      this.#next = socket;
+      this.#dialTimer = setTimeout(() => this.#handleNoAnswer(), ANSWER_MS * this.#patience);
+    } catch (error) {
+      // A browser refuses some URLs at once, such as one without TLS on a page that has it.
+      this.#dialTimer = setTimeout(() => this.#handleLoss(false, String(error)));
+    }
+  }
+
+  /** Those that wait for the same anchor try their next one too, or each would take its turn at waiting in vain. */
+  #handleNoAnswer() {
+    const waiting = handshakes.get(this.#handshake?.origin)?.filter((it) => !it.isBegun) ?? [];
+    waiting.forEach((it) => it.fail());
+    this.#handleLoss(false, "no answer");
+  }
+
+  #endHandshake() {
+    const ended = this.#handshake;
+    clearTimeout(this.#dialTimer);
+    this.#handshake = this.#dialTimer = undefined;
+    if (ended) setHandshakes(ended.origin, handshakes.get(ended.origin).filter((it) => it !== ended), this.#dial.handshakesMax);
   }
 
   #handleOpen() {
-    clearTimeout(this.#dialTimer);
-    const earlier = this.#socket;
-    [this.#socket, this.#next, this.#dialTimer] = [this.#next, undefined, undefined];
+    this.#endHandshake();
+    this.#earlier?.close();
+    [this.#earlier, this.#socket, this.#next, this.#hasSaidBye] = [this.#socket, this.#next, undefined, false];
     [this.#sent, this.#confirmed, this.#heardAt] = [this.#acknowledged, this.#received, performance.now()];
+    const ageMs = Math.ceil(this.#sinceFirstOpen?.() ?? 0);
+    this.#sinceFirstOpen ??= stopwatch();
     this.#say({
       type: "open",
       secret: this.#secret,
-      attempt: this.#attempts,
-      is_new: this.#windowMs === undefined,
+      attempt: ++this.#opens,
+      is_new: this.#windowMs === undefined && !this.#goodbyeTimer && ageMs < REPEAT_MS_MAX,
+      age_ms: ageMs,
       sent: this.#sent,
       received: this.#received,
       ...this.#request,
     });
-    earlier?.close();
     this.#flush();
     this.#watch();
+  }
+
+  #hear() {
+    this.#heardAt = performance.now();
+    // On a slow line, the anchor's own ping waits behind its output.
+    if (this.#heardAt - this.#spokeAt > ANSWER_MS) this.#say({ type: "ping" });
   }
 
   /** Counts from the ping and not from the last message, since a hidden page's timers fire late. */
@@ -184,37 +316,41 @@ export class Connection {
     };
     ifSilentAfter(Math.max(0, heardAt + PING_AFTER_MS - performance.now()), () => {
       this.#say({ type: "ping" });
-      ifSilentAfter(ANSWER_MS * this.#patience, () => this.#handleLoss(this.#socket, "no answer"));
+      ifSilentAfter(ANSWER_MS * this.#patience, () => this.#handleLoss(true, "no answer"));
     });
   }
 
-  /** @param {Socket} socket @param {string} [why] @param {number} [status] */
-  #handleLoss(socket, why = "the socket closed", status = undefined) {
-    socket.close();
+  /** @param {boolean} wasInUse Or else it was being sought. @param {string} [why] @param {number} [status] */
+  #handleLoss(wasInUse, why = "the socket closed", status = undefined) {
+    if (!living.has(this)) return;
     this.#failures++;
-    if (socket === this.#socket) {
+    if (wasInUse) {
       clearTimeout(this.#silenceTimer);
+      this.#socket.close();
       this.#socket = undefined;
     } else {
-      clearTimeout(this.#dialTimer);
-      this.#next = this.#dialTimer = undefined;
+      this.#next?.close();
+      this.#next = undefined;
+      this.#endHandshake();
     }
     const isNewPause = !this.#socket && this.#lostAt === undefined;
     if (isNewPause) this.#lostAt = performance.now();
     const isRefused = this.#windowMs === undefined && REFUSALS.includes(status);
     if (!this.#socket && (isRefused || performance.now() - this.#lostAt >= (this.#windowMs ?? FIRST_WINDOW_MS))) {
-      return this.#fail({ message: `the program cannot be reached: ${why}`, status });
+      // A handshake's status can stand for the answer only if it is a refusal, and the request has never left.
+      const isAnswer = status >= 400 && this.#opens === 0;
+      return this.#fail({ message: `the program cannot be reached: ${why}`, ...(isAnswer && { status }) });
     }
     const haveAllFailed = !isNewPause && this.#failures % this.#urls.length === 0;
     // At random, so that a dead anchor's users do not all come back at once.
     const pauseMs = haveAllFailed ? RETRY_MS * this.#patience * (0.25 + Math.random() / 2) : 0;
-    this.#dialTimer ??= setTimeout(() => this.#seek(), pauseMs);
+    if (!this.#isSeeking) this.#dialTimer = setTimeout(() => this.#seek(), pauseMs);
     if (isNewPause) this.#events.paused?.(true);
   }
 
   /** @param {string | Uint8Array} data */
   #handleMessage(data) {
-    this.#heardAt = performance.now();
+    this.#hear();
     if (typeof data !== "string") {
       this.#received += data.length;
       this.#failures = 0;
@@ -228,6 +364,8 @@ export class Connection {
     }
     switch (message?.type) {
       case "accepted": {
+        this.#earlier?.close();
+        this.#earlier = undefined;
         const wasPaused = this.#lostAt !== undefined;
         [this.#windowMs, this.#lostAt] = [message.window_ms, undefined];
         return wasPaused ? this.#events.paused?.(false) : undefined;
@@ -240,15 +378,20 @@ export class Connection {
         if (message.sent <= this.#acknowledged) return;
         this.#kept.drop(message.sent - this.#acknowledged);
         [this.#acknowledged, this.#sent, this.#failures] = [message.sent, Math.max(this.#sent, message.sent), 0];
+        if (this.#goodbyeTimer) this.#awaitGoodbye();
         return this.#flush();
       case "pong":
-        if (!this.#dialTimer) this.#failures = 0;
+        if (!this.#isSeeking) this.#failures = 0;
         return this.#watch();
       case "move":
-        return this.#dialTimer ? undefined : this.#seek();
-      case "end":
-        this.close();
-        return this.#events.end();
+        // Or it would go round for as long as all anchors are cut off.
+        if (this.#windowMs === undefined && this.#sinceFirstOpen() >= REPEAT_MS_MAX) return this.#fail({ message: "the program cannot be reached" });
+        return this.#isSeeking ? undefined : this.#seek();
+      case "end": {
+        const events = this.#events;
+        this.close({ isAborted: !message.is_reading });
+        return events.end();
+      }
       case "error":
         return this.#fail(message);
     }

@@ -7,14 +7,18 @@ import { Connection, resolve } from "./connection.js";
 
 const WITHOUT_BODY = [204, 205, 304];
 const REDIRECTS = [301, 302, 303, 307, 308];
+const CODINGS = ["gzip", "deflate", "br", "zstd"];
 const REDIRECTS_MAX = 20;
 const READ_AHEAD_BYTES = 64 << 10;
 
 // Taken now, since a page may put ours in its place.
 const nativeFetch = globalThis.fetch;
 
-/** @param {Dial} dial */
-export function fetchWith(dial) {
+/** @param {string} format It throws if the platform lacks it. */
+const decompression = (format) => new DecompressionStream(/** @type {CompressionFormat} */ (format));
+
+/** @param {Dial} dial @param {() => ReadableWritablePair} [brotli] */
+export function fetchWith(dial, brotli = () => decompression("brotli")) {
   /**
    * @param {import("./connection.js").Urls | Request} input
    * @param {RequestInit} [init]
@@ -29,9 +33,10 @@ export function fetchWith(dial) {
     let [method, body] = [request.method, new Uint8Array(await request.arrayBuffer())];
 
     for (let redirects = 0; ; redirects++) {
-      const response = await exchange(dial, urls, { method, headers, body, signal });
+      const response = await exchange(dial, urls, { method, headers, body, signal }, brotli);
       const location = response.headers.get("location");
       if (!REDIRECTS.includes(response.status) || location === null || request.redirect === "manual") {
+        await checkIntegrity(response, request.integrity);
         return Object.defineProperties(response, { url: { value: urls[0] }, redirected: { value: redirects > 0 } });
       }
       await response.body?.cancel();
@@ -43,7 +48,7 @@ export function fetchWith(dial) {
       const target = new URL(location, urls[0]);
       if (!urls.some((url) => new URL(url).origin === target.origin)) {
         for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
-        return nativeFetch(target, { method, headers, signal, ...(body.length > 0 && { body }) });
+        return nativeFetch(target, { method, headers, signal, integrity: request.integrity, ...(body.length > 0 && { body }) });
       }
       urls = urls.map((url) => new URL(url).origin + target.pathname + target.search);
     }
@@ -54,17 +59,18 @@ export function fetchWith(dial) {
  * @param {Dial} dial
  * @param {string[]} urls
  * @param {{method: string, headers: Headers, body: Uint8Array, signal: AbortSignal}} request
+ * @param {() => ReadableWritablePair} brotli
  * @returns {Promise<Response>}
  */
-function exchange(dial, urls, { method, headers, body, signal }) {
+function exchange(dial, urls, { method, headers, body, signal }, brotli) {
   return new Promise((respond, reject) => {
     signal.throwIfAborted();
     /** @type {ReadableStreamDefaultController<Uint8Array>} */
     let controller;
     /** @type {BodyReader | undefined} */
     let reader;
-    const stop = () => {
-      connection.close();
+    const stop = (isAborted = true) => {
+      connection.close({ isAborted });
       signal.removeEventListener("abort", abort);
     };
     /** @param {unknown} error */
@@ -75,7 +81,7 @@ function exchange(dial, urls, { method, headers, body, signal }) {
     };
     const abort = () => fail(signal.reason);
     const finish = () => {
-      stop();
+      stop(false);
       controller.close();
     };
     /** @param {() => void} act */
@@ -83,20 +89,20 @@ function exchange(dial, urls, { method, headers, body, signal }) {
       try {
         act();
       } catch (error) {
-        fail(new TypeError("fetch failed: the answer is malformed", { cause: error }));
+        fail(new TypeError("fetch failed: the answer is malformed, or cannot be decoded", { cause: error }));
       }
     };
     const content = new ReadableStream(
-      { start: (it) => void (controller = it), pull: () => connection.confirm(), cancel: stop },
+      { start: (it) => void (controller = it), pull: () => connection.confirm(), cancel: () => stop() },
       new ByteLengthQueuingStrategy({ highWaterMark: READ_AHEAD_BYTES }),
     );
 
     const connection = new Connection(dial, urls, { method, headers: [...headers], body_bytes: body.length }, {
       head: ({ status, reason, headers }) => orFail(() => {
-        const init = { status, statusText: reason, headers: new Headers(headers) };
+        const init = { status, statusText: asBytes(reason), headers: new Headers(headers.map(([name, it]) => [name, asBytes(it)])) };
         const hasBody = method !== "HEAD" && !WITHOUT_BODY.includes(status);
         reader = new BodyReader(init.headers);
-        respond(new Response(hasBody ? decoded(content, init.headers) : null, init));
+        respond(new Response(hasBody ? decoded(content, init.headers, brotli) : null, init));
         if (!hasBody || reader.isComplete) finish();
       }),
       bytes: (bytes) => orFail(() => {
@@ -116,8 +122,31 @@ function exchange(dial, urls, { method, headers, body, signal }) {
   });
 }
 
-/** @param {ReadableStream} content @param {Headers} headers */
-function decoded(content, headers) {
-  const coding = headers.get("content-encoding")?.toLowerCase();
-  return coding === "gzip" || coding === "deflate" ? content.pipeThrough(new DecompressionStream(coding)) : content;
+/** @param {string} text One character for each byte, unless an older anchor has read it as UTF-8. */
+function asBytes(text) {
+  return /[\u0100-\uffff]/.test(text) ? Array.from(new TextEncoder().encode(text), (it) => String.fromCharCode(it)).join("") : text;
+}
+
+/** @param {ReadableStream} content @param {Headers} headers @param {() => ReadableWritablePair} brotli */
+function decoded(content, headers, brotli) {
+  const codings = (headers.get("content-encoding") ?? "").toLowerCase().split(",").map((it) => it.trim().replace("x-gzip", "gzip"));
+  if (!codings.every((it) => CODINGS.includes(it))) return content;
+  return codings.reduceRight((stream, it) => stream.pipeThrough(it === "br" ? brotli() : decompression(it)), content);
+}
+
+/**
+ * As Subresource Integrity has it, the body must match one of the hashes of the strongest kind that is given.
+ * @param {Response} response
+ * @param {string} integrity
+ */
+async function checkIntegrity(response, integrity) {
+  const hashes = Array.from(integrity.matchAll(/(?:^|\s)sha(256|384|512)-([\w+/-]*)/gi));
+  if (hashes.length === 0) return;
+  const bits = Math.max(...hashes.map((it) => Number(it[1])));
+  if (!crypto.subtle) throw new TypeError("fetch failed: `integrity` can be checked only in a secure context");
+  const digest = await crypto.subtle.digest(`SHA-${bits}`, await response.clone().arrayBuffer());
+  const actual = btoa(String.fromCharCode(...new Uint8Array(digest))).replaceAll("=", "");
+  if (!hashes.some((it) => it[2].replaceAll("-", "+").replaceAll("_", "/") === actual)) {
+    throw new TypeError("fetch failed: the answer does not match `integrity`");
+  }
 }

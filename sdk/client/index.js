@@ -12,7 +12,7 @@ function dial(url, protocol, events) {
   socket.binaryType = "arraybuffer";
   socket.onopen = events.open;
   socket.onmessage = ({ data }) => events.message(typeof data === "string" ? data : new Uint8Array(data));
-  socket.onclose = () => events.close();
+  socket.onclose = ({ code }) => events.close(undefined, undefined, code);
   return {
     send: (message) => socket.send(message),
     close() {
@@ -21,6 +21,7 @@ function dial(url, protocol, events) {
     },
   };
 }
+dial.handshakesMax = 4;
 
 export const WebSocket = webSocketWith(dial);
 export const fetch = fetchWith(dial);

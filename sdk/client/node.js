@@ -3,6 +3,8 @@
 import { randomBytes } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
+import { Duplex } from "node:stream";
+import { createBrotliDecompress } from "node:zlib";
 
 import { fetchWith } from "./fetch.js";
 import { BINARY, CLOSE, MessageReader, PING, PONG, TEXT, decodeText, encodeFrame, encodeText } from "./frames.js";
@@ -25,6 +27,7 @@ function dial(url, protocol, events) {
   let isClosed = false;
 
   const close = () => {
+    if (isClosed) return;
     isClosed = true;
     if (!socket) {
       request.destroy();
@@ -33,11 +36,11 @@ function dial(url, protocol, events) {
     socket.end(encodeFrame(CLOSE, new Uint8Array())).unref();
     setTimeout(() => socket.destroy(), LINGER_MS).unref();
   };
-  /** @param {string} [why] @param {number} [status] */
-  const lose = (why, status) => {
+  /** @param {string} [why] @param {number} [status] @param {number} [code] */
+  const lose = (why, status, code) => {
     if (isClosed) return;
     close();
-    events.close(why, status);
+    events.close(why, status, code);
   };
   const reader = new MessageReader();
   /** @param {Uint8Array} bytes */
@@ -47,8 +50,10 @@ function dial(url, protocol, events) {
       if (opcode === TEXT) events.message(decodeText(payload) ?? "");
       else if (opcode === BINARY) events.message(payload);
       else if (opcode === PING) socket.write(encodeFrame(PONG, payload));
+      else if (opcode === CLOSE) lose(undefined, undefined, (payload[0] << 8) | payload[1]);
       else if (opcode !== PONG) lose();
     }
+    events.progress();
   };
 
   request.on("error", (error) => lose(error.message));
@@ -69,4 +74,4 @@ function dial(url, protocol, events) {
 }
 
 export const WebSocket = webSocketWith(dial);
-export const fetch = fetchWith(dial);
+export const fetch = fetchWith(dial, () => /** @type {ReadableWritablePair} */ (Duplex.toWeb(createBrotliDecompress())));

@@ -5,13 +5,43 @@ import { BINARY, CLOSE, MessageReader, PING, PONG, TEXT, decodeText, encodeFrame
 
 const STATES = { CONNECTING: 0, OPEN: 1, CLOSING: 2, CLOSED: 3 };
 const { CONNECTING, OPEN, CLOSING, CLOSED } = STATES;
-const [NORMAL, GOING_AWAY, NO_CODE, ABNORMAL] = [1000, 1001, 1005, 1006];
+const [NORMAL, NO_CODE, ABNORMAL] = [1000, 1005, 1006];
 const REASON_BYTES_MAX = 123;
 /** Longer than a failover may take. */
 const CLOSE_TIMEOUT_MS = 35_000;
 
 /** @param {number} code @param {Uint8Array} [reason] */
 const closePayload = (code, reason = new Uint8Array()) => Uint8Array.of(code >> 8, code & 0xff, ...reason);
+
+/** @param {unknown} value Unlike `instanceof`, this knows what another frame has made. */
+const kindOf = (value) => Object.prototype.toString.call(value).slice("[object ".length, -1);
+
+/** Node has none before version 23. */
+const CloseEvent =
+  globalThis.CloseEvent ??
+  class CloseEvent extends Event {
+    /** @param {string} type @param {CloseEventInit} [init] */
+    constructor(type, init = {}) {
+      super(type, init);
+      Object.assign(this, { code: init.code ?? 0, reason: init.reason ?? "", wasClean: init.wasClean ?? false });
+    }
+  };
+
+/** @type {(() => void)[]} */
+const tasks = [];
+/** @type {MessageChannel | undefined} */
+let channel;
+
+/** @param {() => void} task It runs after all microtasks. A timer would be slow, above all in a hidden page. @returns {void} */
+function queueTask(task) {
+  if (globalThis.setImmediate) return void setImmediate(task);
+  if (!channel) {
+    channel = new MessageChannel();
+    channel.port1.onmessage = () => tasks.shift()();
+  }
+  tasks.push(task);
+  channel.port2.postMessage(null);
+}
 
 class ResumingWebSocket extends EventTarget {
   binaryType = "blob";
@@ -21,12 +51,15 @@ class ResumingWebSocket extends EventTarget {
   url = "";
 
   #connection;
+  #origin;
   #reader = new MessageReader();
   /** @type {{frame?: Uint8Array, bytes: number}[]} A blob that is being read, and all that was sent after it. */
   #waiting = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #closeTimer;
   #isPaused = false;
+  /** @type {Iterator<void>[]} What has happened and has yet to be shown. Each yields after an event. */
+  #inbox = [];
 
   /**
    * @param {import("./connection.js").Dial} dial
@@ -39,6 +72,7 @@ class ResumingWebSocket extends EventTarget {
       throw new DOMException("a subprotocol is repeated or is not a token", "SyntaxError");
     }
     [this.url] = resolve(urls, "ws");
+    this.#origin = new URL(this.url).origin;
     const handlers = /** @type {Record<string, EventListener | null>} */ (/** @type {unknown} */ (this));
     for (const type of ["open", "message", "error", "close", "pause", "resume"]) {
       handlers[`on${type}`] = null;
@@ -46,15 +80,14 @@ class ResumingWebSocket extends EventTarget {
     }
     const headers = protocols.length > 0 ? [["sec-websocket-protocol", protocols.join(", ")]] : [];
     this.#connection = new Connection(dial, urls, { websocket: true, headers }, {
-      head: (head) => this.#handleHead(head, protocols),
-      bytes: (bytes) => this.#handleBytes(bytes),
-      end: () => this.#finish(ABNORMAL, "", false),
-      error: ({ message, code }) => this.#fail(message, code),
+      head: (head) => this.#inTurn(() => this.#handleHead(head, protocols)),
+      bytes: (bytes) => this.#enqueue(this.#handleBytes(bytes)),
+      end: () => this.#inTurn(() => this.#finish(ABNORMAL, "", false)),
+      error: ({ message, code }) => this.#inTurn(() => this.#fail(message, code)),
       paused: (isPaused) => {
         this.#isPaused = isPaused;
-        if (this.readyState === OPEN) this.dispatchEvent(new Event(isPaused ? "pause" : "resume"));
+        this.#inTurn(() => this.readyState === OPEN && this.dispatchEvent(new Event(isPaused ? "pause" : "resume")));
       },
-      leaving: () => this.readyState === OPEN && this.#write(CLOSE, closePayload(GOING_AWAY)),
     });
   }
 
@@ -66,8 +99,8 @@ class ResumingWebSocket extends EventTarget {
   send(data) {
     if (this.readyState === CONNECTING) throw new DOMException("the socket is not open yet", "InvalidStateError");
     if (this.readyState !== OPEN) return;
-    if (data instanceof Blob) this.#writeBlob(data);
-    else if (data instanceof ArrayBuffer) this.#write(BINARY, new Uint8Array(data));
+    if (["Blob", "File"].includes(kindOf(data))) this.#writeBlob(/** @type {Blob} */ (data));
+    else if (kindOf(data) === "ArrayBuffer") this.#write(BINARY, new Uint8Array(/** @type {ArrayBuffer} */ (data)));
     else if (ArrayBuffer.isView(data)) this.#write(BINARY, new Uint8Array(data.buffer, data.byteOffset, data.byteLength));
     else this.#write(TEXT, encodeText(String(data)));
   }
@@ -87,6 +120,25 @@ class ResumingWebSocket extends EventTarget {
       this.#awaitClose();
     }
     this.readyState = Math.max(this.readyState, CLOSING);
+  }
+
+  /** @param {() => void} act */
+  #inTurn(act) {
+    this.#enqueue((function* () { yield act(); })());
+  }
+
+  /** @param {Iterator<void>} steps */
+  #enqueue(steps) {
+    if (this.#inbox.push(steps) === 1) this.#showNext();
+  }
+
+  /** Each event has a task of its own, so that code which has awaited one is listening again before the next. */
+  #showNext() {
+    while (this.#inbox.length > 0 && this.readyState !== CLOSED) {
+      if (!this.#inbox[0].next().done) return queueTask(() => this.#showNext());
+      this.#inbox.shift();
+    }
+    this.#connection.confirm();
   }
 
   /** What was sent before the close must still get its whole window. */
@@ -125,6 +177,7 @@ class ResumingWebSocket extends EventTarget {
 
   /** @param {import("./connection.js").Head} head @param {string[]} offered */
   #handleHead({ status, headers }, offered) {
+    if (this.readyState !== CONNECTING) return;
     if (status !== 101) return this.#fail(`the program answered with status ${status}`);
     const chosen = headers.find(([name]) => name.toLowerCase() === "sec-websocket-protocol")?.[1];
     if (chosen === undefined ? offered.length > 0 : !offered.includes(chosen)) {
@@ -134,8 +187,8 @@ class ResumingWebSocket extends EventTarget {
     this.dispatchEvent(new Event("open"));
   }
 
-  /** @param {Uint8Array} bytes */
-  #handleBytes(bytes) {
+  /** @param {Uint8Array} bytes @returns {Generator<void>} */
+  *#handleBytes(bytes) {
     for (const { opcode, payload } of this.#reader.push(bytes)) {
       const text = opcode === TEXT || opcode === CLOSE ? decodeText(payload.subarray(opcode === TEXT ? 0 : 2)) : "";
       if (text === undefined) return this.#fail("the program sent text that is not UTF-8");
@@ -149,10 +202,10 @@ class ResumingWebSocket extends EventTarget {
         this.#write(PONG, payload);
       } else {
         const data = opcode === TEXT ? text : this.binaryType === "arraybuffer" ? payload.buffer : new Blob([payload]);
-        this.dispatchEvent(new MessageEvent("message", { data }));
+        this.dispatchEvent(new MessageEvent("message", { data, origin: this.#origin }));
+        yield;
       }
     }
-    this.#connection.confirm();
   }
 
   /** @param {string} message @param {number} [code] */
@@ -167,7 +220,7 @@ class ResumingWebSocket extends EventTarget {
     clearTimeout(this.#closeTimer);
     this.#connection.close();
     if (error) this.dispatchEvent(Object.assign(new Event("error"), { error, message: error.message }));
-    this.dispatchEvent(Object.assign(new Event("close"), { code, reason, wasClean }));
+    this.dispatchEvent(new CloseEvent("close", { code, reason, wasClean }));
   }
 }
 

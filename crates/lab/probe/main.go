@@ -30,6 +30,7 @@ func main() {
 	http.HandleFunc("/ring", ring)
 	http.HandleFunc("/show", show)
 	http.HandleFunc("/mirror", mirror)
+	http.HandleFunc("/accept", acceptEarly)
 	http.HandleFunc("/obey", obeyParent)
 	http.HandleFunc("/.driftwood/state", serveState)
 	http.HandleFunc("/alias", serveState)

@@ -29,3 +29,21 @@ func mirror(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", fmt.Sprint(len(body)))
 	w.Write(body)
 }
+
+var acceptedBytes = make(chan int64, 1)
+
+// acceptEarly answers a POST before it reads the body. A GET waits for that, and says how long the body was.
+func acceptEarly(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet {
+		fmt.Fprint(w, <-acceptedBytes)
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+	count, _ := io.CopyN(io.Discard, buffered, r.ContentLength)
+	acceptedBytes <- count
+}

@@ -18,6 +18,7 @@ fn browse_with(script: &str, cluster: &Cluster, argument: &str) -> Result<String
     let deps = guest::repository().join(".deps/browser");
     ensure!(deps.join(".complete").exists(), "the browser is not installed: run `make browser`");
     let output = Command::new("node")
+        .arg("--experimental-websocket")
         .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/browser").join(script))
         .args([DRIFTWOOD.as_ref(), cluster.dir(), &deps])
         .arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("screenshots"))
@@ -97,6 +98,33 @@ fn in_node_the_client_behaves_as_the_standard_ones_and_outlives_its_sockets() ->
     cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\n[ingress]\nresume = '10s'"))?;
     cluster.start("probe", "probe", &[])?;
     browse("client.mjs", &cluster).map(drop)
+}
+
+fn compare_with_the_standard_client(builder: ClusterBuilder) -> Result<()> {
+    let (module, cluster) = (guest::build_wasm("crates/lab/probe")?, builder.anchors(1).up()?);
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
+    cluster.start("probe", "probe", &[])?;
+    browse("differential.mjs", &cluster).map(drop)
+}
+
+#[test]
+fn the_client_gives_what_nodes_own_classes_give() -> Result<()> {
+    compare_with_the_standard_client(Cluster::builder(DRIFTWOOD))
+}
+
+#[test]
+fn the_client_gives_what_chromiums_own_classes_give() -> Result<()> {
+    // Only a page with an origin of its own can reach into a frame.
+    let builder = Cluster::builder(DRIFTWOOD).set("DRIFTWOOD_DOMAIN", "programs.localhost");
+    compare_with_the_standard_client(builder)
+}
+
+#[test]
+fn the_client_follows_the_protocol_over_scripted_sockets() -> Result<()> {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/browser/scripted_sockets.mjs");
+    let output = Command::new("node").arg(script).output().context("cannot run `node`")?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    Ok(())
 }
 
 #[test]

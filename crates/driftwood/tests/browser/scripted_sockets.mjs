@@ -1,0 +1,100 @@
+// The resuming client over sockets that the test plays, in virtual time.
+
+import assert from "node:assert/strict";
+import { afterEach, beforeEach, mock, test } from "node:test";
+import { Connection } from "../../../../sdk/client/connection.js";
+
+beforeEach(() => {
+  mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  mock.method(performance, "now", () => Date.now());
+});
+afterEach(() => mock.reset());
+
+function pass(ms) {
+  for (let left = ms; left > 0; left -= 10) mock.timers.tick(10);
+}
+
+function connect({ urls = ["ws://a", "ws://b"], sockets = [], handshakesMax } = {}) {
+  const errors = [];
+  const dial = (url, _, events) => {
+    const sent = [];
+    const send = (it) => sent.push(typeof it === "string" ? JSON.parse(it) : { type: "bytes" });
+    const socket = { url, events, sent, send, close: () => (socket.isClosed = true) };
+    sockets.push(Object.assign(socket, { hear: (it) => events.message(JSON.stringify(it)), types: () => sent.map((it) => it.type) }));
+    return socket;
+  };
+  const events = { head() {}, bytes() {}, end() {}, error: (it) => errors.push(it) };
+  const connection = new Connection(Object.assign(dial, { handshakesMax }), urls, {}, events);
+  const next = () => (pass(200), sockets.at(-1).events.open(), sockets.at(-1));
+  return { connection, sockets, errors, next };
+}
+
+const ACCEPTED = { type: "accepted", window_ms: 120_000 };
+
+test("an open counts only the opens before it, and says how old the first is", () => {
+  const { sockets, next } = connect();
+  sockets[0].events.close();
+  const claims = [0, 60_000, 3_600_000].map((suspendedMs) => {
+    mock.timers.setTime(Date.now() + suspendedMs);
+    const socket = next();
+    const [{ attempt, is_new, age_ms }] = socket.sent;
+    socket.hear({ type: "move" });
+    sockets.at(-1).events.close();
+    return [attempt, is_new, Math.round(age_ms / 60_000)];
+  });
+  assert.deepEqual(claims, [[1, true, 0], [2, true, 1], [3, false, 61]]);
+});
+
+test("a handshake's status is an answer only if it refuses a request that never left", () => {
+  for (const [status, hasLeft, expected] of [[200, false, undefined], [503, false, 503], [503, true, undefined]]) {
+    const { sockets, errors, next } = connect();
+    if (hasLeft) next();
+    for (; errors.length === 0; pass(10)) if (!sockets.at(-1).isClosed) sockets.at(-1).events.close("refused", status);
+    assert.equal(errors[0].status, expected);
+  }
+});
+
+test("the last bytes and the goodbye go on each socket until one confirms them", () => {
+  const { connection, sockets, next } = connect();
+  next().hear(ACCEPTED);
+  connection.write(new Uint8Array(9));
+  connection.close();
+  sockets[0].events.close();
+  assert.deepEqual(next().types(), ["open", "bytes", "bye"]);
+  sockets[1].events.close(undefined, undefined, 1000);
+  pass(5000);
+  assert.deepEqual(sockets.map((it) => it.isClosed), [true, true]);
+});
+
+test("a socket that is left for another stays until that is accepted", () => {
+  const { sockets, next } = connect();
+  [ACCEPTED, { type: "move" }].forEach(next().hear);
+  const second = next();
+  assert.ok(!sockets[0].isClosed);
+  second.hear(ACCEPTED);
+  assert.ok(sockets[0].isClosed);
+});
+
+test("on a slow line, both ends hear of each other between the bytes", () => {
+  const { connection, next } = connect();
+  const socket = next();
+  for (let second = 0; second < 4; second++) {
+    pass(1000);
+    socket.events.message(new Uint8Array(500));
+  }
+  connection.write(new Uint8Array(5000));
+  assert.deepEqual(socket.types(), ["open", "ping", "bytes", "ping", "bytes"]);
+});
+
+test("hundreds of connections take turns at their handshakes, and wait for a silent anchor only once", () => {
+  const sockets = [];
+  const all = Array.from({ length: 300 }, () => connect({ urls: ["ws://silent", "ws://far"], sockets, handshakesMax: 4 }));
+  const opened = [];
+  for (let ms = 0; ms < 35_000; ms += 100, pass(100)) {
+    opened.forEach((it) => it.hear({ type: "pong" }));
+    const oldest = sockets.find((it) => it.url === "ws://far/" && !it.isClosed && !opened.includes(it));
+    if (oldest) opened.push(oldest);
+    oldest?.events.open();
+  }
+  assert.deepEqual([opened.length, all.flatMap((it) => it.errors)], [300, []]);
+});
