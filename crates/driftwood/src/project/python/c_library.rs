@@ -5,6 +5,8 @@
 //!
 //! **Files** get Linux's paths, positions and errors from `files.wat`. `hooks.wat` adds what WASI
 //! has no words for, such as permissions and SQLite's locks.
+//!
+//! **A broken connection** gets Linux's error from `sockets.wat`.
 
 use anyhow::{Result, ensure};
 
@@ -12,9 +14,12 @@ use super::library::{CORE_MODULE, Library, replace_sections};
 use super::patch::patch;
 
 /// A function that only one library has, and that library's patches.
-const PATCHES: [(&str, [&str; 2]); 2] = [
-    ("__wasilibc_write", [include_str!("zones.wat"), include_str!("files.wat")]),
-    ("Py_Initialize", [include_str!("sqlite_zones.wat"), include_str!("hooks.wat")]),
+const PATCHES: [(&str, &[&str]); 2] = [
+    (
+        "__wasilibc_write",
+        &[include_str!("zones.wat"), include_str!("files.wat"), include_str!("sockets.wat")],
+    ),
+    ("Py_Initialize", &[include_str!("sqlite_zones.wat"), include_str!("hooks.wat")]),
 ];
 
 pub fn correct(component: &[u8]) -> Result<Vec<u8>> {

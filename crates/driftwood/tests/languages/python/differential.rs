@@ -37,14 +37,17 @@ fn outcome(command: &mut Command) -> Result<Outcome> {
     Ok(Outcome { status: status.code(), results, complaints })
 }
 
-/// Echoes each request once it has ended, for as long as the tests run.
+/// Echoes each request once it has ended, for as long as the tests run. One that begins with `!` is left unread, and so reset.
 fn echo_server() -> Result<u16> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let port = listener.local_addr()?.port();
     thread::spawn(move || {
         for mut connection in listener.incoming().flatten() {
             thread::spawn(move || {
-                let mut request = Vec::new();
+                let (mut first, mut request) = ([0], Vec::new());
+                if connection.peek(&mut first).is_ok() && first == *b"!" {
+                    return Ok(());
+                }
                 connection.read_to_end(&mut request).and_then(|_| connection.write_all(&request))
             });
         }

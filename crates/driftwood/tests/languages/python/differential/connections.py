@@ -30,6 +30,17 @@ def case_a_blocking_send_sends_everything():
     return alone_and_not(use)
 
 
+def case_a_reset_is_a_connection_error():
+    def use(connection):
+        connection.sendall(b"!")
+        try:
+            return connection.recv(1)
+        except OSError as error:
+            return type(error).__name__
+
+    return alone_and_not(use)
+
+
 def case_a_read_that_is_not_to_wait():
     def use(connection):
         at_once = outcome(connection.recv, 1, socket.MSG_DONTWAIT)
