@@ -139,6 +139,11 @@ export class Connection {
     if (!isWaiting) this.#flush();
   }
 
+  dropUnsentBeyond(bytes) {
+    this.isBroken ||= this.unsentBytes > bytes;
+    while (this.unsentBytes > bytes) this.unsentBytes -= this.#unsent.pop().length;
+  }
+
   async flushed() {
     if (this.#unsent.length > 0) await new Promise((resolve) => this.#flushed.push(resolve));
   }

@@ -3,11 +3,16 @@
 import { concat } from "./bytes.js";
 import { bodyDecoder } from "./compression.js";
 
+/** The bodies whose `Content-Encoding` no longer describes them. */
+export const decoded = new WeakSet();
+
 /** As the standard says, a body with an encoding that we do not know is passed on as it is. */
 export function decompress(body, encodings) {
   const names = encodings.toLowerCase().match(/[\w-]+/g) ?? [];
-  if (!names.every((name) => Object.hasOwn(DECODERS, name))) return body;
-  return names.reduceRight((stream, name) => stream.pipeThrough(DECODERS[name]()), body);
+  if (names.length === 0 || !names.every((name) => Object.hasOwn(DECODERS, name))) return body;
+  const plain = names.reduceRight((stream, name) => stream.pipeThrough(DECODERS[name]()), body);
+  decoded.add(plain);
+  return plain;
 }
 
 const DECODERS = {

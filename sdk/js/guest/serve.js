@@ -2,6 +2,7 @@
 
 import { acceptUsers } from "./accept.js";
 import { concat } from "./bytes.js";
+import { decoded } from "./decompress.js";
 import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readBody, readRequestHead, writeChunk, writeHead } from "./http.js";
 import { callBack, report } from "./report.js";
@@ -29,7 +30,7 @@ async function handle(connection, handlers) {
     return new Response("Internal Server Error\n", { status: 500 });
   });
   if (outcome instanceof Response) {
-    await writeResponse(connection, request, outcome).catch((error) => reportUnlessAborted(error, request));
+    await writeResponse(connection, request, outcome, head.line[2] !== "HTTP/1.0").catch((error) => reportUnlessAborted(error, request));
     if (connection.isBroken) departure.abort();
     return connection.close();
   }
@@ -76,11 +77,12 @@ async function readRequest(connection, { line: [method, target], headers }, sign
   return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body, signal });
 }
 
-async function writeResponse(connection, request, { status, statusText, headers, body }) {
+async function writeResponse(connection, request, { status, statusText, headers, body }, isChunked) {
   const isBodiless = request.method === "HEAD" || status === 204 || status === 304;
-  const fields = [...headers].filter(([name]) => !["connection", "content-length", "transfer-encoding"].includes(name));
+  const untrue = ["connection", "content-length", "transfer-encoding", decoded.has(body) && "content-encoding"];
+  const fields = [...headers].filter(([name]) => !untrue.includes(name));
   fields.push(["connection", "close"]);
-  if (!isBodiless) fields.push(["transfer-encoding", "chunked"]);
+  if (!isBodiless && isChunked) fields.push(["transfer-encoding", "chunked"]);
   writeHead(connection, `HTTP/1.1 ${status} ${statusText}`, fields);
   const reader = body?.getReader();
   const cancel = () => reader?.cancel(request.signal.reason).catch(() => {});
@@ -91,10 +93,11 @@ async function writeResponse(connection, request, { status, statusText, headers,
       cancel();
       throw new TypeError("the stream of a Response must give Uint8Arrays");
     }
-    writeChunk(connection, next.value);
+    if (isChunked) writeChunk(connection, next.value);
+    else connection.write(new Uint8Array(next.value));
     await connection.flushed();
     // Reads that never wait would keep the connection's end from being seen.
     if (connection.isBroken) return void cancel();
   }
-  connection.write(LAST_CHUNK);
+  if (isChunked) connection.write(LAST_CHUNK);
 }

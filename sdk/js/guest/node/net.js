@@ -20,6 +20,9 @@ export const LEFT = Symbol("left");
 /** How long a user's socket may be full and unread, unless its server has a `requestTimeout`. */
 const UNREAD_MS = 300_000;
 
+/** About what Linux takes from a socket at once, and still delivers after that is destroyed. */
+const KERNEL_BUFFER_BYTES = 2 << 20;
+
 export class Socket extends Duplex {
   connecting = false;
   bytesRead = 0;
@@ -47,6 +50,10 @@ export class Socket extends Duplex {
   connect(...args) {
     const { host, port, callback, timeout, signal } = addressOf(args);
     if (callback) this.once("connect", callback);
+    if (this.destroyed) {
+      this._undestroy();
+      [this.#connection, this.#isReading, this.#sentBytes, this.bytesRead] = [undefined, false, 0, 0];
+    }
     if (signal?.aborted) return this.destroy(abortError(signal));
     try {
       this.#connection = Connection.open(host, port, this.encrypted);
@@ -138,7 +145,8 @@ export class Socket extends Duplex {
 
   /** Listeners run in the context in which the socket was connected, and their errors are uncaught ones. */
   #asEvent(method) {
-    return (...args) => inContext(this.#context, callBack, undefined, [method, this, ...args]);
+    const connection = this.#connection;
+    return (...args) => connection === this.#connection && inContext(this.#context, callBack, undefined, [method, this, ...args]);
   }
 
   #handleBytes(bytes) {
@@ -201,6 +209,7 @@ export class Socket extends Duplex {
     this.#idleTimer?.close();
     this.#stopWatching?.();
     this.#unreadTimer?.close();
+    if (!this.#isUsers) this.#connection?.dropUnsentBeyond(KERNEL_BUFFER_BYTES);
     this.#connection?.close();
     this.connecting = false;
     release(this);

@@ -1,7 +1,7 @@
 //! The connections that a TypeScript program makes, and what it learns of those made to it.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -80,6 +80,39 @@ fn relay_through_a_move_and_a_kill(cluster: &Cluster, url: &str, at: &TcpListene
     cluster.restart(&killed)
 }
 
+fn connect_again_after_giving_up_an_upload(url: &str, at: &TcpListener) -> Result<()> {
+    let url = format!("{url}again");
+    let user = thread::spawn(move || get(&url));
+    let mut sockets = [with_timeout(at.accept()?.0)?, with_timeout(at.accept()?.0)?];
+    for socket in &mut sockets {
+        _ = socket.write_all(b"greeting").and_then(|()| socket.shutdown(Shutdown::Write));
+    }
+    assert!(user.join().unwrap()?.contains("greeting"));
+    for mut socket in sockets {
+        let mut received = Vec::new();
+        _ = socket.read_to_end(&mut received);
+        assert!(received.len() < 10_000_000);
+    }
+    Ok(())
+}
+
+fn pass_a_compressed_answer_to_an_old_client(url: &str, at: &TcpListener) -> Result<()> {
+    const HELLO: &[u8] = b"\x78\x9c\xcb\x48\xcd\xc9\xc9\x07\x00\x06\x2c\x02\x15";
+    let (mut user, path) = connect(url)?;
+    write!(user, "GET /{path}relay HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
+    let mut socket = with_timeout(at.accept()?.0)?;
+    BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+    write!(
+        socket,
+        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-encoding: deflate\r\ncontent-length: 13\r\n\r\n"
+    )?;
+    socket.write_all(HELLO)?;
+    let mut answer = String::new();
+    user.read_to_string(&mut answer)?;
+    assert!(answer.ends_with("\r\n\r\nhello") && !answer.contains("-encoding"), "{answer}");
+    Ok(())
+}
+
 #[test]
 fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("server.ts"))?;
@@ -89,11 +122,13 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     // One port has both WebSockets and pages, as a realtime model's has.
     let upstream = TcpListener::bind("127.0.0.1:0")?;
     let at = upstream.local_addr()?;
+    let raw = TcpListener::bind("127.0.0.1:0")?;
+    let raw_at = raw.local_addr()?;
     let cluster = Cluster::builder(DRIFTWOOD).executors(2).up()?;
     let manifest = format!(
         "name = 'app'\nmodule = {:?}\n\
-         egress = [{{ to = 'tcp://{at}' }}, {{ to = 'http://{at}' }}]\n\
-         env = {{ UPSTREAM = 'ws://{at}', PAGE = 'http://{at}' }}",
+         egress = [{{ to = 'tcp://{at}' }}, {{ to = 'http://{at}' }}, {{ to = 'tcp://{raw_at}' }}]\n\
+         env = {{ UPSTREAM = 'ws://{at}', PAGE = 'http://{at}', RAW = 'tcp://{raw_at}' }}",
         project.path("agent.wasm")
     );
     cluster.deploy(&manifest)?;
@@ -110,6 +145,9 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     }
     let refusal = open_websocket(&format!("{url}unlisted"))?.read()?;
     assert!(refusal.to_text()?.contains("unlisted.example:443: no rule"), "{refusal}");
+
+    connect_again_after_giving_up_an_upload(&url, &raw)?;
+    pass_a_compressed_answer_to_an_old_client(&url, &upstream)?;
 
     let server = thread::spawn(move || -> Result<bool> {
         let socket = upstream.accept()?.0;

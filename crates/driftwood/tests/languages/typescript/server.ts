@@ -3,6 +3,7 @@
 import fs from "node:fs";
 import { get } from "node:http";
 import https from "node:https";
+import net from "node:net";
 import { text } from "node:stream/consumers";
 import tls from "node:tls";
 
@@ -73,6 +74,15 @@ start({
         return Response.json(await askForTls());
       case "/upload":
         return new Response(`${(await request.bytes()).length} bytes`);
+      case "/relay":
+        return fetch(process.env.PAGE!);
+      case "/again": {
+        const { hostname, port } = new URL(process.env.RAW!);
+        const socket = net.connect(Number(port), hostname);
+        socket.write(new Uint8Array(30e6));
+        await new Promise((resolve) => socket.destroy().once("close", resolve));
+        return new Response(await text(socket.connect(Number(port), hostname)));
+      }
       case "/proxy":
         return new Response(await new Promise((resolve) => get(process.env.PAGE!, (answer) => resolve(text(answer)))));
       default:
