@@ -118,3 +118,14 @@ async fn a_file_store_takes_writes_through_a_link_with_an_odd_name_and_after_it_
         std::fs::remove_dir_all(&real).unwrap();
     }
 }
+
+#[tokio::test]
+async fn without_custody_a_put_succeeds_only_if_the_store_then_has_its_contents() {
+    let store = Store::memory();
+    store.set_custody(false);
+    for _ in 0..2 {
+        store.put("key", "first".into()).await.unwrap();
+    }
+    assert_eq!(store.put("key", "other".into()).await, Err(Error::Occupied("key".into())));
+    assert_eq!(store.get("key").await.unwrap(), "first");
+}

@@ -256,7 +256,15 @@ impl Layers {
         let (key, this) = (spec.id.console_key(&spec.uid), self.clone());
         let object = Bytes::from(postcard::to_stdvec(excerpt).expect("it is plain data"));
         let put = tokio::spawn(async move {
-            let put = retry(&this.meters, || this.cache.store().put(&key, object.clone()));
+            let put = async {
+                loop {
+                    match retry(&this.meters, || this.cache.store().put(&key, object.clone())).await
+                    {
+                        Err(Error::Occupied(_)) => sleep(CONSOLE_TIMEOUT / 2).await,
+                        outcome => return outcome,
+                    }
+                }
+            };
             if !matches!(timeout(CONSOLE_KEPT_FOR, put).await, Ok(Ok(()))) {
                 tracing::warn!(key, "a program's console could not be saved");
             }

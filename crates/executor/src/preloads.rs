@@ -36,8 +36,10 @@ impl Preloads {
             Vec::from_iter(all.iter().filter(|it| it.1 == wanted).map(|it| it.0.clone()))
         });
         restorer.modules.retain(&loaded);
-        let keys = BTreeSet::from_iter(all.iter().map(|(hash, _)| hash.key()));
-        restorer.layers.cache.retain("modules/", |key| keys.contains(key));
+        if restorer.layers.cache.store().has_custody() {
+            let keys = BTreeSet::from_iter(all.iter().map(|(hash, _)| hash.key()));
+            restorer.layers.cache.retain("modules/", |key| keys.contains(key));
+        }
         self.loaded.retain(|hash, _| loaded.contains(hash));
         for hash in loaded {
             self.loaded

@@ -227,7 +227,11 @@ impl Repairer {
         success: Condition,
     ) -> Result<Condition, Error> {
         for _ in 0..WRITES_MAX {
-            self.auditor().cache.store().put(&module.key(), good.clone()).await?;
+            let put = self.auditor().cache.store().put(&module.key(), good.clone()).await;
+            if matches!(put, Err(Error::Occupied(_))) {
+                self.auditor().report(module.clone());
+            }
+            put?;
             match self.read(module).await.0 {
                 Reading::Damaged => {}
                 Reading::Sound | Reading::UnderOldKey => return Ok(success),

@@ -320,7 +320,8 @@ pub struct ClusterInfo {
     pub keys: Option<KeyRing>,
     /// The level at which to write whatever another node may read, as the metadata store holds it.
     pub format: FormatLevel,
-    /// Whether the checkpoint store may be another cluster's too, so that nothing in it may be overwritten.
+    /// Whether the checkpoint store may be another cluster's too, or the leader cannot read all records.
+    /// Nothing in the store may then be overwritten, and no module is deleted for not being listed.
     pub is_custody_in_doubt: bool,
     /// The apps whose programs are removed once they have been idle, and for how long.
     pub idle_ms: BTreeMap<String, u64>,

@@ -63,6 +63,12 @@ pub enum Error {
     /// may not have happened, and may yet.
     #[error("the checkpoint store is unavailable: {0}")]
     Unavailable(String),
+    /// Only from [`Store::put`], [without custody](Store::set_custody). Nothing has been written.
+    #[error(
+        "the checkpoint store has other contents at `{0}`, which this cluster may not overwrite \
+         just now; see `driftwood status`"
+    )]
+    Occupied(String),
     /// Only from [`Store::open`].
     #[error("cannot use `{url}` as a checkpoint store: {reason}")]
     BadUrl {
@@ -166,10 +172,15 @@ impl Store {
         self.required_claim.get_or_init(|| claim_key(cluster));
     }
 
-    /// Without custody, `put` leaves an object that exists as it is, and nothing can be deleted, through
+    /// Without custody, `put` refuses to change an object that exists, and nothing can be deleted, through
     /// this handle and its clones. Another cluster may need what is there.
     pub fn set_custody(&self, has_custody: bool) {
         self.has_custody.store(has_custody, Ordering::Relaxed);
+    }
+
+    /// As that was last set.
+    pub fn has_custody(&self) -> bool {
+        self.has_custody.load(Ordering::Relaxed)
     }
 
     /// Why the store has said no, and what to do about it, if that is how the last call to fail did.

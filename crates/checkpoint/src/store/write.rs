@@ -3,7 +3,6 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -35,14 +34,26 @@ impl Store {
     pub async fn put_from(&self, key: &str, contents: Source) -> Result<(), Error> {
         let bytes = contents.size() as u64;
         self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await?;
-        let (contents, objects) = (Ciphertext::new(&self.keys, key, contents)?, self.objects(key)?);
-        if !self.has_custody.load(Ordering::Relaxed) {
-            match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path(key)?)).await) {
+        if !self.has_custody() {
+            let (objects, path) = (self.objects(key)?, path(key)?);
+            match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path)).await) {
                 Err(Error::NotFound(_)) => {}
-                found => return found.map(drop),
+                Err(error) => return Err(error),
+                Ok(_) => return self.check_unchanged(key, contents).await,
             }
         }
+        let contents = Ciphertext::new(&self.keys, key, contents)?;
         self.upload(key, Outgoing(contents.into())).await
+    }
+
+    /// Unlike [`Self::read_back`], it accepts an object of any format level.
+    async fn check_unchanged(&self, key: &str, contents: Source) -> Result<(), Error> {
+        let contents = contents.read_all().map_err(|error| unavailable(key, error))?;
+        match self.get(key).await {
+            Ok(stored) if stored == contents => Ok(()),
+            Ok(_) | Err(Error::Corrupt(_)) => Err(Error::Occupied(key.to_owned())),
+            Err(error) => Err(error),
+        }
     }
 
     /// Succeeds if every byte of the object is as in `contents`. It holds only a few parts in memory.

@@ -263,6 +263,7 @@ fn refusal(error: Error) -> Refusal {
         Error::Unavailable(why) => {
             Unavailable.because(format!("cannot use the place for backups: {why}"))
         }
+        Error::Occupied(key) => Conflict.because(format!("`{key}` exists already")),
         Error::BadUrl { url, reason } => Invalid.because(format!("cannot use `{url}`: {reason}")),
     }
 }

@@ -340,7 +340,8 @@ impl Cluster {
             Some(it) if request.is_none() || it.record.request.as_ref() != request => Err(Conflict
                 .because(format!("there is already a program `{name}`"))
                 .help("choose another name, or free this one with `driftwood stop` and `rm`")),
-            known => Ok(known.map(Program::id)),
+            Some(known) => Ok(Some(known.id())),
+            None => self.unreadable.check_all_names_known().map(|()| None),
         }
     }
 

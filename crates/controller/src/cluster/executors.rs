@@ -219,8 +219,13 @@ impl Cluster {
                 orders.extend(program.upgrade_order());
             }
         }
-        for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
-            self.order(boot, Order::Sync(page));
+        if self.unreadable.programs().next().is_none() {
+            for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
+                self.order(boot, Order::Sync(page));
+            }
+        } else {
+            // `Sync` would have it forget those programs, and let its watermarks pass their records.
+            assignments.into_iter().for_each(|it| self.order(boot, Order::Assign(it)));
         }
         orders.into_iter().for_each(|order| self.order(boot, order));
         standing_by.iter().for_each(|&id| self.tell_standby(id, boot));
@@ -237,7 +242,7 @@ impl Cluster {
             code_key: self.leader.vault.code_key().clone(),
             keys: self.keys.saved().cloned(),
             format: self.settings.format(),
-            is_custody_in_doubt: !self.housekeeping.has_custody(),
+            is_custody_in_doubt: !self.knows_all_that_is_named(),
         }
     }
 

@@ -23,6 +23,7 @@ use super::keys::Keys;
 use super::policies::rebalancing::Rebalancer;
 use super::secrets::ClusterSecrets;
 use super::settings::ClusterSettings;
+use super::unreadable::UnreadableRecords;
 use super::unsaved::{Outdated, Unsaved};
 use super::{Cluster, Leader};
 use crate::Unreadable;
@@ -77,7 +78,7 @@ impl Follower {
         }
     }
 
-    /// A record that cannot be decoded counts as absent, and is remembered as unreadable.
+    /// A record that cannot be decoded is left out, and is remembered as [unreadable](super::unreadable).
     pub fn handle_record(&mut self, now: Duration, key: Key, stored: Stored) {
         self.cluster.now = now;
         let vault = &self.cluster.leader.vault;
@@ -218,7 +219,13 @@ impl Follower {
         now: Duration,
     ) -> Cluster {
         let (mut cluster, mut loose_ends) = (self.cluster, self.loose_ends);
-        loose_ends.extend(self.parked.keys());
+        let mut parked = self.parked;
+        cluster.unreadable = UnreadableRecords::new(self.unreadable);
+        for id in Vec::from_iter(cluster.unreadable.programs()) {
+            parked.remove(&id);
+            cluster.unload_program(id);
+        }
+        loose_ends.extend(parked.keys());
         (cluster.leader.term, cluster.leader.format) = (term, format);
         (cluster.now, cluster.elected_at) = (now, now);
         cluster.settings = ClusterSettings::new(self.settings, format, now);
@@ -226,11 +233,9 @@ impl Follower {
         if let Some(secrets) = self.secrets {
             cluster.secrets = ClusterSecrets::new(secrets);
         }
-        cluster.unreadable =
-            self.unreadable.iter().map(|(path, why)| format!("`{path}` ({why})")).collect();
         cluster.unsaved = Unsaved::new(self.outdated, now);
         cluster.begin_term();
-        cluster.inherit_nodes(self.parked.into_values().collect());
+        cluster.inherit_nodes(parked.into_values().collect());
         cluster.idle_modules = IdleModules::new(&cluster.fleet, &cluster.apps);
         if !heard.is_empty() {
             cluster.detector.expect_anchors();
@@ -238,7 +243,7 @@ impl Follower {
         heard.into_iter().for_each(|it| cluster.inherit_heartbeats(it));
         cluster.restatements.begin(cluster.fleet.executors().keys().copied(), now);
         // A parent that is missing may be yet to come.
-        if cluster.settings.restoring().is_none() {
+        if cluster.settings.restoring().is_none() && cluster.unreadable.is_empty() {
             cluster.tie_up(&loose_ends);
         }
         self.damage.into_values().for_each(|objects| cluster.inherit_damage(objects));
@@ -334,10 +339,8 @@ impl Cluster {
             loose_ends.iter().partition(|id| self.fleet.contains(**id));
         for id in gone {
             heirs.extend(self.families.handle_removal(id));
-            if self.unreadable.is_empty() {
-                let changed = self.accesses.handle_removal(id);
-                self.save_accesses(changed);
-            }
+            let changed = self.accesses.handle_removal(id);
+            self.save_accesses(changed);
         }
         heirs.into_iter().for_each(|id| self.pass_secrets_down(id));
     }

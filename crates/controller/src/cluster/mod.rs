@@ -65,6 +65,7 @@ mod standbys;
 mod teams;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 mod unsaved;
 mod unused_modules;
 mod upgrades;
@@ -112,6 +113,7 @@ use self::restatements::Restatements;
 pub use self::restoring::RestoreStep;
 use self::settings::ClusterSettings;
 pub use self::teams::{Caller, Ring, digest};
+use self::unreadable::UnreadableRecords;
 use self::unsaved::{Outdated, Unsaved};
 use self::witnesses::Witnesses;
 use crate::detector::Detector;
@@ -267,8 +269,7 @@ pub struct Cluster {
     elected_at: Duration,
     outputs: VecDeque<Output>,
 
-    /// Records that could not be decoded when the term began.
-    unreadable: Vec<String>,
+    unreadable: UnreadableRecords,
     unsaved: Unsaved,
     events: Events,
     waiters: BTreeMap<RequestId, Waiter>,
@@ -329,7 +330,7 @@ impl Cluster {
             idle_modules: IdleModules::default(),
             askers: Askers::default(),
             witnesses: Witnesses::default(),
-            unreadable: Vec::new(),
+            unreadable: UnreadableRecords::default(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),
             anchors: AnchorStates::default(),
@@ -412,8 +413,7 @@ impl Cluster {
         self.forget_ephemeral_executors();
         self.forget_silent_backups();
         self.run_policies();
-        let may_delete = self.housekeeping.has_custody() && self.settings.pinned().is_none();
-        if self.unreadable.is_empty() && may_delete {
+        if self.knows_all_that_is_named() && self.settings.pinned().is_none() {
             let Self { now, ref apps, ref mut settings, ref mut unsaved, .. } = *self;
             let unused = self.unused_modules.handle_tick(now, apps, settings, unsaved);
             unused.into_iter().for_each(|module| self.housekeeping.delete_module(module));
@@ -444,6 +444,12 @@ impl Cluster {
         }
     }
 
+    /// Whether what this leader does not know of is needed by nobody. A copy of the metadata, which has no
+    /// custody, lacks all that the original has saved since.
+    fn knows_all_that_is_named(&self) -> bool {
+        self.housekeeping.has_custody() && self.unreadable.is_empty()
+    }
+
     /// Has housekeeping take a step, and carries out what it decides.
     fn keep_house(&mut self, step: impl FnOnce(&mut Housekeeping, &Facts)) {
         let (knows_all_records, can_commit) =
@@ -463,7 +469,10 @@ impl Cluster {
                 Decision::ForgetBoot(boot) => self.membership.forget_boot(boot, &mut self.unsaved),
                 Decision::ReviewModules(modules) => self.unused_modules.handle_scan(modules),
                 Decision::StoreWorks => self.fleet.handle_store_written(now),
-                Decision::TellOfCustody => self.send_cluster_info(),
+                Decision::TellOfCustody => {
+                    self.send_cluster_info();
+                    self.send_modules();
+                }
                 Decision::SearchStore => self.audit.handle_setback(),
                 Decision::Stop(why) => self.outputs.push_back(Output::Stop(why)),
             }

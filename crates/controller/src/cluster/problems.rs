@@ -39,8 +39,7 @@ impl Cluster {
                 outage.as_secs()
             )
         });
-        let unreadable = Names::from_iter(&self.unreadable)
-            .are("unreadable in the metadata store: nothing is cleaned up until that is repaired");
+        let unreadable = self.unreadable.problem();
         [Kind::Metadata.of(outage.into_iter().chain(unreadable)), self.unsaved.problems()].concat()
     }
 

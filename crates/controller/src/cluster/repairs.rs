@@ -39,7 +39,10 @@ impl Cluster {
         let is_still_idle =
             |it: &Program| Wait::to_drop_fallback(it) == wait && it.deferred.checkpoint.is_none();
         match wait {
-            Wait::Discard(executor) if !self.has_duty(executor, id) => {
+            // The executor reports its leftovers again and again, so a refusal needs no memory.
+            Wait::Discard(executor)
+                if !self.has_duty(executor, id) && self.knows_all_that_is_named() =>
+            {
                 self.order(executor, Order::Discard(id));
             }
             Wait::DropFallback(..) if self.fleet.program(id).is_some_and(Program::has_ended) => {
@@ -132,9 +135,7 @@ impl Cluster {
 
     pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
         for id in programs {
-            // What an unreadable record names is unknown, so it cannot be verified.
-            let may_be_unreadable = !self.unreadable.is_empty() && self.fleet.program(id).is_none();
-            if !may_be_unreadable && !self.audit.is_waiting(id, Wait::Discard(executor)) {
+            if !self.audit.is_waiting(id, Wait::Discard(executor)) {
                 self.discard_once_verified(executor, id);
             }
         }

@@ -62,7 +62,8 @@ impl Cluster {
             self.fleet.program(id).and_then(|it| it.standbys().iter().find(|it| it.host == host));
         let Some(&Standby { is_fed: was_fed, .. }) = standby else {
             // An earlier leader may have appointed it, and not have saved that.
-            if !executor.owned().contains(&id) && !executor.assigned().contains(&id) {
+            let is_owner = executor.owned().contains(&id) || executor.assigned().contains(&id);
+            if !is_owner && self.unreadable.programs().all(|it| it != id) {
                 self.order(host, Order::StandDown(id));
             }
             return;

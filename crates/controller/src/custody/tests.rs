@@ -64,7 +64,7 @@ async fn a_copy_deletes_and_overwrites_nothing_however_long_the_original_is_sile
             assert!(doubt(&copy, leader).await.is_some());
         }
         let key = "programs/1/console";
-        copy.store.put(key, "the copy's".into()).await.unwrap();
+        copy.store.put(key, "the copy's".into()).await.unwrap_err();
         assert!(copy.store.delete(key).await.is_err());
         assert_eq!(original.store.get(key).await.unwrap(), "the original's");
         assert_eq!(doubt(&original, 1).await, None);

@@ -115,14 +115,14 @@ impl Cluster {
         let subject = match *proof {
             Proof::Login(subject) => Some(subject),
             Proof::Ticket(tenure, _) if self.door.reservations.tenure(name) == Some(tenure) => None,
-            Proof::Ticket(..) => return self.check_all_names_known().and(Err(Denial::revoked())),
+            Proof::Ticket(..) => return self.check_all_readable().and(Err(Denial::revoked())),
         };
         let app = name.split_once('/').and_then(|(app, _)| self.apps.deployed().get(app));
         let manifest = app.map(|it| &it.manifest);
         let manifest = manifest
             .filter(|it| *may_create && it.ingress.create == Create::OnFirstRequest)
             .ok_or_else(|| NotFound.because("no program has this name"))?;
-        self.check_all_names_known()?;
+        self.check_all_readable()?;
         self.check_quota(&manifest.name, 1, manifest.memory_bytes)?;
         let (app, per_minute) = (manifest.name.clone(), manifest.ingress.creates_per_minute);
         if subject.is_some_and(|it| !self.door.creators.may_create(it, per_minute, self.now)) {
@@ -141,8 +141,9 @@ impl Cluster {
         Ok(Finding::Unsaved)
     }
 
-    /// A user must not be given an empty program in place of one whose record is damaged.
-    fn check_all_names_known(&self) -> Result<(), Denial> {
+    /// A user must not be given an empty program in place of one whose record is damaged, nor be told that
+    /// a ticket is revoked because its reservation is.
+    fn check_all_readable(&self) -> Result<(), Denial> {
         let why = "the cluster has records that it cannot read, and one may be this program's";
         self.unreadable.is_empty().then_some(()).ok_or_else(|| Unavailable.because(why).into())
     }

@@ -334,6 +334,17 @@ fn neither_forks_nor_orphans_nor_their_children_fall_back_on_the_clusters_secret
 }
 
 #[test]
+fn a_child_keeps_the_secrets_of_a_parent_whose_record_is_unreadable() {
+    let mut family = Family::new();
+    family.set_secret("p", "alice");
+    family.ask("p", "PUT a/k");
+    family.world.metadata.insert(format!("programs/{}", family.id("p")), "{garbage".into());
+    family.world.elect();
+    family.world.pass(secs(3));
+    assert_eq!(family.secrets(["p.k"]), ["alice"]);
+}
+
+#[test]
 fn a_change_of_access_is_done_only_once_the_executor_of_every_descendant_has_passed_it_on() {
     let mut family = Family::new();
     family.ask("p", "PUT a/k");

@@ -388,5 +388,5 @@ fn an_unreadable_record_is_reported_and_stops_all_deleting() {
     world.jobs.clear();
     world.pass(secs(60));
     assert!(world.has_problem("`programs/1`") && world.jobs.is_empty());
-    assert_eq!(world.load("e0"), 1);
+    assert_eq!(world.load("e0"), 2);
 }

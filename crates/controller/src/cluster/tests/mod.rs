@@ -39,4 +39,5 @@ mod status;
 mod succession;
 mod takeover;
 mod tokens;
+mod unreadable;
 mod world;
