@@ -562,6 +562,10 @@ impl Cluster {
 
     pub(super) fn handle_census(&mut self, mut census: Result<Census, String>) {
         if let Ok(census) = &mut census {
+            // A census reads only the end of each object.
+            census.unseen.extend(self.audit.all_damage().cloned());
+            census.unseen.sort_unstable();
+            census.unseen.dedup();
             census
                 .unseen
                 .retain(|object| self.audit_facts().named(&object.subject()).contains(object));
@@ -575,6 +579,10 @@ impl Cluster {
             return Err(Conflict
                 .because("some records are unreadable, and may name what an old key is needed for")
                 .help("see `driftwood status`"));
+        }
+        // It may have been found since the census. The last good copy may be under any key.
+        if self.audit.all_damage().next().is_some() {
+            return Ok(());
         }
         for key in self.keys.retire(&mut self.unsaved) {
             self.record_event(self.leader.name.clone(), format!("retired key {key}"));

@@ -109,6 +109,11 @@ impl Audit {
         self.cases.get(subject).into_iter().flat_map(Case::damage)
     }
 
+    /// Every object of which the store is known to lack a good copy.
+    pub fn all_damage(&self) -> impl Iterator<Item = &Object> {
+        self.damaged.iter().flat_map(|subject| self.damage(subject))
+    }
+
     pub fn lacks_module(&self, module: &ModuleHash) -> bool {
         self.damaged.contains(&Subject::Module(module.clone()))
     }

@@ -116,6 +116,25 @@ fn no_key_is_retired_while_a_layer_that_is_named_cannot_be_seen() {
 }
 
 #[test]
+fn no_key_is_retired_while_the_audit_knows_of_damage_that_a_census_cannot_see() {
+    for is_found_after_census in [false, true] {
+        let mut world = rotated_twice();
+        let layer = super::audit::checkpoint(&mut world, "p0", &[1]);
+        world.census = Some(Census::default());
+        world.command(Command::CountKeys).unwrap();
+        world.damaged.insert(layer.clone());
+        world.input(Input::Lost(vec![layer.key()]));
+        if !is_found_after_census {
+            world.census = Some(Census::default());
+            world.command(Command::CountKeys).unwrap();
+            assert_eq!(world.cluster.keys.view().keys[0].state, KeyState::Needed);
+        }
+        world.command(Command::RetireKeys).unwrap();
+        assert_eq!(saved(&world).keys.len(), 3);
+    }
+}
+
+#[test]
 fn a_census_that_fails_is_reported_and_retires_nothing() {
     let mut world = rotated_twice();
     assert_eq!(world.command(Command::CountKeys).unwrap_err().kind, RefusalKind::Unavailable);
