@@ -95,9 +95,11 @@ impl Repairer {
             *reading = Reading::Failed;
         }
         if reads_own_copy {
-            let latest = checkpoints.first().and_then(|layers| layers.last());
-            findings.own_copy =
-                self.restorer.holders.own_copy(program, latest.map(Layer::moment)).await;
+            let latest = checkpoints.first().and_then(|layers| layers.last()).map(Layer::moment);
+            // A later base cannot repair the checkpoint, so it counts only beside the store's copy.
+            let later_will_do = !readings.is_empty() || latest.is_none();
+            let will_do = |top| Some(top) == latest || later_will_do && Some(top) > latest;
+            findings.own_copy = self.restorer.holders.own_copy(program, will_do).await;
         }
         findings.conditions.extend(readings.into_iter().map(|(object, it)| (object, it.into())));
         findings

@@ -36,7 +36,7 @@ pub struct Check {
     pub objects: Vec<Object>,
     /// The layers of each checkpoint that a lineage names, latest first.
     pub checkpoints: Vec<Vec<Layer>>,
-    /// Whether to read its own copy of the latest too, because another executor's is to be dropped.
+    /// Whether to read its own copy of the latest too, because another copy is to be dropped.
     pub reads_own_copy: bool,
 }
 
@@ -76,7 +76,8 @@ pub enum Condition {
 /// What an executor has of a program on its own disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OwnCopy {
-    /// The latest checkpoint or a later one, of which it has just read every byte.
+    /// The latest checkpoint, of which it has just read every byte. A later capture does as well if the
+    /// check has objects, or names no checkpoint.
     Verified,
     /// Not that, and it has no room for it.
     NoRoom,

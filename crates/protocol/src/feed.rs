@@ -66,8 +66,9 @@ pub struct Outline {
     pub settled: Option<Moment>,
     /// The tops of the checkpoints that are stored, or about to be. No merge goes across one.
     pub keep: Vec<Moment>,
-    /// Those of them that forks may name, and for which no later checkpoint can stand in.
-    pub forked: Vec<Moment>,
+    /// The tops for which no later checkpoint can stand in: that of the saved one, and those that forks may name.
+    #[serde(rename = "forked")]
+    pub required: Vec<Moment>,
     /// The stored checkpoint that the chain passes through, which stands in for parts that are missing.
     pub stored: Vec<Layer>,
     /// The size of the program's memory, which tells how much a merge could save.

@@ -213,7 +213,7 @@ impl Cluster {
             assignments.push(self.assignment(program, saved));
             if saved.stopping {
                 orders.push(Order::Stop(saved.incarnation(*id)));
-            } else if program.releasing.is_some() {
+            } else if self.has_ordered_release(program) {
                 orders.push(Order::Release(saved.incarnation(*id)));
             } else {
                 orders.extend(program.upgrade_order());

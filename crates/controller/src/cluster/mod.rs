@@ -47,12 +47,14 @@ mod long_sleep;
 mod membership;
 mod names;
 mod pending_fork;
+mod pending_release;
 mod placement;
 mod placer;
 mod policies;
 mod presence;
 mod problems;
 mod program;
+mod releases;
 mod repairs;
 mod replicas;
 mod restatements;
@@ -108,6 +110,7 @@ pub use self::jobs::{Finding, Job, Layers};
 use self::keys::Keys;
 pub use self::keys::{Census, Expected};
 use self::membership::Membership;
+use self::pending_release::PendingRelease;
 use self::policies::Policies;
 use self::restatements::Restatements;
 pub use self::restoring::RestoreStep;
@@ -269,6 +272,7 @@ pub struct Cluster {
     elected_at: Duration,
     outputs: VecDeque<Output>,
 
+    pending_releases: BTreeMap<ProgramId, PendingRelease>,
     unreadable: UnreadableRecords,
     unsaved: Unsaved,
     events: Events,
@@ -330,6 +334,7 @@ impl Cluster {
             idle_modules: IdleModules::default(),
             askers: Askers::default(),
             witnesses: Witnesses::default(),
+            pending_releases: BTreeMap::new(),
             unreadable: UnreadableRecords::default(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),

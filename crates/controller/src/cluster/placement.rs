@@ -22,6 +22,7 @@ impl Cluster {
             due.into_iter().for_each(|(id, avoid)| self.reassign(id, avoid));
         }
         self.time_out_moves();
+        self.advance_releases();
         for wish in self.policies.races.wishes(&self.fleet, now) {
             let rival = self.grant(&wish).ok();
             wish.program()

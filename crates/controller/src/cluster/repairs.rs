@@ -74,6 +74,7 @@ impl Cluster {
             findings.rewritten.iter().for_each(|(old, base)| self.adopt_rewrite(id, old, *base));
         }
         self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
+        self.handle_findings_for_release(findings);
         if let Subject::Module(module) = &findings.subject
             && self.apps.is_only_kept(module)
             && self.audit.has_searched_in_vain(&findings.subject, &self.audit_facts())

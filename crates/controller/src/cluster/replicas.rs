@@ -18,7 +18,6 @@ use super::Cluster;
 use super::fleet::{
     Executor, NextStep, PlacementFailure, Program, Purpose, ROUND_TIMEOUT, Replica,
 };
-use crate::view::Ending;
 
 impl Cluster {
     /// Takes away an executor's replicas of others' programs.
@@ -84,17 +83,6 @@ impl Cluster {
         });
     }
 
-    /// Tells the owner to let the program go. That cannot be taken back, so the first reason stands.
-    pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
-        let released = self.fleet.change(id, |program| {
-            program.releasing.get_or_insert(why);
-            Some((program.record.owner()?, program.incarnation()))
-        });
-        if let Some((owner, incarnation)) = released.flatten() {
-            self.order(owner, Order::Release(incarnation));
-        }
-    }
-
     pub(super) fn time_out_moves(&mut self) {
         let overdue = self.fleet.each(self.fleet.preparing()).filter_map(|program| {
             let replica = program.replica.as_ref().filter(|it| it.is_overdue(self.now))?;
@@ -115,6 +103,10 @@ impl Cluster {
 
     /// Drops the replica, if there is one, and with it a move that has not come to `Release`.
     pub(super) fn abandon_replica(&mut self, id: ProgramId) {
+        let purpose = self.fleet.program(id).and_then(|it| Some(it.replica.as_ref()?.purpose));
+        if let Some(Purpose::Move(why)) = purpose {
+            self.call_off_pending_release(id, why);
+        }
         if let Some(host) = self.take_replica(id) {
             self.order(host, Order::Abandon(id));
             self.advance_history(id);

@@ -146,6 +146,14 @@ impl Program {
         self.upgrade = Some(Box::new(Upgrade(state)));
     }
 
+    /// Its incarnation cannot be ended just now.
+    pub fn refuse_new_limits(&mut self, why: &str, now: Duration) {
+        let refusal = Conflict
+            .because(format!("`{}` was not upgraded: {why}", self.spec.name))
+            .help("it runs on as it was; see `driftwood status`, and try again");
+        self.upgrade = Some(Box::new(Upgrade(State::Refused(now, refusal))));
+    }
+
     /// The order that its owner is carrying out, if it is to get new code.
     pub fn upgrade_order(&self) -> Option<Order> {
         let State::Ordered { ref spec, wait_ms, drop_files, .. } = self.upgrade.as_deref()?.0

@@ -109,7 +109,16 @@ impl Chain {
 
     /// Over its parts, and the layers of a `stored` checkpoint.
     pub fn paths(&self, stored: &[Layer]) -> Paths {
-        let mut all = Vec::from_iter(self.parts.iter().cloned().chain(Part::stored(stored)));
+        Self::paths_over(self.parts.iter(), stored)
+    }
+
+    /// The same without those that are in memory.
+    pub fn lasting_paths(&self, stored: &[Layer]) -> Paths {
+        Self::paths_over(self.parts.iter().filter(|part| part.is_on_disk()), stored)
+    }
+
+    fn paths_over<'a>(parts: impl Iterator<Item = &'a Part>, stored: &[Layer]) -> Paths {
+        let mut all = Vec::from_iter(parts.cloned().chain(Part::stored(stored)));
         all.sort_by_key(|part| part.label.top);
         let mut best = BTreeMap::<_, (Cost, _)>::new();
         for part in all {

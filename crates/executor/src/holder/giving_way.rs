@@ -1,20 +1,20 @@
 //! Drops chains while their disk is so full that the store or the journal may be next.
 //!
-//! Any copy may be the last good one, so a chain goes only as far as the store's has just been read and checked.
+//! Any copy may be the last good one, so a chain goes only on [proof](super::proof) that the store has it, and
+//! has the saved checkpoint too. A newer one is of no use until the metadata store names it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use driftwood_protocol::audit::Object;
 use driftwood_protocol::disk_room::Use;
+use driftwood_protocol::holding::Moment;
 use driftwood_protocol::{Layer, ProgramId};
 use tokio::time::sleep;
 
 use super::held::{Duty, Held, Standby, Supplier};
 use super::part::{self, total_bytes};
-use super::{Entry, Holders, REVIEW_EVERY};
+use super::{Entry, Holders, REVIEW_EVERY, RelyOn};
 
 /// How often the controller is reminded of files that nobody wants, and stale ones make room.
 const SWEEP_EVERY: Duration = Duration::from_secs(20);
@@ -84,11 +84,12 @@ impl Holders {
             Some((stored, Vec::from_iter(files)))
         })?;
         let (cache, copies) = (&self.layers.cache, format!("{}layer-", program.prefix()));
-        if stored.is_empty() || files.is_empty() && !cache.has_any(&copies) {
+        if stored.iter().all(Vec::is_empty) || files.is_empty() && !cache.has_any(&copies) {
             return None;
         }
-        for layer in stored {
-            self.layers.auditor.check_stored(&Object::Layer(program, layer)).await.ok()?;
+        let mut proof = self.proof(program);
+        for layers in stored {
+            proof.cover_checkpoint(&layers, RelyOn::Store).await.ok()?;
         }
         tracing::warn!(%program, "the disk is nearly full, so a copy that the store has is dropped");
         cache.retain(&copies, |_| false);
@@ -101,15 +102,22 @@ impl Holders {
     }
 }
 
-/// The layers that the store must have before files go. Nothing if it is not known which a fork needs.
-fn stand_ins(Held { chain, duty, .. }: &Held) -> Option<BTreeSet<Layer>> {
-    let mut layers = BTreeSet::from_iter(chain.outline.stored.iter().copied());
-    if let Duty::Standby(Standby { source: Supplier::Store(named, _), .. }) = duty {
-        layers.extend(named.iter().flatten());
-    }
-    let paths = chain.paths(&[]);
-    let mut forked = chain.outline.forked.iter().filter(|top| paths.contains(**top));
-    forked.all(|top| layers.iter().any(|it| it.moment() == *top)).then_some(layers)
+/// The checkpoints that the store must have before files go. Nothing if a file may be needed for one whose
+/// layers are not known here.
+fn stand_ins(Held { chain, duty, .. }: &Held) -> Option<Vec<Vec<Layer>>> {
+    let named = match duty {
+        Duty::Standby(Standby { source: Supplier::Store(named, _), .. }) => &named[..],
+        Duty::Owner(owner) => owner.saved.get(..1)?,
+        Duty::Standby(_) => &[],
+        // Its outline is no longer kept up, so the controller decides.
+        Duty::None => return None,
+    };
+    let all = Vec::from_iter(named.iter().chain([&chain.outline.stored]).cloned());
+    let is_covered = |top: &Moment| {
+        all.iter().flatten().any(|layer| layer.moment() == *top)
+            || !chain.parts().iter().any(|part| part.is_on_disk() && part.label.top <= *top)
+    };
+    chain.outline.required.iter().all(is_covered).then_some(all)
 }
 
 /// Whether its files take the room that its chain needs, and are no part of that chain any more.

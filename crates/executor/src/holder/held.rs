@@ -19,6 +19,9 @@ const STORE_AFTER: Duration = Duration::from_secs(3);
 /// One that has lacked its owner's tip for this long no longer counts as keeping up.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
 
+/// No stored checkpoint ends here, so a chain that requires it gives up no file.
+const NEVER: Moment = Moment { epoch: Epoch(u64::MAX), serial: u64::MAX, capturer: 0 };
+
 /// The way to an owner. Each of its programs has one offer under way, which bounds the answers.
 pub type Line = mpsc::UnboundedSender<ToOwner>;
 
@@ -47,8 +50,9 @@ pub struct Owner {
     pub epoch: Epoch,
     /// Until the program has been rebuilt, nobody knows which moment it will go on from.
     pub is_restored: bool,
-    /// The tops of the checkpoints that the metadata store names for it, and for its forks.
-    pub saved: Vec<Moment>,
+    /// The layers of its own checkpoints that the metadata store names, latest first. A new fork has none.
+    pub saved: Vec<Vec<Layer>>,
+    /// The tops of those that its forks name.
     pub forked: Vec<Moment>,
     /// The top of the last upload to begin.
     pub uploading: Option<Moment>,
@@ -204,12 +208,14 @@ impl Owner {
 
     /// Brings the outline up to date, and returns whether missing parts are to be downloaded.
     fn outline(&self, chain: &mut Chain) -> bool {
-        let named = self.saved.iter().chain(&self.forked).copied();
+        let saved = self.saved.iter().map(|layers| layers.last().map(Layer::moment));
+        let latest = saved.clone().next().unwrap_or(Some(NEVER));
+        let named = saved.flatten().chain(self.forked.iter().copied());
         let mut keep = Vec::from_iter(named.chain(self.uploading).chain(chain.stored_top()));
         keep.sort_unstable();
         keep.dedup();
         chain.outline.keep = keep;
-        chain.outline.forked.clone_from(&self.forked);
+        chain.outline.required = self.forked.iter().copied().chain(latest).collect();
         self.is_restored
     }
 }
@@ -265,7 +271,7 @@ impl Standby {
         let Supplier::Store(named, from) = &self.source else { return false };
         let tops = named.iter().filter_map(|layers| Some(layers.last()?.moment()));
         if let Some(latest) = named.first() {
-            (chain.outline.keep, chain.outline.forked) = (tops.collect(), Vec::new());
+            (chain.outline.keep, chain.outline.required) = (tops.collect(), Vec::new());
             // After a restart, files that build on the store's layers would seem to lead nowhere.
             if chain.outline.stored.is_empty() {
                 chain.outline.stored.clone_from(latest);

@@ -20,6 +20,7 @@ mod listener;
 mod ownership;
 mod part;
 mod peer;
+mod proof;
 mod reading;
 mod scrub;
 mod upkeep;
@@ -48,6 +49,7 @@ pub use self::listener::Calls;
 pub use self::ownership::{Backlog, Ownership, Standing};
 pub use self::part::{Part, Place, Point};
 pub use self::peer::{Peers, dial};
+pub use self::proof::RelyOn;
 pub use self::reading::Opened;
 use crate::layers::Layers;
 
@@ -176,12 +178,13 @@ impl Holders {
 
     /// Is the owner of a program for which the metadata store holds `history`.
     pub fn own(&self, Incarnation { program, epoch }: Incarnation, history: &History) {
-        let tops = history.lineages().filter_map(|it| Some(it.checkpoint.layers.last()?.moment()));
+        let own = history.lineages().filter(|it| it.parent.is_none());
+        let saved = Vec::from_iter(own.map(|it| it.checkpoint.layers.clone()));
         self.change(program, |Entry { held, .. }| match &mut held.duty {
-            Duty::Owner(owner) if owner.epoch == epoch => owner.saved = tops.collect(),
+            Duty::Owner(owner) if owner.epoch == epoch => owner.saved = saved,
             duty => {
                 // Forks' checkpoints are among those that it has kept so far.
-                let (saved, forked) = (tops.collect(), held.chain.outline.keep.clone());
+                let forked = held.chain.outline.keep.clone();
                 held.chain.outline.stored.clone_from(&history.latest.checkpoint.layers);
                 *duty = Duty::Owner(Owner {
                     epoch,

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 
 use driftwood_checkpoint::Error;
 use driftwood_image::{self as image, Source};
-use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::feed::{Label, Outline};
 use driftwood_protocol::holding::{Moment, Standbys};
@@ -19,7 +18,7 @@ use super::feed::{Feed, Gauge, Gauges};
 use super::held::{Duty, Owner};
 use super::part::{Part, Place, total_bytes};
 use super::peer::Peers;
-use super::{Holders, Opened, REVIEW_EVERY, watch};
+use super::{Holders, Opened, REVIEW_EVERY, RelyOn, watch};
 use crate::layers::LayerError;
 use crate::scheduler::{LARGE_BYTES, Work};
 
@@ -285,15 +284,14 @@ impl Holders {
             |it: &Backlog| it.is_out_of_room || it.bytes == 0 || it.on_disk >= Some(tip);
         _ = backlog.wait_for(is_written).await;
         let ticket = self.layers.scheduler.admit(Work::Maintenance).await;
-        let (_, path) = self.path(id.program, tip)?;
-        if !self.verify_parts(id.program, &path).await {
-            return Err(LayerError::Unreadable);
-        }
+        let (outline, path) = self.path(id.program, tip)?;
         if path.iter().any(Part::is_in_memory) {
             return Err(Error::Unavailable("its chain has yet to leave memory".into()).into());
         }
-        for layer in path.iter().filter_map(Part::stored_layer) {
-            self.layers.auditor.check_stored(&Object::Layer(id.program, layer)).await?;
+        let mut proof = self.proof(id.program);
+        proof.cover(tip, &outline.stored, RelyOn::Both).await?;
+        if !proof.covers_saved_history(tip).await {
+            return Err(Error::Unavailable("no sound checkpoint is saved yet".into()).into());
         }
         drop(ticket);
         let top = self.sources(id.program, &path[path.len() - 1..]).await?.remove(0);

@@ -153,11 +153,15 @@ impl Holders {
         let files = self.look(program, |it| {
             Vec::from_iter(it.chain.parts().iter().filter(|part| part.is_on_disk()).cloned())
         });
-        self.verify_parts(program, &files).await
+        self.verify_parts(program, &files).await.is_ok()
     }
 
-    pub(super) async fn verify_parts(&self, program: ProgramId, parts: &[Part]) -> bool {
-        self.open_files(program, parts, |source, _| image::Layer::open(source)).await.is_ok()
+    pub(super) async fn verify_parts(
+        &self,
+        program: ProgramId,
+        parts: &[Part],
+    ) -> Result<(), LayerError> {
+        self.open_files(program, parts, |source, _| image::Layer::open(source)).await.map(drop)
     }
 
     /// One layer that holds all from `after` up to `top`. It is in memory, and has been verified.

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use driftwood_image::Layer;
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::audit::OwnCopy;
 use driftwood_protocol::feed::{Label, ToOwner};
-use driftwood_protocol::holding::Moment;
 use tokio::time::sleep;
 
 use super::held::Duty;
@@ -74,18 +72,5 @@ impl Holders {
                 lines.for_each(|line| _ = line.send(ToOwner::Changed(program)));
             }
         });
-    }
-
-    /// Reads every byte of the program's files, and says whether they reach `latest`.
-    pub async fn own_copy(&self, program: ProgramId, latest: Option<Moment>) -> OwnCopy {
-        let is_sound = self.verify(program).await;
-        let paths = self.look(program, |held| held.chain.paths(&[]));
-        let on_disk = paths.moments().rfind(|it| paths.is_on_disk(*it));
-        let book = self.shared.book.lock();
-        match book.entries.get(&program) {
-            Some(_) if is_sound && on_disk >= latest => OwnCopy::Verified,
-            Some(entry) if entry.is_out_of_room => OwnCopy::NoRoom,
-            _ => OwnCopy::Unknown,
-        }
     }
 }

@@ -11,6 +11,7 @@ use driftwood_image as image;
 use driftwood_protocol::control::{self, Assignment, Memory, Status};
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Position, Spec};
 use driftwood_tasks::yield_turn;
 use driftwood_worker::{Anchors, Depth, Event};
@@ -27,7 +28,7 @@ use super::eviction::Eviction;
 use super::gauges::Gauges;
 use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
-use crate::holder::{Backlog, Ownership, Peers};
+use crate::holder::{Backlog, Ownership, Peers, RelyOn};
 use crate::link::Links;
 use crate::log::forwarding::Route;
 use crate::log::{Log, Output, Tick};
@@ -461,7 +462,7 @@ impl Driver {
                 self.spawn(secure.map(Input::Secured).map(Done::Input));
             }
             Action::ReadBack(top, stored) => {
-                let is_sound = long_sleep::read_back(layers(), id.program, stored);
+                let is_sound = long_sleep::read_back(ports.restorer.clone(), id.program, stored);
                 self.spawn(is_sound.map(move |it| Done::Input(Input::ReadBack(top, it))));
             }
             Action::SaveConsole(excerpt) => {
@@ -482,6 +483,12 @@ impl Driver {
         let ports = self.ports.clone();
         match (action, self.successor.take()) {
             (SuccessorAction::Start(start), earlier) => self.spawn(async move {
+                // The new code pages its files in as it needs them, and the old code's memory is about to go.
+                let mut proof = ports.restorer.holders.proof(start.spec.id);
+                if let Err(error) = proof.cover_checkpoint(&start.layers, RelyOn::Both).await {
+                    let why = format!("no good copy of its files can be read just now: {error}");
+                    return Done::Input(Input::Successor(Err(NotUpgraded::Interrupted(why))));
+                }
                 Done::Trial(
                     ports.restorer.start_successor(*start, earlier, ports.clock.clone()).await,
                 )

@@ -92,6 +92,12 @@ impl Audit {
         self.decisions.pop_front()
     }
 
+    /// A ticket that no check has had.
+    pub fn next_ticket(&mut self) -> Ticket {
+        self.ticket = Ticket(self.ticket.0 + 1);
+        self.ticket
+    }
+
     /// Whether a retiring executor's disk holds nothing that the store may lack.
     pub fn can_do_without(&self, executor: Boot) -> bool {
         self.checks.contains_key(&executor)
@@ -285,8 +291,8 @@ impl Audit {
             self.decisions.extend(lost.map(|(id, layer)| Decision::Rebase(id, layer)));
             return case.handle_all_asked(now);
         };
-        (self.ticket, self.asked_last) = (Ticket(self.ticket.0 + 1), executor);
-        let check = case.check(self.ticket, subject, facts);
+        self.asked_last = executor;
+        let check = case.check(self.next_ticket(), subject, facts);
         let bytes = facts::total_bytes(&check.objects);
         let overdue_at = now + PATIENCE + Duration::from_secs(bytes / PATIENCE_BYTES_PER_S);
         case.handle_asked(executor, self.ticket, overdue_at);

@@ -49,7 +49,7 @@ pub struct Program {
     /// Since when it has not been known to run. A change of owner does not end a sleep.
     pub asleep_since: Option<Duration>,
     pub replica: Option<Replica>,
-    /// Why `Release` was sent. It cannot be taken back.
+    /// Why `Release` has been sent, or is about to be.
     pub releasing: Option<Ending>,
     pub upgrade: Option<Box<Upgrade>>,
     /// When `PutAway` was last sent.

@@ -64,7 +64,10 @@ fn largest_that_run(source: &Executor, fleet: &Fleet) -> Vec<(ProgramId, u64)> {
     let (mut excess, mut chosen) = (bytes_above(SHED_PERCENT, source), Vec::new());
     for (program, bytes) in largest(source, fleet) {
         if excess > 0 && program.activity == Activity::Running {
-            excess = excess.saturating_sub(bytes);
+            // One that could not leave the last time may have to stay again.
+            if program.failed_on() != Some(source.boot) {
+                excess = excess.saturating_sub(bytes);
+            }
             chosen.push((program.id(), bytes));
         }
     }

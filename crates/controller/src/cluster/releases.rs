@@ -1,0 +1,94 @@
+//! The one way in which an owner is told to let a program go, whether for a move, a drain, new limits or memory.
+//!
+//! A running program's memory may be its last good copy, so the order waits for [proof](super::pending_release)
+//! that it is not. Without one, the release is called off and the program runs on.
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::audit::{Condition, Findings};
+use driftwood_protocol::control::Order;
+
+use super::Cluster;
+use super::fleet::{Activity, PlacementFailure, Program};
+use super::pending_release::{PendingRelease, Step};
+use crate::view::Ending;
+
+impl Cluster {
+    /// The first reason stands.
+    pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
+        let Some(program) = self.fleet.program(id).filter(|it| it.releasing.is_none()) else {
+            return;
+        };
+        self.pending_releases.insert(id, PendingRelease::new(program, &self.fleet, self.now));
+        self.fleet.change(id, |program| program.releasing = Some(why));
+        self.advance_release(id);
+    }
+
+    /// Whether its owner has been sent `Release`, which cannot be taken back.
+    pub(super) fn has_ordered_release(&self, program: &Program) -> bool {
+        program.releasing.is_some() && !self.pending_releases.contains_key(&program.id())
+    }
+
+    pub(super) fn advance_releases(&mut self) {
+        for id in Vec::from_iter(self.pending_releases.keys().copied()) {
+            self.advance_release(id);
+        }
+    }
+
+    pub(super) fn handle_findings_for_release(&mut self, findings: &Findings) {
+        let asker = self.pending_releases.iter_mut().find(|(_, it)| it.has_asked(findings.ticket));
+        let Some((&id, pending)) = asker else { return };
+        pending.handle_findings(findings);
+        for (object, _) in findings.conditions.iter().filter(|it| it.1 == Condition::Damaged) {
+            self.handle_damaged(object.clone());
+        }
+        self.advance_release(id);
+    }
+
+    fn advance_release(&mut self, id: ProgramId) {
+        let Some(mut pending) = self.pending_releases.remove(&id) else { return };
+        let program = self.fleet.program(id).filter(|it| it.record.epoch == pending.epoch);
+        let Some((program, owner)) = program.and_then(|it| Some((it, it.record.owner()?))) else {
+            return;
+        };
+        let step = match program.activity {
+            // It has no memory to lose.
+            Activity::Sleeping | Activity::NotLive => Step::Release,
+            Activity::Running | Activity::Unknown => {
+                pending.poll(program, &self.fleet, &mut self.audit, self.now)
+            }
+        };
+        match step {
+            Step::Release => return self.order(owner, Order::Release(program.incarnation())),
+            Step::Refuse(why) => {
+                let text = format!("its memory may be its last good copy, since {why}");
+                return self
+                    .refuse_release(id, PlacementFailure { at: self.now, executor: owner, text });
+            }
+            Step::Ask(executor, check) => self.order(executor, Order::Check(check)),
+            Step::Wait => {}
+        }
+        self.pending_releases.insert(id, pending);
+    }
+
+    /// Without its replica, the program can be given the checkpoint that replaces a damaged one.
+    fn refuse_release(&mut self, id: ProgramId, failure: PlacementFailure) {
+        self.record_event_of(id, format!("stays where it is: {}", failure.text));
+        self.fleet.change(id, |program| {
+            if program.releasing.take() == Some(Ending::Upgraded) {
+                program.refuse_new_limits(&failure.text, self.now);
+            }
+            (program.shed_bytes, program.placement_failure) = (None, Some(failure));
+        });
+        self.abandon_replica(id);
+        self.progressed = true;
+    }
+
+    /// A move whose replica has gone has nowhere to release the program to.
+    pub(super) fn call_off_pending_release(&mut self, id: ProgramId, why: Ending) {
+        if self.fleet.program(id).is_some_and(|it| it.releasing == Some(why))
+            && self.pending_releases.remove(&id).is_some()
+        {
+            self.fleet.change(id, |program| program.releasing = None);
+        }
+    }
+}
