@@ -6,6 +6,7 @@ use driftwood_protocol::{Boot, Layer, Position, ProgramId};
 
 use super::audit::{Audit, Decision, Facts, Wait};
 use super::fleet::Program;
+use super::policies::wakes;
 use super::{Cluster, Output};
 use crate::records::Key;
 use crate::view::Ending;
@@ -136,11 +137,23 @@ impl Cluster {
 
     pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
         for id in programs {
+            self.try_fork_on_holder(executor, id);
             if !self.audit.is_waiting(id, Wait::Discard(executor)) {
                 self.discard_once_verified(executor, id);
             }
         }
         self.run_audit(|audit, facts| audit.handle_inventory(executor, facts));
+    }
+
+    /// A fork whose parent's layers are lost can still go on where its own drafts are.
+    fn try_fork_on_holder(&mut self, holder: Boot, id: ProgramId) {
+        let waits = |it: &&Program| {
+            it.is_fresh_fork() && it.awaits_repair() && it.next_try_at() <= self.now
+        };
+        let fork = self.fleet.programs().get(&id).filter(waits);
+        if fork.is_some_and(|it| self.place(&wakes::wish(it, Some(holder))).is_ok()) {
+            self.begin_incarnation(id, holder);
+        }
     }
 
     /// The fallback is dropped once the layers that replace its part of the journal are verified.

@@ -33,7 +33,7 @@ impl Restorer {
         };
         past.send(Command::Fork(spec.clone()));
         let mut child = Replica::new(spec, Checkpoint::default(), None);
-        (child.worker, child.restored.is_fresh_fork) = (past.worker, true);
+        child.worker = past.worker;
         child.restored.stopped_at = past.restored.stopped_at;
         child.restored.recovery = past.restored.recovery;
         Ok(child)

@@ -19,9 +19,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
+use driftwood_protocol::fork::Parent;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
+use futures::future::BoxFuture;
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -230,11 +232,10 @@ impl Restorer {
         use_drafts: bool,
         earlier: Option<Replica>,
     ) -> Result<Replica, Failed> {
-        let mut replica = match (earlier, &lineage.parent) {
-            (Some(earlier), None) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
-            (Some(earlier), _) => earlier,
-            (None, Some(parent)) => self.inherit(spec, parent).await?,
-            (None, None) => self.begin(spec, lineage, |_| use_drafts).await?,
+        let mut replica = match earlier {
+            Some(earlier) if use_drafts => self.skip_ahead(spec, lineage, earlier).await?,
+            Some(earlier) => earlier,
+            None => self.begin(spec, lineage, |_| use_drafts).await?,
         };
         let mut tail = pin!(self.read(spec, lineage, replica.cursor, use_drafts));
         let mut stopwatch = Stopwatch::start();
@@ -269,6 +270,8 @@ impl Restorer {
             let slept_until = lineage.slept_until_ns.map(Duration::from_nanos);
             replica.restored.stopped_at = replica.restored.stopped_at.max(slept_until);
         }
+        // A sleeper stores the draft that it has inherited anyway.
+        replica.restored.is_fresh_fork = lineage.parent.is_some() && replica.worker.is_some();
         let spans = u32::try_from(lineage.spans.len()).unwrap_or(u32::MAX);
         let tail = &mut replica.restored.tail;
         tail.time = tail.time.max(SPAN_COST.saturating_mul(spans - spans.min(1)));
@@ -302,7 +305,8 @@ impl Restorer {
         Ok(fresh)
     }
 
-    /// Gets as far as the last draft that `is_wanted`, or finds that the program may be asleep.
+    /// Gets as far as the last draft that `is_wanted`, or finds that the program may be asleep. A fork that
+    /// has neither a draft nor a checkpoint begins with its parent's past.
     async fn begin(
         &self,
         spec: &Arc<Spec>,
@@ -314,6 +318,12 @@ impl Restorer {
         let mut tail = pin!(self.read(spec, lineage, cursor_after(draft), true));
         _ = futures::poll!(tail.next());
 
+        let open = |draft: Option<Point>| async move {
+            match lineage.parent.as_ref().filter(|_| draft.is_none()) {
+                Some(parent) => self.inherit_boxed(spec, parent).await.map(Ok),
+                None => self.open(spec, &lineage.checkpoint, draft).await,
+            }
+        };
         let mut stopwatch = Stopwatch::start();
         let mut replica = loop {
             let asking = CancellationToken::new();
@@ -325,7 +335,7 @@ impl Restorer {
             );
             let here_or_in_store = async {
                 _ = tokio::time::timeout(HOLDERS_HEAD_START, asking.cancelled()).await;
-                self.open(spec, &lineage.checkpoint, draft).await
+                open(draft).await
             };
             let opened = tokio::select! {
                 biased;
@@ -346,6 +356,9 @@ impl Restorer {
                         &is_wanted,
                     );
                     let Some((draft, chain)) = lent.await else { continue };
+                    if draft.is_none() && lineage.parent.is_some() {
+                        break open(None).await??;
+                    }
                     self.modules.template(&spec.module).await?;
                     break Replica {
                         chain,
@@ -354,12 +367,24 @@ impl Restorer {
                 }
             };
         };
+        if replica.worker.is_some() {
+            return Ok(replica);
+        }
         let recovery = &mut replica.restored.recovery;
         (recovery.fetch_us, recovery.drafts) = (stopwatch.lap_us(), replica.chain.drafts);
         if let Some(top) = replica.chain.layers.last().filter(|_| !replica.chain.is_unsettled) {
             replica.restored.sleeper = self.layers.sleeper(spec, top).await;
         }
         if replica.restored.sleeper.is_some() { Ok(replica) } else { self.load(replica).await }
+    }
+
+    /// The parent is rebuilt as any program is, so the future's type would contain itself.
+    fn inherit_boxed<'a>(
+        &'a self,
+        spec: &'a Arc<Spec>,
+        parent: &'a Parent,
+    ) -> BoxFuture<'a, Result<Replica, Failed>> {
+        Box::pin(self.inherit(spec, parent))
     }
 
     /// A replica that has the layers of `checkpoint`, or of a `draft` after it, and no worker yet.

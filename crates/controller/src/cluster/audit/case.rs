@@ -93,19 +93,21 @@ impl Case {
     /// Forgets what no longer matters. Returns how many damaged objects have been replaced, and the waits that
     /// are over because there is nothing to read.
     pub fn prune(&mut self, subject: &Subject, facts: &Facts) -> (usize, Vec<Wait>) {
+        let named = facts.named(subject);
+        let replaced = self.damaged.extract_if(.., |object, _| !named.contains(object)).count();
         self.waits.retain(|wait, _| match *wait {
             Wait::Scrub => true,
             Wait::Discard(host) => {
                 facts.fleet.executor(host).is_some_and(|it| it.eviction.is_none())
                     && !is_holder(host, subject, facts)
+                    && !(self.damaged.is_empty()
+                        && matches!(*subject, Subject::Program(id) if facts.keeps_files(id)))
             }
             Wait::DropFallback(..) => {
                 facts.program(subject).map(Wait::to_drop_fallback) == Some(*wait)
             }
             Wait::Restore(id) => facts.fleet.program(id).is_some_and(Program::awaits_repair),
         });
-        let named = facts.named(subject);
-        let replaced = self.damaged.extract_if(.., |object, _| !named.contains(object)).count();
         (replaced, self.waits.extract_if(.., |_, _| named.is_empty()).map(|it| it.0).collect())
     }
 }

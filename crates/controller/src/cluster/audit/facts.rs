@@ -61,6 +61,11 @@ impl<'a> Facts<'a> {
         self.fleet.program(id).into_iter().chain(self.fleet.each(self.forks.of(id)))
     }
 
+    /// Whether a former holder keeps its files of the program, since no reading could show that they are not needed.
+    pub fn keeps_files(&self, id: ProgramId) -> bool {
+        self.fleet.programs().get(&id).is_some_and(Program::is_fresh_fork)
+    }
+
     /// The modules in order, and then the programs.
     pub fn subject_after(&self, cursor: Option<&Subject>) -> Option<Subject> {
         let (modules, programs) = match cursor {

@@ -140,6 +140,11 @@ impl Program {
         !self.record.history.latest.checkpoint.layers.is_empty()
     }
 
+    /// Whether it is a fork with no checkpoint of its own saved, so that only its drafts are apart from its parent.
+    pub fn is_fresh_fork(&self) -> bool {
+        self.records().any(|it| it.history.latest.parent.is_some())
+    }
+
     pub fn is_live(&self) -> bool {
         matches!(self.activity, Activity::Running | Activity::Sleeping)
     }
