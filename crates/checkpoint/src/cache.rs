@@ -28,6 +28,8 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// No small read from a working disk takes these ten seconds.
 const UNANSWERED_PROBES_MAX: u32 = 10;
+/// Each file takes its executor about a kilobyte of memory.
+const SPARE_FILES_MAX: usize = 100_000;
 
 /// Keeps objects near, so that a failover need not fetch them.
 ///
@@ -144,6 +146,15 @@ impl Cache {
     pub fn is_nearly_full(&self) -> bool {
         let used_bytes = self.local.as_ref().map_or(0, |it| it.inventory.lock().used_bytes());
         self.free_bytes() < used_bytes / 4
+    }
+
+    /// Whether it could take as much again as it has. A failover may bring that much at once.
+    pub fn has_spare_room(&self) -> bool {
+        let Some(local) = &self.local else { return false };
+        let (free_bytes, is_short) =
+            (self.free_bytes(), self.space().is_short_for(Use::NewPrograms));
+        let inventory = local.inventory.lock();
+        !is_short && inventory.used_bytes() <= free_bytes && inventory.count() < SPARE_FILES_MAX
     }
 
     /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.

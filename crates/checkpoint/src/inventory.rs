@@ -38,6 +38,10 @@ impl Inventory {
         self.under(prefix).next().is_some()
     }
 
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

@@ -69,11 +69,13 @@ async fn keep_loaded(restorer: Arc<Restorer>, hash: ModuleHash) {
     }
 }
 
-/// This disk's copy may be the last good one, so it goes only once the store's has been read.
+/// This disk's copy may be the last good one, so it goes only when its room is wanted, and the store's has been read.
 async fn leave_to_store(restorer: Arc<Restorer>, modules: Vec<ModuleHash>) {
     let (cache, auditor) = (&restorer.layers.cache, &restorer.layers.auditor);
     loop {
-        for hash in modules.iter().filter(|hash| cache.contains(&hash.key())) {
+        for hash in
+            modules.iter().filter(|hash| cache.contains(&hash.key()) && !cache.has_spare_room())
+        {
             let object = Object::Module(hash.clone());
             match auditor.read_stored(&object).await {
                 // It is about to be overwritten, which needs another copy.

@@ -468,6 +468,9 @@ pub struct Vitals {
     /// Whether it keeps copies of layers. One that does not holds only what is newer than the stored checkpoint.
     #[serde(default)]
     pub has_cache: bool,
+    /// Whether its cache has room for copies that it has no duty to keep, such as long sleepers'.
+    #[serde(default)]
+    pub has_spare_room: bool,
     /// Whether its own disk has stopped answering.
     pub disk_hangs: bool,
     /// Whether that disk is too full for more programs.

@@ -48,6 +48,6 @@ pub struct Disuse {
 pub enum ModuleUse {
     /// Keep a copy, and load it before a failover needs it.
     Loaded,
-    /// Only long sleepers use it. Unload it, and drop any copy once the store's has been read.
+    /// Only long sleepers use it. Unload it. If room is short, drop any copy once the store's has been read.
     StoreOnly,
 }

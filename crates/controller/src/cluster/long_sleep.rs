@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::long_sleep::{Resting, STEP_HOLDS_FOR};
+use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::timeouts::STALLED_AFTER;
 use driftwood_protocol::{Boot, Offset, Position, ProgramId};
@@ -34,17 +33,8 @@ impl Cluster {
             && !self.audit.is_damaged(id, &checkpoint)
             && !self.audit.lacks_module(&program.spec.module);
         if could_be_woken && self.fleet.is_current(owner, incarnation) {
-            self.fleet.change(id, |program| program.put_away_ordered_at = Some(self.now));
             self.order(owner, Order::PutAway(incarnation, checkpoint));
         }
-    }
-
-    /// Whether all that names the program's layers is one checkpoint, which its owner has only just read back.
-    pub(super) fn has_just_been_put_away(&self, id: ProgramId) -> bool {
-        let ordered_at = self.fleet.long_sleeper(id).and_then(|it| it.put_away_ordered_at);
-        ordered_at.is_some_and(|at| self.since(at) < STEP_HOLDS_FOR)
-            && self.audit_facts().dependants(id).count() == 1
-            && self.audit.damage(&Subject::Program(id)).next().is_none()
     }
 
     /// The order may have been an earlier leader's. If the program is wanted by now, this is a release.
@@ -57,7 +47,10 @@ impl Cluster {
     ) {
         StopPoint::PutAway.reach("");
         let is_whole = |it: &Program| {
-            it.has_layers() && it.record.history.latest.checkpoint.chunks == resting.chunks
+            let checkpoint = &it.record.history.latest.checkpoint;
+            it.has_layers()
+                && checkpoint.chunks == resting.chunks
+                && !self.audit.is_damaged(id, checkpoint)
         };
         if !self.fleet.program(id).is_some_and(|it| is_whole(it) && it.is_left_alone()) {
             return self.handle_released(owner, id, at);

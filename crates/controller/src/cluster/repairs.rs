@@ -125,13 +125,15 @@ impl Cluster {
 
     /// `executor` no longer needs its files of the program.
     pub(super) fn discard_once_verified(&mut self, executor: Boot, id: ProgramId) {
+        let subject = Subject::Program(id);
+        // Waiting to discard also has it asked to mend any damage.
+        let has_nothing_to_do = self.audit_facts().keeps_files(executor, &subject)
+            && self.audit.damage(&subject).next().is_none();
         if self.fleet.executor(executor).is_some_and(|it| it.eviction.is_none())
             && !self.has_duty(executor, id)
+            && !has_nothing_to_do
         {
-            match self.has_just_been_put_away(id) {
-                true => self.order(executor, Order::Discard(id)),
-                false => self.audit.wait(Subject::Program(id), Wait::Discard(executor), self.now),
-            }
+            self.audit.wait(subject, Wait::Discard(executor), self.now);
         }
     }
 

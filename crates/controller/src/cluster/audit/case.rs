@@ -48,6 +48,8 @@ pub struct Case {
     /// Who has found the damage, and has not mended it. Checks up to this one may have looked too early to count.
     helpless: BTreeSet<Boot>,
     doubted_up_to: Ticket,
+    /// Whether a whole round of questions has been asked since the last damage was found.
+    has_asked_all: bool,
     /// Until when nobody is asked, and whose answer would end that.
     rest: (Duration, Option<Boot>),
     pause: Duration,
@@ -83,6 +85,7 @@ impl Case {
     pub fn handle_damage(&mut self, object: Object, last: Ticket) -> bool {
         let is_news = self.damaged.insert(object, last).is_none();
         if is_news {
+            self.has_asked_all = false;
             self.asked.clear();
             (self.helpless, self.doubted_up_to) = (BTreeSet::new(), last);
             self.hasten();
@@ -100,8 +103,7 @@ impl Case {
             Wait::Discard(host) => {
                 facts.fleet.executor(host).is_some_and(|it| it.eviction.is_none())
                     && !is_holder(host, subject, facts)
-                    && !(self.damaged.is_empty()
-                        && matches!(*subject, Subject::Program(id) if facts.keeps_files(id)))
+                    && !(self.damaged.is_empty() && facts.keeps_files(host, subject))
             }
             Wait::DropFallback(..) => {
                 facts.program(subject).map(Wait::to_drop_fallback) == Some(*wait)
@@ -157,13 +159,22 @@ impl Case {
         let is_for_holders = self.damaged.is_empty()
             && has_holders(subject, facts)
             && self.waits.keys().all(|it| matches!(it, Wait::Discard(_)));
-        self.is_search_wide(subject)
+        self.is_search_wide(subject, facts)
             || (!is_for_holders && self.asked.iter().all(|it| holders.contains(it)))
     }
 
     /// Every executor has the modules, and files outlast the duty for which they were kept.
-    fn is_search_wide(&self, subject: &Subject) -> bool {
-        !self.damaged.is_empty() && (self.is_urgent() || matches!(subject, Subject::Module(_)))
+    fn is_search_wide(&self, subject: &Subject, facts: &Facts) -> bool {
+        !self.damaged.is_empty()
+            && (self.is_urgent()
+                || matches!(subject, Subject::Module(_))
+                || self.seeks_former_holders(subject, facts))
+    }
+
+    /// Nothing records who has a long sleeper's files, so everybody is asked once.
+    fn seeks_former_holders(&self, subject: &Subject, facts: &Facts) -> bool {
+        !self.has_asked_all
+            && matches!(*subject, Subject::Program(id) if facts.fleet.is_long_sleeper(id))
     }
 
     fn is_urgent(&self) -> bool {
@@ -218,6 +229,7 @@ impl Case {
         self.pause = (2 * self.pause).clamp(PAUSE_MIN, most);
         self.rest = (now + self.pause, None);
         self.asked.clear();
+        self.has_asked_all = true;
         self.waits.remove(&Wait::Scrub);
         self.rest.0
     }
@@ -309,7 +321,9 @@ impl Case {
             return (is_final && self.helpless.contains(&former)).then_some(false);
         }
         let &Subject::Program(id) = subject else { return Some(false) };
-        if facts.dependants(id).any(|it| it.needs_owner_at.is_some() || it.awaits_repair()) {
+        if facts.keeps_files(former, subject)
+            || facts.dependants(id).any(|it| it.needs_owner_at.is_some() || it.awaits_repair())
+        {
             return Some(false);
         }
         if facts.dependants(id).any(|it| it.record.owner().is_some() && !it.is_live()) {
@@ -360,7 +374,9 @@ impl Case {
         if matches!(subject, Subject::Module(_)) {
             all.extend(facts.fleet.executors().keys().filter(|it| facts.is_responsive(**it)));
         }
-        !self.helpless.is_empty() && all.iter().all(|it| self.helpless.contains(it))
+        !self.seeks_former_holders(subject, facts)
+            && !self.helpless.is_empty()
+            && all.iter().all(|it| self.helpless.contains(it))
     }
 
     /// A damaged layer of a live program's latest checkpoint, which its owner has failed to replace from files.

@@ -61,9 +61,13 @@ impl<'a> Facts<'a> {
         self.fleet.program(id).into_iter().chain(self.fleet.each(self.forks.of(id)))
     }
 
-    /// Whether a former holder keeps its files of the program, since no reading could show that they are not needed.
-    pub fn keeps_files(&self, id: ProgramId) -> bool {
-        self.fleet.programs().get(&id).is_some_and(Program::is_fresh_fork)
+    /// Whether a former holder keeps its files whatever a reading of the store shows. The store has nothing of a
+    /// fresh fork's, and a long sleeper has no holder that could mend its checkpoint if that went bad afterwards.
+    pub fn keeps_files(&self, former: Boot, subject: &Subject) -> bool {
+        let &Subject::Program(id) = subject else { return false };
+        let has_room = self.fleet.executor(former).is_some_and(|it| it.vitals.has_spare_room);
+        has_room && self.fleet.is_long_sleeper(id)
+            || self.fleet.programs().get(&id).is_some_and(Program::is_fresh_fork)
     }
 
     /// The modules in order, and then the programs.

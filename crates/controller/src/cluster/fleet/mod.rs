@@ -213,6 +213,12 @@ impl Fleet {
         self.program(id).filter(|it| it.long_sleep().is_some())
     }
 
+    /// The same question, with nothing to decode.
+    pub fn is_long_sleeper(&self, id: ProgramId) -> bool {
+        self.packed.contains(id)
+            || self.programs.get(&id).is_some_and(|it| it.long_sleep().is_some())
+    }
+
     /// Long sleepers' next timers by the cluster's clock, soonest first.
     pub fn timers(&self) -> impl Iterator<Item = &(Duration, ProgramId)> {
         self.indexes.timers.iter()

@@ -52,8 +52,6 @@ pub struct Program {
     /// Why `Release` has been sent, or is about to be.
     pub releasing: Option<Ending>,
     pub upgrade: Option<Box<Upgrade>>,
-    /// When `PutAway` was last sent.
-    pub put_away_ordered_at: Option<Duration>,
     /// Changes to its history that wait while it has a replica, which a new checkpoint would make
     /// useless.
     pub deferred: Deferred,
@@ -107,7 +105,6 @@ impl Program {
             replica: None,
             releasing: None,
             upgrade: None,
-            put_away_ordered_at: None,
             deferred: Deferred::default(),
             placement_failure: None,
             refusals: None,
