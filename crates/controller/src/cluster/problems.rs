@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 
 use super::Cluster;
-use super::fleet::Executor;
+use super::fleet::{Activity, Executor};
 use super::names::{Names, programs_wait};
-use crate::view::{NodeState, NodeView, Problem, ProblemKind as Kind, ProgramState};
+use crate::view::{NodeState, NodeView, ONLY_IN_STORE, Problem, ProblemKind as Kind, ProgramState};
 
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
@@ -142,6 +142,7 @@ impl Cluster {
             Kind::Program.of(self.fleet.long_history_problem(self.now)),
             Kind::Recovering.of(self.slow_replays()),
             Kind::Program.of(self.full_programs()),
+            Kind::StoreCopies.of(self.sleepers_without_cache()),
         ];
         let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
         let unprotected = unprotected.programs_are("short of a standby, until one has been chosen");
@@ -169,6 +170,27 @@ impl Cluster {
              `--cache-gib` of {}",
             programs_wait(count),
             Names::from_iter(names).list()?
+        ))
+    }
+
+    /// A standby with no cache counts as ready, but has only what is newer than the stored checkpoint.
+    fn sleepers_without_cache(&self) -> Option<String> {
+        let heard = self.fleet.executors().values().filter(|it| it.presence.session.is_some());
+        let cacheless = heard.clone().filter(|it| !it.vitals.has_cache);
+        let executors = Names::from_iter(cacheless.clone().map(|it| &it.name)).list()?;
+        let sleepers = cacheless.flat_map(|it| self.fleet.each(it.owned())).filter(|program| {
+            program.activity == Activity::Sleeping
+                && !self.fleet.standbys_of(program).any(|(host, _)| host.vitals.has_cache)
+        });
+        let has_any_cache = heard.clone().any(|it| it.vitals.has_cache);
+        let sleepers =
+            match sleepers.count() + if has_any_cache { 0 } else { self.fleet.packed_count() } {
+                0 => return None,
+                1 => "1 sleeper".to_owned(),
+                count => format!("{count} sleepers"),
+            };
+        Some(format!(
+            "{ONLY_IN_STORE} {sleepers}, which damage there would lose: give {executors} a `--cache-gib`"
         ))
     }
 

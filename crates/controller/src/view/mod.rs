@@ -55,6 +55,9 @@ display_as_json!(
     TokenRole
 );
 
+/// How the problem of sleepers that no cache has begins.
+pub(crate) const ONLY_IN_STORE: &str = "the checkpoint store has the only copy of";
+
 /// The answer to `status`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatusView {
@@ -101,10 +104,11 @@ impl StatusView {
     }
 
     /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those
-    /// two states is one problem, which no amount of waiting solves.
+    /// two states is one problem, which no amount of waiting solves. So is the lack of a cache.
     pub fn is_settled(&self) -> bool {
         let lasting = [ProgramState::Failed, ProgramState::Diverged];
-        self.problems.len() == lasting.iter().filter(|it| self.programs.contains_key(it)).count()
+        self.problems.iter().filter(|it| !it.starts_with(ONLY_IN_STORE)).count()
+            == lasting.iter().filter(|it| self.programs.contains_key(it)).count()
     }
 }
 

@@ -82,7 +82,9 @@ fn a_flipped_bit_in_a_layer_that_only_the_store_has_is_replaced_before_the_progr
 
     wait::until("it to sleep", || Ok(cluster.program(&name)?.state == "sleeping"))?;
     wait::until("a new chain", || Ok(base()?.is_some_and(|base| base != bad)))?;
-    wait::until("a green status", || Ok(problems(&cluster)?.is_empty()))?;
+    wait::until("the lack of a cache to be the only problem", || {
+        Ok(matches!(&problems(&cluster)?[..], [it] if it.contains("the only copy of 1 sleeper")))
+    })?;
     replace_every_executor(&cluster)?;
     load.finish().map(drop)
 }
