@@ -121,7 +121,7 @@ async fn keep_forking(operator: &Operator, end: Duration) -> Vec<String> {
     doubtful
 }
 
-async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) -> bool {
+pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) -> bool {
     let inherited = operator.cluster.history().sound_records(user.program);
     let request = chance::bits();
     let fork = Fork {

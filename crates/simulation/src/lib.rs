@@ -19,6 +19,7 @@ mod cluster;
 mod faults;
 mod guest;
 mod history;
+mod last_copies;
 mod long_sleeps;
 mod lost_holders;
 mod nemesis;
@@ -34,6 +35,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use faults::Fault;
+pub use last_copies::Risk;
 pub use scenario::Scenario;
 pub use trials::Trial;
 pub use world::Timeline;

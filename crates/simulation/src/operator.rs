@@ -199,7 +199,7 @@ impl Operator {
         }
     }
 
-    async fn execute(&self, command: Command) {
+    pub async fn execute(&self, command: Command) {
         let what = format!("{command:?}").chars().take(70).collect::<String>();
         tracing::info!("{what}");
         self.retry(&what, async |leader| leader.command(command.clone()).await).await;

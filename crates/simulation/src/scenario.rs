@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use driftwood_controller::view::{Migrate, NodeRole, NodeState, RefusalKind};
 use driftwood_controller::{Command, Handle};
+use driftwood_executor::CheckpointLimits;
 use driftwood_protocol::timeouts::{EVICT_IN_DOUBT_AFTER, KEEPALIVE, LAG_MAX, LINK_SILENCE_MAX};
 use futures::future::{join, join_all};
 
 use crate::cluster::{Cluster, Lulls};
 use crate::faults::{self, Fault};
 use crate::guest::BUILD;
-use crate::history::{Impairment, STALL_MAX};
+use crate::history::{Caches, Impairment, STALL_MAX};
+use crate::last_copies::{self, Risk};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::server;
@@ -67,6 +69,8 @@ pub enum Scenario {
     TwoShortLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
+    /// The store's copy of a program is of no use, and something happens that might cost it the others.
+    LastCopy(Risk),
     /// Two of a program's holders are lost together while the store is out, and stalls are not excused. Or all three are.
     LostHolders,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
@@ -107,6 +111,7 @@ impl Scenario {
             Self::Sustained(_)
                 | Self::Changes
                 | Self::ChangesAmidDamage
+                | Self::LastCopy(_)
                 | Self::LostHolders
                 | Self::RestartAtRackLoss
                 | Self::MovesOutOfReach
@@ -133,9 +138,21 @@ impl Scenario {
             Self::OneGoodRelayAmongMany | Self::OneGoodRelayAndASilentOwner => {
                 Some(2 * MANY_RELAYS + 1)
             }
-            Self::LostHolders => Some(5),
+            Self::LostHolders | Self::LastCopy(Risk::FreshFork) => Some(5),
             _ => None,
         }
+    }
+
+    fn caches(self) -> Caches {
+        match self {
+            Self::LostHolders => Caches::All,
+            Self::LastCopy(risk) => risk.caches(),
+            _ => Caches::Most,
+        }
+    }
+
+    fn limits(self, drawn: CheckpointLimits) -> CheckpointLimits {
+        if let Self::LastCopy(risk) = self { risk.limits(drawn) } else { drawn }
     }
 
     fn draw() -> Self {
@@ -178,7 +195,7 @@ impl FromStr for Scenario {
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
         ];
-        let mut all = of_faults.chain(plain);
+        let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
     }
 }
@@ -188,17 +205,22 @@ pub async fn play(scenario: Option<Scenario>) {
         // A fork's alarm could not be told from its parent's.
         Some(Scenario::LongSleeps) if chance::one_in(5) => (Scenario::Changes, Lulls::Plain),
         Some(Scenario::LongSleeps) => (Scenario::draw(), Lulls::WithAlarms),
+        Some(it @ Scenario::LastCopy(Risk::LongSleep)) => (it, Lulls::Plain),
         _ => (scenario.unwrap_or_else(Scenario::draw), Lulls::None),
     };
     let has_resuming_model = scenario == Scenario::ResumingAnswers;
     let has_resuming_users = scenario == Scenario::Resuming || has_resuming_model;
     let scenario = if has_resuming_users { chance::pick(&WHILE_RESUMING) } else { scenario };
     let tempo_ms = scenario.tempo_ms();
-    let may_block =
-        !scenario.strands_users() && (scenario != Scenario::Changes || chance::one_in(3));
+    let may_block = !scenario.strands_users()
+        && scenario != Scenario::LastCopy(Risk::FreshFork)
+        && (scenario != Scenario::Changes || chance::one_in(3));
     let executors = scenario.executors();
-    let cluster = Cluster::start(tempo_ms, lulls, scenario == Scenario::Random, executors);
-    cluster.history().all_have_caches = scenario == Scenario::LostHolders;
+    let cluster = Cluster::start(tempo_ms, lulls, scenario == Scenario::Random, executors, |it| {
+        scenario.limits(it)
+    });
+    cluster.history().caches = scenario.caches();
+    cluster.history().all_listen = scenario == Scenario::LastCopy(Risk::FreshFork);
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     let operator = Operator::new(cluster, may_block);
@@ -254,6 +276,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::OneGoodRelayAmongMany | Scenario::OneGoodRelayAndASilentOwner => {
             leave_one_good_relay(operator, scenario == Scenario::OneGoodRelayAndASilentOwner).await;
+            false
+        }
+        Scenario::LastCopy(risk) => {
+            last_copies::play(operator, risk).await;
             false
         }
         Scenario::LostHolders => {

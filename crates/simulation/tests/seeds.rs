@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_simulation::{Fault, Report, Scenario, Trial, simulate, simulate_scenario};
+use driftwood_simulation::{Fault, Report, Risk, Scenario, Trial, simulate, simulate_scenario};
 
 const THREADS: usize = 4;
 /// How it shows that something which peers have seen is missing from the journal.
@@ -107,6 +107,7 @@ fn mark_of(scenario: Scenario) -> Option<&'static str> {
         | Scenario::UnheardWithBadLinks
         | Scenario::OneGoodRelayAmongMany
         | Scenario::MovesToUnknownExecutor => Some("programs brought back within reach"),
+        Scenario::LastCopy(_) => Some("last good copies put at risk"),
         Scenario::LostHolders => Some("programs that went on while the store was out"),
         Scenario::TwoShortLinks => Some("effects on a third link that had yet to last"),
         _ => None,
@@ -161,12 +162,36 @@ fn expected_failure_programs_fail_over_while_a_rack_is_down_and_another_bookie_h
 fn traps_amid_corruption_harm_only_programs_of_which_no_good_copy_is_left() {
     let play_one = |seed| simulate_scenario(Scenario::TrapsAmidCorruption, seed);
     let reports = play(0..48, play_one, |_| false);
-    let losses = reports.iter().filter_map(|(seed, it)| Some((seed, it.violation.as_ref()?)));
-    for (seed, violation) in losses.clone() {
-        assert!(violation.contains("no good copy"), "seed {seed}: {violation}");
+    for (seed, Report { violation, tally, .. }) in &reports {
+        let Some(violation) = violation else { continue };
+        let has_no_copy =
+            tally.contains_key("ended programs found with no good copy of a checkpoint");
+        assert!(has_no_copy && violation.contains("no good copy"), "seed {seed}: {violation}");
     }
-    // That is the cluster's own word, so it must stay rare. It is so in about one seed of 16.
-    assert!(4 * losses.count() <= reports.len(), "too many programs have lost every copy");
+    let losses = reports.values().filter(|it| it.violation.is_some()).count();
+    assert!(4 * losses <= reports.len(), "too many programs have lost every copy");
+}
+
+#[test]
+fn no_release_drops_memory_that_is_a_programs_last_good_copy() {
+    for risk in [Risk::Move, Risk::Drain, Risk::NewLimits] {
+        assert_survived(Scenario::LastCopy(risk), 0..12);
+    }
+}
+
+#[test]
+fn a_full_disk_keeps_the_last_good_copy_of_the_saved_checkpoint() {
+    assert_survived(Scenario::LastCopy(Risk::FullDisk), 0..24);
+}
+
+#[test]
+fn a_long_sleeper_that_the_store_has_spoilt_is_mended_by_a_former_holder() {
+    assert_survived(Scenario::LastCopy(Risk::LongSleep), 0..24);
+}
+
+#[test]
+fn a_fork_with_no_checkpoint_fails_over_without_the_store_or_its_parent() {
+    assert_survived(Scenario::LastCopy(Risk::FreshFork), 0..24);
 }
 
 #[test]

@@ -12,11 +12,16 @@ pub fn age_of_key(key: &str) -> Option<Age> {
 }
 
 /// Each capture to which a whole chain of these files leads, and when the last file of that chain was written.
-pub fn ends_of_chains(files: &[(String, Duration)]) -> BTreeMap<Age, Duration> {
+/// A chain may also use `layers`, each of which is given as its top and the capture that it builds on.
+pub fn ends_of_chains(
+    files: &[(String, Duration)],
+    layers: &[(Age, Option<Age>)],
+) -> BTreeMap<Age, Duration> {
     let mut parts = Vec::from_iter(files.iter().filter_map(|(key, written_at)| {
         let mut fields = key.split_once("/part-")?.1.split('_').map(|it| parse_age(it, '.'));
         Some((fields.next()??, fields.next()?, *written_at))
     }));
+    parts.extend(layers.iter().map(|&(top, after)| (top, after, Duration::ZERO)));
     parts.sort_unstable();
     let mut ends = BTreeMap::<Age, Duration>::new();
     for (top, after, written_at) in parts {

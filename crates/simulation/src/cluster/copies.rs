@@ -9,10 +9,10 @@ use driftwood_checkpoint::{Cache, Disk};
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::{History, Layer, ProgramId};
 
+use super::Cluster;
 use super::chains::{Age, age_of_key, ends_of_chains};
-use super::{Cluster, Lulls};
 use crate::guest::BUILD;
-use crate::history::Impairment;
+use crate::history::{Caches, Impairment};
 use crate::stores::CacheDisk;
 use crate::world::{Host, chance, now, sleep, tally, violate};
 
@@ -26,6 +26,14 @@ impl Cluster {
         if !keys.is_empty() {
             self.damage(chance::pick(&keys), chance::one_in(2));
         }
+    }
+
+    /// Corrupts each of the program's layers that an executor has a good copy of. Returns whether there were any.
+    pub fn corrupt_layers(self: &Arc<Self>, program: ProgramId) -> bool {
+        let mut keys = self.expendable_objects();
+        keys.retain(|key| key.starts_with(&program.prefix()));
+        keys.iter().for_each(|key| self.damage(key.clone(), false));
+        keys.iter().any(|key| self.is_in_latest(key))
     }
 
     /// Deletes every object that an executor has a good copy of.
@@ -67,7 +75,7 @@ impl Cluster {
     }
 
     /// What the metadata store holds.
-    fn histories(&self) -> Vec<(ProgramId, History)> {
+    pub fn histories(&self) -> Vec<(ProgramId, History)> {
         let history = |key: String| {
             let Subject::Program(id) = Subject::of_key(&key)? else { return None };
             Some((id, driftwood_controller::history_in_record(&self.metadata.value(&key)?)?))
@@ -124,16 +132,21 @@ impl Cluster {
         self.all(Host::Executor).into_iter().filter_map(copy).collect()
     }
 
-    fn chains(&self, program: ProgramId, is_end: impl Fn(Age) -> bool) -> Vec<(Host, Duration)> {
+    pub fn chains(
+        &self,
+        program: ProgramId,
+        is_end: impl Fn(Age) -> bool,
+    ) -> Vec<(Host, Duration)> {
         let chain = |host| {
-            let mut ends = ends_of_chains(&self.good_files(host, &program.prefix())).into_iter();
+            let mut ends =
+                ends_of_chains(&self.good_files(host, &program.prefix()), &[]).into_iter();
             Some((host, ends.find(|(end, _)| is_end(*end))?.1))
         };
         self.all(Host::Executor).into_iter().filter_map(chain).collect()
     }
 
     /// With when each was written. One that is being deleted does not count, but one whose executor is down does.
-    fn good_files(&self, host: Host, prefix: &str) -> Vec<(String, Duration)> {
+    pub(super) fn good_files(&self, host: Host, prefix: &str) -> Vec<(String, Duration)> {
         self.on(host, |computer| {
             let cache = computer.cache.as_ref().filter(|_| computer.process.is_some());
             let mut keys = computer.cache_disk.keys();
@@ -153,22 +166,20 @@ impl Cluster {
         self.histories().iter().any(has_it)
     }
 
-    /// A holder verifies its own copy too, before others drop theirs. One that has no
-    /// cache or no room cannot, and the store's copy is then the only one by design, as it is for a long sleeper. So where there is
-    /// either, damage between the two steps is undone before anybody can look again. If the store's
-    /// copy was not verified after the others were made, or if the cluster has since tried to repair
-    /// it, the cluster gets no such help.
+    /// One case has no cure. Where an executor has no cache or no room, the last file goes on a reading of the
+    /// store's copy, which may go bad between the two. Such damage is undone before anybody can look again. If
+    /// nothing but its writer's read-back has seen that copy since the files were made, or if the cluster has
+    /// since tried to repair it, the cluster gets no such help.
     fn damage(self: &Arc<Self>, key: String, is_lost: bool) {
         let verified_at = self.objects.seen_sound_at(&key);
         let was_verified = self.cached_copies(&key).iter().all(|(_, since)| *since < verified_at);
         self.expect_revocations(&key);
         self.objects.damage(&key, is_lost);
-        if was_verified {
+        if was_verified && self.history().caches != Caches::All {
             let (cluster, watched) = (Arc::downgrade(self), key.clone());
             self.objects.undo_damage_when(&key, move || {
                 cluster.upgrade().is_some_and(|it| {
-                    it.cached_copies(&watched).is_empty()
-                        && (it.history().has_executor_without_cache || it.lulls != Lulls::None)
+                    it.cached_copies(&watched).is_empty() && it.history().has_executor_without_cache
                 })
             });
         }

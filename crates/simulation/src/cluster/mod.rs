@@ -3,6 +3,7 @@
 mod anchors;
 mod chains;
 mod copies;
+mod drops;
 mod nodes;
 mod workers;
 
@@ -88,6 +89,7 @@ impl Cluster {
         lulls: Lulls,
         may_be_flawed: bool,
         executors: Option<u8>,
+        adjust: impl FnOnce(CheckpointLimits) -> CheckpointLimits,
     ) -> Arc<Self> {
         let hosts = (0..chance::pick(&[3, 3, 4])).map(Host::Bookie);
         let hosts = hosts.chain((0..chance::pick(&[2, 2, 3])).map(Host::Controller));
@@ -104,14 +106,14 @@ impl Cluster {
             objects: Objects::new(store_service.clone()),
             metadata_service,
             store_service,
-            limits: match lulls {
+            limits: adjust(match lulls {
                 Lulls::None => limits(),
                 _ => CheckpointLimits {
                     sleep_after: chance::millis(50..300),
                     store_only_after: chance::millis(0..300),
                     ..limits()
                 },
-            },
+            }),
             lulls,
             tempo_ms,
             flawed,
@@ -132,6 +134,7 @@ impl Cluster {
             cluster.boot(host);
         }
         cluster.clone().track_dead_anchors();
+        tokio::spawn(cluster.clone().judge_drops());
         cluster
     }
 

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Cluster, FLAWED_ARTIFACT_KEY, bookie_address, rack};
 use crate::guest::{self, BUILD};
+use crate::history::Caches;
 use crate::world::net::Tcp;
 use crate::world::{self, Host, chance, sleep};
 
@@ -30,7 +31,11 @@ impl Cluster {
     pub(super) async fn run_node(self: &Arc<Self>, host: Host, terminate: CancellationToken) {
         match host {
             Host::Executor(_) => {
-                let ran = self.executor(host).run(draft_listener(host).await, terminate).await;
+                let must_listen = self.history().all_listen;
+                let ran = self
+                    .executor(host)
+                    .run(draft_listener(host, must_listen).await, terminate)
+                    .await;
                 ran.expect("all nodes are of one build");
             }
             Host::Anchor(_) => self.run_anchor(host, terminate).await,
@@ -91,8 +96,9 @@ impl Cluster {
         let unit_bytes = chance::pick(&[256, 1024, 1 << 20]);
         let store = store.with_stride(driftwood_checkpoint::Stride { unit_bytes, units, at_once });
         let disk = self.cache_disk(host);
-        let keeps_copies =
-            !disk.keys().is_empty() || !chance::one_in(5) || self.history().all_have_caches;
+        let is_drawn = !disk.keys().is_empty() || !chance::one_in(5);
+        let caches = self.history().caches;
+        let keeps_copies = caches == Caches::All || caches == Caches::Most && is_drawn;
         self.history().has_executor_without_cache |= !keeps_copies;
         let cache =
             if keeps_copies { Cache::new(disk, store, u64::MAX) } else { Cache::none(store) };
@@ -152,9 +158,9 @@ fn no_keys() -> Keys {
 }
 
 /// Some executors do without, as those started with no `--listen` do.
-async fn draft_listener(host: Host) -> Option<DraftListener> {
+async fn draft_listener(host: Host, must_listen: bool) -> Option<DraftListener> {
     let listener = Tcp.listen(&format!("{host}:1")).await.expect("the port is free");
-    (!chance::one_in(6)).then(|| DraftListener { listener, host: host.to_string() })
+    (!chance::one_in(6) || must_listen).then(|| DraftListener { listener, host: host.to_string() })
 }
 
 struct Hardware {

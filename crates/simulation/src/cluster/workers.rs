@@ -6,11 +6,12 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use driftwood_protocol::ProgramId;
 use driftwood_runtime::Artifact;
 use driftwood_worker::{Command, Connection, Event, InProcess, Launcher, Sample, Template};
 use parking_lot::Mutex;
 
-use crate::world::moments::{Moment, announce};
+use crate::world::moments::{Moment, announce, announce_drop};
 use crate::world::{chance, current, now, tally};
 
 /// All the workers of one machine.
@@ -22,12 +23,26 @@ struct Fate {
     is_killed: bool,
     stopped_until: Duration,
     executor: Option<Waker>,
+    program: Option<ProgramId>,
+    is_live: bool,
+}
+
+impl Drop for Fate {
+    fn drop(&mut self) {
+        announce_drop();
+    }
 }
 
 impl Workers {
     /// Launches as `launcher` does, where [`Self::harm`] can reach the workers.
     pub fn launcher(&self, launcher: InProcess) -> Arc<dyn Launcher> {
         Arc::new(Harmable(launcher, self.clone()))
+    }
+
+    /// Whether one of them has the program's memory.
+    pub fn run(&self, program: ProgramId) -> bool {
+        let runs = |fate: &Fate| fate.is_live && fate.program == Some(program);
+        self.0.lock().iter().filter_map(Weak::upgrade).any(|fate| runs(&fate.lock()))
     }
 
     /// Kills some of them, and stops some others `until` then.
@@ -69,6 +84,11 @@ impl Template for Harmable<Arc<dyn Template>> {
 
 impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
     fn push(&mut self, command: Command) {
+        match &command {
+            Command::Start(spec) | Command::Fork(spec) => self.1.lock().program = Some(spec.id),
+            Command::GoLive { .. } => self.1.lock().is_live = true,
+            _ => {}
+        }
         match command {
             Command::Try(_) => announce(Moment::StartsSuccessor, current().host),
             Command::HandOver(_) => announce(Moment::AsksForState, current().host),

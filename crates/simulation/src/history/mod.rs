@@ -30,6 +30,14 @@ use crate::world::{Host, tally, violate};
 /// Stated here again, so that the nodes cannot move the limit that they are held to.
 pub const STALL_MAX: Duration = Duration::from_secs(30);
 
+/// Which executors have a cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Caches {
+    None,
+    Most,
+    All,
+}
+
 pub struct History {
     pub impairments: Impairments,
     /// Whether random faults are being injected. Servers then drop more requests too.
@@ -39,7 +47,9 @@ pub struct History {
     /// Whether any executor has been started with `--cache-gib 0`.
     pub has_executor_without_cache: bool,
     /// Set before any executor starts.
-    pub all_have_caches: bool,
+    pub caches: Caches,
+    /// Likewise. Otherwise some cannot be fed.
+    pub all_listen: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
     /// Whether most users can resume.
@@ -64,7 +74,8 @@ impl History {
             has_random_faults: false,
             has_early_corruption: false,
             has_executor_without_cache: false,
-            all_have_caches: false,
+            caches: Caches::Most,
+            all_listen: false,
             traps_often: false,
             has_resuming_users: false,
             has_resuming_model: false,

@@ -12,6 +12,7 @@ use driftwood_protocol::disk_room::Space;
 use parking_lot::Mutex;
 
 use super::{Slowness, with_bit_flipped};
+use crate::world::moments::announce_drop;
 use crate::world::{chance, now, sleep};
 
 /// It outlives the executor's processes.
@@ -46,6 +47,11 @@ impl CacheDisk {
 
     fn is_full(&self) -> bool {
         now() < *self.full_until.lock()
+    }
+
+    /// Deletes the files under `prefix`.
+    pub fn lose(&self, prefix: &str) {
+        self.files.lock().retain(|key, _| !key.starts_with(prefix));
     }
 
     /// Flips a bit, and leaves the file's stamp as it was.
@@ -101,5 +107,6 @@ impl Disk for CacheDisk {
     fn remove(&self, key: &str) {
         tracing::debug!(key, "removed from the cache");
         self.files.lock().remove(key);
+        announce_drop();
     }
 }

@@ -39,7 +39,7 @@ struct GroundTruth {
     /// The damage that is to be undone, each with a test of whether it is time to.
     undo_when: BTreeMap<String, Arc<dyn Fn() -> bool + Send + Sync>>,
     written: BTreeSet<String>,
-    /// When each object was last read while it was sound. A write proves nothing.
+    /// When each object was last read while it was sound. A write proves nothing, and nor does its read-back.
     seen_sound_at: BTreeMap<String, Duration>,
     bad_writes_until: Duration,
     early_corruption_until: Duration,
@@ -157,7 +157,12 @@ impl Objects {
 
     fn handle_read(&self, key: &str) {
         if self.is_sound(key) {
-            self.truth.lock().seen_sound_at.insert(key.to_owned(), now());
+            self.truth
+                .lock()
+                .seen_sound_at
+                .entry(key.to_owned())
+                .and_modify(|at| *at = now())
+                .or_default();
         }
         if self.truth.lock().doomed.remove(key) {
             self.damage(key, chance::one_in(2));

@@ -21,6 +21,8 @@ pub enum Moment {
     GetsState,
     JournalsSuccessor,
     Forks,
+    /// It has ended a worker, or deleted a file.
+    DropsCopy,
 }
 
 impl Moment {
@@ -61,6 +63,11 @@ pub fn announce(moment: Moment, host: Host) {
             schedule_turn(Pid::OUTSIDE);
         }
     });
+}
+
+/// For a destructor, which may outlive the kernel. Waiters go on when their process next has a turn.
+pub fn announce_drop() {
+    WAITERS.with_borrow_mut(|waiters| waiters.retain(|(awaited, _)| *awaited != Moment::DropsCopy));
 }
 
 pub fn clear_waiters() {
