@@ -201,3 +201,24 @@ fn a_failed_program_that_is_removed_while_it_is_being_forked_leaves_no_fork_with
     world.pass(secs(1));
     assert_eq!(world.cluster.inspect("child").ok().map(|child| child.history), None);
 }
+
+#[test]
+fn a_fresh_forks_files_stay_and_it_is_tried_where_they_are_once_its_parents_layer_is_lost() {
+    let mut world = World::with_programs(3, 3, 1);
+    let layer = super::audit::checkpoint(&mut world, "p0", &[1]);
+    world
+        .command(Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() }))
+        .unwrap();
+    let fork = world.incarnation("f").program;
+    world.boot("e3", "r0");
+    world.report("e3", Report::Leftovers(vec![fork]));
+    world.damaged.insert(layer);
+    super::audit::cannot_restore_program(&mut world, "f");
+    world.pass(secs(20));
+    assert_eq!(world.inspect("f").program.executor, None);
+    assert!(world.nodes.values().all(|it| !it.received.contains(&Order::Discard(fork))));
+
+    world.report("e3", Report::Leftovers(vec![fork]));
+    world.pass(secs(1));
+    assert_eq!(world.owner("f"), "e3");
+}

@@ -1,5 +1,6 @@
 //! Programs that are only a record and a checkpoint.
 
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{AnchorReport, Memory, Order, Report, Status};
 use driftwood_protocol::inquiry::Inquiry;
@@ -262,4 +263,51 @@ fn a_module_is_unloaded_while_only_long_sleepers_use_it_and_no_election_loads_it
     assert_eq!(loaded_after(&mut world, 1), [1, 1]);
     world.ask_for("p1");
     assert_eq!(loaded_after(&mut world, 0), [2, 2]);
+}
+
+#[test]
+fn a_long_sleepers_files_stay_while_there_is_room_mend_its_checkpoint_and_hold_up_no_drain() {
+    let mut world = World::with_programs(6, 3, 1);
+    world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = true);
+    world.pass(secs(1));
+    let (former, id) = (world.owner("p0"), world.incarnation("p0").program);
+    world.put_away("p0", None);
+    let layer = Object::Layer(id, world.inspect("p0").history.latest.checkpoint.layers[0]);
+    world.node(&former).copies.insert(layer.clone());
+    let is_discarded = |world: &mut World| {
+        world.pass(secs(1));
+        world.report(&former, Report::Leftovers(vec![id]));
+        world.pass(secs(3));
+        world.was_ordered(|it| matches!(it, Order::Discard(_)))
+    };
+    assert!(!is_discarded(&mut world));
+
+    world.damaged.insert(layer.clone());
+    world.input(Input::Lost(vec![layer.key()]));
+    for _ in 0..30 {
+        world.pass(ms(100));
+        assert!(!world.has_problem("no good copy"));
+    }
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+    world.command(Command::Drain(former.clone(), Drain::default())).unwrap();
+    assert!(!is_discarded(&mut world));
+
+    world.node(&former).vitals.has_spare_room = false;
+    assert!(is_discarded(&mut world));
+}
+
+#[test]
+fn sleepers_that_no_cache_has_are_a_problem_for_which_nothing_waits() {
+    let mut world = World::with_programs(3, 3, 2);
+    world.nodes.values_mut().for_each(|it| it.vitals.has_cache = false);
+    world.pass(secs(1));
+    assert_eq!(world.cluster.status().problems, [""; 0]);
+    world.fall_asleep("p0");
+    world.put_away("p1", None);
+    world.pass(secs(1));
+    assert!(world.has_problem("only copy of 2 sleepers") && world.cluster.status().is_settled());
+
+    world.node(&world.inspect("p0").standby.unwrap()).vitals.has_cache = true;
+    world.pass(secs(1));
+    assert!(!world.has_problem("only copy"));
 }

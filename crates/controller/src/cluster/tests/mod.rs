@@ -27,6 +27,7 @@ mod memory;
 mod moves;
 mod node;
 mod placer;
+mod releases;
 mod revisions;
 mod secrets;
 mod shedding;

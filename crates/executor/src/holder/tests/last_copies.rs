@@ -106,3 +106,38 @@ async fn a_standbys_unreadable_file_is_sent_again_and_is_kept_until_that_has_bee
         assert_eq!(b.disk.files.lock().len(), files.len());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_files_nor_memory_go_for_a_checkpoint_that_is_not_saved_yet() {
+    for has_room in [true, false] {
+        let cluster = Cluster::new();
+        let [a, fed] = cluster.nodes().await;
+        if !has_room {
+            a.disk.leave_free(0);
+        }
+        let mut owner = Owner::new(&a, PROGRAM);
+        owner.feed(&a, &[&fed]);
+        let saved = store_base(&mut owner).await;
+        owner.history.fallback = None;
+        let saved_history = owner.history.clone();
+        sleep(MINUTE).await;
+        store_base(&mut owner).await;
+        a.holders.own(owner.id, &saved_history);
+        sleep(MINUTE).await;
+        cluster.store.delete(&saved[0].key(PROGRAM)).await.unwrap();
+
+        let may_sleep = async || {
+            a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.is_ok()
+        };
+        assert_eq!(may_sleep().await, has_room);
+        for node in [&a, &fed].into_iter().filter(|_| has_room) {
+            node.disk.leave_free(0);
+            sleep(MINUTE).await;
+            assert!(can_repair(node, &saved).await);
+        }
+        fed.disk.leave_free(0);
+        a.holders.own(owner.id, &owner.history);
+        until(|| a.disk.used_bytes() + fed.disk.used_bytes() == 0).await;
+        assert!(may_sleep().await);
+    }
+}
