@@ -40,8 +40,16 @@ fn is_any_program_on_disk(cluster: &Cluster) -> Result<bool> {
     Ok(files.any(|file| file.to_string_lossy().contains("cache/programs")))
 }
 
-fn await_empty_disks(cluster: &Cluster) -> Result<()> {
-    wait::until("executors to drop their files", || Ok(!is_any_program_on_disk(cluster)?))
+/// Leaves the store with the only copies.
+fn empty_disks(cluster: &Cluster) -> Result<()> {
+    for node in cluster.nodes()?.into_iter().filter(|node| node.role == Role::Executor) {
+        cluster.kill(&node.name)?;
+        fs::remove_dir_all(node.dir.join("cache"))?;
+        cluster.restart(&node.name)?;
+    }
+    wait::until("the cluster to be well", || {
+        Ok(json::<StatusView>(cluster, &["status"])?.is_settled())
+    })
 }
 
 fn visit(program: &Program, command: &str) -> Result<String> {
@@ -56,7 +64,7 @@ fn a_long_sleeper_is_on_no_executor_and_goes_on_after_every_node_has_been_replac
     wait::until("its holders to have files", || is_any_program_on_disk(&cluster))?;
     drop(user);
     let asleep = await_long_sleep(&cluster, "a")?;
-    await_empty_disks(&cluster)?;
+    empty_disks(&cluster)?;
     assert_green(&cluster)?;
 
     for node in cluster.nodes()? {
@@ -74,7 +82,7 @@ fn commands_work_on_a_long_sleeper_and_most_leave_it_asleep() -> Result<()> {
     let program = cluster.start("probe", "a", &[])?;
     assert_eq!([visit(&program, "count")?, visit(&program, "print good night")?], ["1", ""]);
     let epoch = await_long_sleep(&cluster, "a")?.epoch;
-    await_empty_disks(&cluster)?;
+    empty_disks(&cluster)?;
 
     assert!(cluster.cli(&["logs", "a"])?.contains("good night\n"));
     assert!(cluster.cli(&["inspect", "a"])?.contains("sleeping"));
@@ -141,7 +149,7 @@ fn nothing_is_put_away_without_a_controller() -> Result<()> {
 }
 
 #[test]
-fn a_checkpoint_that_has_gone_bad_is_written_again_before_its_holders_drop_theirs() -> Result<()> {
+fn a_checkpoint_that_has_gone_bad_is_written_again_before_its_program_is_put_away() -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;
     let mut user = User::connect(&program, "anchor-0")?;
@@ -158,7 +166,7 @@ fn a_checkpoint_that_has_gone_bad_is_written_again_before_its_holders_drop_their
     cluster.resume(&owner)?;
     cluster.restart(CONTROLLER)?;
     await_long_sleep(&cluster, "a")?;
-    await_empty_disks(&cluster)?;
+    empty_disks(&cluster)?;
     assert_eq!(visit(&program, "count")?, "2");
     Ok(())
 }
@@ -232,7 +240,7 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
     let cluster = cluster("")?;
     assert_eq!(visit(&cluster.start("probe", "dormouse", &[])?, "count")?, "1");
     let program = await_long_sleep(&cluster, "dormouse")?;
-    await_empty_disks(&cluster)?;
+    empty_disks(&cluster)?;
     cluster.cli(&["key", "rotate"])?;
     // An idle executor's log would keep the old key for six minutes.
     for executor in cluster.names(Role::Executor)? {
@@ -261,7 +269,7 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
 }
 
 #[test]
-fn executors_drop_a_module_that_only_long_sleepers_use_but_not_while_the_stores_copy_is_bad()
+fn executors_unload_a_module_that_only_long_sleepers_use_and_keep_a_copy_that_mends_the_stores()
 -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;
@@ -292,7 +300,7 @@ fn executors_drop_a_module_that_only_long_sleepers_use_but_not_while_the_stores_
         cluster.restart(CONTROLLER)?;
         match is_lost {
             true => wait::until("the module to be put back", || Ok(stored.exists()))?,
-            false => wait::until("executors to drop it", || Ok(copies("")? == 0))?,
+            false => wait::until("executors to drop its machine code", || Ok(copies("")? == 2))?,
         }
         assert_eq!(visit(&program, "count")?, count);
     }
