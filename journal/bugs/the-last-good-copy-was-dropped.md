@@ -26,7 +26,7 @@ The simulation had hidden some of this. It undid damage in every run that had lo
 **Cost.**
 
 - A running program's move takes one more reading of its checkpoint, from a disk or else from the store. It runs meanwhile, and its destination has that much more to replay.
-- An upgrade of a program with files reads their layers twice, once while users wait.
+- So does an upgrade. If the program has files, their layers are read once more while users wait.
 - With no cache, a running program cannot be moved or shed while the store is down. Its executor may then run out of memory, which is a crash like any other.
 - Caches stay up to half full of long sleepers' files, which each key rotation writes again.
 - `Vitals` has a new field, `has_spare_room`. It is JSON, so a 0.4.0 leader ignores it, and a 0.4.0 executor counts as having none.

@@ -290,7 +290,7 @@ impl Holders {
         }
         let mut proof = self.proof(id.program);
         proof.cover(tip, &outline.stored, RelyOn::Both).await?;
-        if !proof.covers_saved_history(tip).await {
+        if !proof.covers_saved_history().await {
             return Err(Error::Unavailable("no sound checkpoint is saved yet".into()).into());
         }
         drop(ticket);

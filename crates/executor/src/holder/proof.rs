@@ -95,9 +95,9 @@ impl Proof<'_> {
         }
     }
 
-    /// Whether the next owner of a program that has been captured up to `tip` here could rebuild it. That one
-    /// starts from the saved history, and would not find a newer checkpoint.
-    pub async fn covers_saved_history(&mut self, tip: Moment) -> bool {
+    /// Whether the next owner of a program that runs here could rebuild it. That one starts from the saved
+    /// history, and would not find a newer checkpoint.
+    pub async fn covers_saved_history(&mut self) -> bool {
         let saved = self.holders.look(self.program, |held| match &held.duty {
             Duty::Owner(owner) => owner.saved.clone(),
             _ => Vec::new(),
@@ -108,6 +108,10 @@ impl Proof<'_> {
             }
         }
         // A new fork goes on from its own drafts.
-        saved.is_empty() && self.cover(tip, &[], RelyOn::Files).await.is_ok()
+        let paths = self.holders.look(self.program, |held| held.chain.lasting_paths(&[]));
+        let Some(draft) = paths.moments().next_back().filter(|_| saved.is_empty()) else {
+            return false;
+        };
+        self.cover(draft, &[], RelyOn::Files).await.is_ok()
     }
 }

@@ -483,10 +483,13 @@ impl Driver {
         let ports = self.ports.clone();
         match (action, self.successor.take()) {
             (SuccessorAction::Start(start), earlier) => self.spawn(async move {
-                // The new code pages its files in as it needs them, and the old code's memory is about to go.
+                // The old code's memory is about to go. The new code pages its files in only as it needs
+                // them, and the old history counts until the new one is saved.
                 let mut proof = ports.restorer.holders.proof(start.spec.id);
-                if let Err(error) = proof.cover_checkpoint(&start.layers, RelyOn::Both).await {
-                    let why = format!("no good copy of its files can be read just now: {error}");
+                if proof.cover_checkpoint(&start.layers, RelyOn::Both).await.is_err()
+                    || earlier.is_none() && !proof.covers_saved_history().await
+                {
+                    let why = "its memory may be its last good copy just now".to_owned();
                     return Done::Input(Input::Successor(Err(NotUpgraded::Interrupted(why))));
                 }
                 Done::Trial(
