@@ -75,7 +75,7 @@ impl Cluster {
         self.record_event_of(id, format!("stays where it is: {}", failure.text));
         self.fleet.change(id, |program| {
             if program.releasing.take() == Some(Ending::Upgraded) {
-                program.refuse_new_limits(&failure.text, self.now);
+                program.upgrade = None;
             }
             (program.shed_bytes, program.placement_failure) = (None, Some(failure));
         });

@@ -108,7 +108,12 @@ impl Program {
         }
         let way = match self.record.owner() {
             Some(_) if !self.is_movable() => return Ok(Step::Wait),
-            Some(_) if is_in_place => Way::Release,
+            Some(owner) if is_in_place => match &self.placement_failure {
+                Some(refused) if refused.executor == owner && refused.at >= since => {
+                    return Err(cannot(&refused.text).help("it runs on as it was; try again"));
+                }
+                _ => Way::Release,
+            },
             Some(owner) => Way::HandOver(owner),
             None if !is_at_rest => return Ok(Step::Wait),
             None if is_in_place => Way::Adopt,
@@ -144,14 +149,6 @@ impl Program {
 
     fn set_upgrade(&mut self, state: State) {
         self.upgrade = Some(Box::new(Upgrade(state)));
-    }
-
-    /// Its incarnation cannot be ended just now.
-    pub fn refuse_new_limits(&mut self, why: &str, now: Duration) {
-        let refusal = Conflict
-            .because(format!("`{}` was not upgraded: {why}", self.spec.name))
-            .help("it runs on as it was; see `driftwood status`, and try again");
-        self.upgrade = Some(Box::new(Upgrade(State::Refused(now, refusal))));
     }
 
     /// The order that its owner is carrying out, if it is to get new code.
