@@ -25,6 +25,10 @@ Only the last option was built. The others were rejected on paper.
 repeat with success, which could have confirmed a `token revoke` that was lost. So a repeat sets the same value again unless another command has come between, and a rotation's receipt
 holds the generation that it made. A `start` whose program is gone is refused, since the program may have run.
 
+**The first version had three holes,** which an independent review of the fix found. A repeated `stop` with no `id` ended the name's next program, and a repeated `upgrade` installed a later
+deploy. So a receipt holds the program's id, and the revision. A fork that a lifetime had removed was made again, since only commands leave receipts. So a fork's receipt is completed when it is made.
+`cp` had no target, because the host knows a repeat, but the late try of an interrupted `cp` is no repeat, and it overwrote a later one. A program's files are now a target.
+
 **The receipt is text at the end of the entry's `call`.** A field would be cleaner, but a 0.4.0 leader would drop it when it rewrote the page.
 
 **Costs.** A command whose target is in the log, and that looks nothing up first, takes one more round trip and commit. N commands that race for one target take up to N tries each.

@@ -11,4 +11,5 @@ The client could not know whether an earlier try had deleted something, so it to
 **Fix.** [An id and a stamp in each try](../commands-are-carried-out-once.md), which also has the rejected options and the costs. A token's id follows from the call's.
 A repeated removal succeeds because the leader has its receipt. Looking the name up before each `DELETE` would have cured only that symptom.
 
-**Tests.** `a_try_that_was_given_up_undoes_no_later_command`, `a_repeat_gets_its_commands_outcome_and_undoes_nothing_that_came_between`.
+**Tests.** `a_try_that_was_given_up_undoes_no_later_command`, `a_repeat_gets_its_commands_outcome_and_undoes_nothing_that_came_between`,
+`a_repeat_makes_no_second_fork_and_touches_no_later_program_or_revision`.

@@ -181,7 +181,7 @@ async fn a_private_jwks_that_the_operator_has_not_allowed_is_never_called() {
 #[tokio::test(start_paused = true)]
 async fn an_executors_word_withdraws_a_login_and_a_secret_and_nothing_older_brings_them_back() {
     let mut product = Product::with_jwks_at("http://127.0.0.1").await;
-    let (mut executor, (_server, mut rule)) =
+    let (mut executor, (mut server, mut rule)) =
         (product.0.executor().await, product.0.server("http://127.0.0.1").await);
     rule.headers.insert("Authorization".into(), "${secret.KEY}".into());
     let login = token(1, &json!({}));
@@ -201,6 +201,7 @@ async fn an_executors_word_withdraws_a_login_and_a_secret_and_nothing_older_brin
     for credentials in [encrypt(version(2, 0), [].into()), old, forged] {
         executor.send(ToAnchor::Credentials(credentials));
         let serial = post(&mut executor, &rule);
+        assert!(server.gets_no_connection().await);
         expect_failure(&mut executor, serial, "driftwood secret set KEY").await;
         assert!(product.show(&login).await.starts_with("401 no JWT opens this"));
         // From a leader that has been deposed.

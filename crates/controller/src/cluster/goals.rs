@@ -138,7 +138,12 @@ impl Cluster {
         let Some((request, pending)) = asker else { return };
         let Some(waiter) = self.waiters.remove(&request) else { return };
         match self.check_may_act(&waiter).and_then(|()| make(self, &pending)) {
-            Ok(child) => self.await_goal(request, Goal::Live(child), waiter.caller),
+            Ok(child) => {
+                if let Some(call) = waiter.caller.as_ref().and_then(|it| it.id) {
+                    self.teams.audit_log.note_made(call, child.0, &mut self.unsaved);
+                }
+                self.await_goal(request, Goal::Live(child), waiter.caller);
+            }
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
     }

@@ -6,10 +6,12 @@ use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use driftwood_controller::Command;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::RefusalKind::{Conflict, NotFound, Unavailable};
-use driftwood_controller::view::{Drain, ProgramQuery, Quota, Refusal, TokenRole};
+use driftwood_controller::view::{Drain, Fork, ProgramQuery, Quota, Refusal, TokenRole, Upgrade};
 use driftwood_protocol::control::Binding;
+use driftwood_protocol::copy;
 use http::{Method, StatusCode};
 use hyper_util::rt::TokioExecutor;
 use tokio::net::TcpListener;
@@ -139,7 +141,9 @@ impl Scene {
     async fn state(&self) -> String {
         let it = &self.direct;
         let programs = it.find_programs(ProgramQuery::default(), |_| true).await.unwrap();
-        let programs = Vec::from_iter(programs.iter().map(|it| (it.id, it.url_generation)));
+        let programs = Vec::from_iter(
+            programs.iter().map(|it| (it.id, it.url_generation, it.revision, &it.outcome)),
+        );
         let apps =
             Vec::from_iter(it.apps().await.unwrap().into_iter().map(|it| (it.name, it.revision)));
         let settings = self.rig.stores().metadata.get("cluster/settings").await.unwrap().unwrap();
@@ -181,6 +185,12 @@ async fn a_try_that_was_given_up_undoes_no_later_command() {
     scene.delay(unlucky.drain(spare, &drain), direct.undrain(spare)).await.unwrap();
     scene.delay(unlucky.start(start("chat", "q")), scene.delete("q")).await.unwrap();
     scene.delay(unlucky.rotate_url("p"), direct.nodes()).await.unwrap();
+    let program = direct.inspect("p").await.unwrap().program;
+    let copy = async |client: &Client| {
+        let work = copy::Work::Write(vec![("/tmp/a".into(), copy::Change::Directory)]);
+        client.copy(&program, &copy::Request { id: 1, work }, &Default::default()).await
+    };
+    scene.delay(copy(unlucky), copy(direct)).await.unwrap();
 
     let mistyped = scene.delay(unlucky.remove_secret("L"), direct.set_secret("L", "x".into(), &a));
     assert_eq!(mistyped.await.unwrap_err().kind, NotFound);
@@ -211,6 +221,30 @@ async fn a_repeat_gets_its_commands_outcome_and_undoes_nothing_that_came_between
     let made = scene.repeat(create, scene.lose_leader()).await.unwrap();
     assert_eq!(call(&scene.url, &made.token, "GET /v1/tokens").await.0, StatusCode::OK);
     scene.repeat(unlucky.revoke_token(&made.details.id), direct.nodes()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_repeat_makes_no_second_fork_and_touches_no_later_program_or_revision() {
+    let scene = Scene::new().await;
+    let Scene { direct, unlucky, leader, .. } = &scene;
+    let fork = Fork { name: "q".into(), ..Fork::default() };
+    // Like a lifetime, this leaves nothing in the audit log.
+    let expire = async {
+        leader.handle.command(Command::Stop("q".into())).await?;
+        leader.handle.command(Command::Remove("q".into())).await
+    };
+    assert_eq!(scene.repeat(unlucky.fork("p", fork), expire).await.unwrap_err().kind, Conflict);
+
+    let [second, third] = ["memory = '2GiB'", "memory = '3GiB'"].map(|it| manifest("chat", it));
+    direct.deploy(&second).await.unwrap();
+    scene.repeat(unlucky.upgrade("p", &Upgrade::default()), direct.deploy(&third)).await.unwrap();
+
+    let stop = http::Request::post("/v1/programs/p/stop").header("Driftwood-Call", "1");
+    let stop = stop.header("Authorization", "Bearer token").body(Bytes::new()).unwrap();
+    assert_eq!(deliver(&scene.url, stop.clone()).await.status(), StatusCode::OK);
+    direct.remove("p").await.unwrap();
+    direct.start(start("chat", "p")).await.unwrap();
+    assert_eq!(deliver(&scene.url, stop).await.status(), StatusCode::NOT_FOUND);
 }
 
 #[tokio::test]

@@ -173,6 +173,8 @@ fn answer(order: Order) -> Vec<Report> {
             )]
         }
         Order::Credentials(it) => vec![Report::CredentialsPassed(it.version)],
+        Order::Locate(question) => vec![Report::Located(question, Position(0))],
+        Order::Release(id) => vec![Report::Status(id, Status::Released(Position(0)))],
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;
             vec![Report::Status(id, Status::Ended(Position(0), stopped))]

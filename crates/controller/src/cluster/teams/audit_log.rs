@@ -121,6 +121,22 @@ impl AuditLog {
         unsaved.urgently(Key::Calls(page));
     }
 
+    /// Puts a program that a call has made only now into the receipt of its last try.
+    pub fn note_made(&mut self, call: u64, made: u64, unsaved: &mut Unsaved) {
+        let Some(&(_, newest)) = self.newest.get(&(Ring::Programs as u32)) else { return };
+        for page in (1..=RING_PAGES).rev().map(|by| turn(newest, by)) {
+            for entry in self.pages.get_mut(&page).into_iter().flatten().rev() {
+                let receipt = Receipt::of(entry).filter(|it| it.call == call);
+                if let Some(receipt) = receipt.filter(|_| entry.refusal.is_none()) {
+                    *entry = Receipt::detach(entry.clone());
+                    Receipt { made, ..receipt }.attach(entry);
+                    self.receipts.insert(entry);
+                    return unsaved.urgently(Key::Calls(page));
+                }
+            }
+        }
+    }
+
     /// The first of the saved entries that follow this serial.
     pub fn page_after(&self, serial: u64) -> Vec<AuditEntry> {
         let pages = self.pages.values().filter(|it| it.last().is_some_and(|it| it.serial > serial));
@@ -145,7 +161,7 @@ mod tests {
 
     fn change(log: &mut AuditLog, ring: Ring, target: u64) {
         let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
-        log.append(ring, entry(0), Receipt { target, call: 1, made: 0 }, &mut unsaved);
+        log.append(ring, entry(0), Receipt { target, call: 1, ..Receipt::default() }, &mut unsaved);
     }
 
     #[test]

@@ -97,7 +97,7 @@ impl Cluster {
         self.check_scope(&caller.grant, &mut command)?;
         caller.id.inspect(|id| command.name_request(*id));
         let ring = caller.ring.filter(|_| command.is_recorded());
-        let receipt = Self::receipt_for(caller, &command);
+        let receipt = self.receipt_for(caller, &command);
         let goal = match self.course_of(caller, &command)? {
             Course::Join(goal) => return Ok(goal),
             Course::Begin => self.begin_as(&caller.grant, request, command),

@@ -13,11 +13,12 @@ use sha2::{Digest, Sha256};
 
 use super::Caller;
 use super::receipts::{Begun, Receipt};
+use crate::cluster::copies::changes_a_path;
 use crate::cluster::goals::Goal;
 use crate::cluster::{BackupStep, Cluster, Command, RestoreStep};
 use crate::records::Key;
 use crate::view::RefusalKind::Conflict;
-use crate::view::{Fork, Refusal, Start};
+use crate::view::{Fork, ProgramView, Refusal, Start};
 
 /// One team must not be able to choose a name that has the digest of another's.
 pub fn digest(parts: &[&str]) -> u64 {
@@ -40,10 +41,10 @@ impl Command {
             Self::Migrate(name, _) => digest(&["executor of", name]),
             Self::Upgrade(name, _) => digest(&["code of", name]),
             Self::Release(name, _) => digest(&["hold of", name]),
+            Self::Copy(name, work) if changes_a_path(work) => digest(&["files of", name]),
             Self::RotateUrl(name) => digest(&["URL of", name]),
-            Self::SetProgramSecret(program, name, ..) | Self::RemoveProgramSecret(program, name) => {
-                digest(&["secret of", program, name])
-            }
+            Self::SetProgramSecret(program, name, ..)
+            | Self::RemoveProgramSecret(program, name) => digest(&["secret of", program, name]),
             Self::SetSecret(name, ..) | Self::RemoveSecret(name) => digest(&["secret", name]),
             Self::CreateToken(id, _) | Self::RevokeToken(id) => digest(&["token", id]),
             Self::Drain(node, _) | Self::Undrain(node) => digest(&["drain", node]),
@@ -63,7 +64,6 @@ impl Command {
             | Self::ReadConsole(..)
             | Self::ListStreams(_)
             | Self::Record(_)
-            // The program's host makes a write once.
             | Self::Copy(..) => return None,
         })
     }
@@ -110,7 +110,10 @@ impl Cluster {
     }
 
     fn course_of_repeat(&self, command: &Command, begun: Begun) -> Result<Course, Refusal> {
-        let Begun { made, is_superseded } = begun;
+        let Begun { program, made, is_superseded } = begun;
+        if !matches!(command, Command::Remove(_) if made > 0) {
+            self.check_name_is_its(ProgramId(program), command)?;
+        }
         let join_if = |is_done, goal| if is_done { Course::Join(goal) } else { Course::Begin };
         let goal = match command {
             Command::Start(Start { name, request, .. })
@@ -118,7 +121,7 @@ impl Cluster {
                 return match self.check_new_name(name, request.as_ref())? {
                     Some(id) => Ok(Course::Join(Goal::Live(id))),
                     // A fork is made only once its parent's past is known.
-                    None if matches!(command, Command::Fork(..)) && !is_superseded => {
+                    None if matches!(command, Command::Fork(..)) && made == 0 && !is_superseded => {
                         Ok(Course::Begin)
                     }
                     None => Err(Conflict
@@ -131,13 +134,17 @@ impl Cluster {
                 return Ok(join_if(!self.fleet.contains(id), Goal::Gone(id)));
             }
             Command::Remove(name) | Command::RotateUrl(name) if made == 0 => {
-                let is_done = self.door.reservations.tenure(name).is_none()
-                    && self.fleet.named(name).is_none();
+                let is_done = self.door.reservations.tenure(name).is_none();
                 return Ok(join_if(is_done, Goal::tickets_revoked(name)));
             }
             Command::RotateUrl(name) => {
                 let id = self.program_named(name)?;
                 return Ok(join_if(self.url_generation(id) >= made, Goal::AccessInForce(id)));
+            }
+            Command::Upgrade(name, _) => {
+                let ProgramView { id, revision, .. } = self.inspect(name)?.program;
+                let is_done = revision == Some(made) && self.latest_revision(id) != made;
+                return Ok(join_if(is_done, Goal::Live(id)));
             }
             Command::RotateKey => {
                 let key = KeyId(made);
@@ -156,7 +163,7 @@ impl Cluster {
             | Command::Cordon(_)
             | Command::Uncordon(_)
             | Command::Forget(_) => Goal::Saved(Key::Settings),
-            // Nothing undoes the others, or they name the epoch that they are for.
+            // Nothing undoes the others, or they name their epoch, or the program's host knows a repeat.
             _ => return Ok(Course::Begin),
         };
         Ok(match (is_superseded, command.is_removal()) {
@@ -167,17 +174,26 @@ impl Cluster {
     }
 
     /// It lacks [what was made](Self::made_for).
-    pub(super) fn receipt_for(caller: &Caller, command: &Command) -> Receipt {
-        Receipt { target: command.target().unwrap_or(0), call: caller.id.unwrap_or(0), made: 0 }
+    pub(super) fn receipt_for(&self, caller: &Caller, command: &Command) -> Receipt {
+        let program = command.inner().program().and_then(|name| self.fleet.names().get(name));
+        let (target, call) = (command.target().unwrap_or(0), caller.id.unwrap_or(0));
+        Receipt { target, call, program: program.map_or(0, |id| id.0), made: 0 }
     }
 
     pub(super) fn made_for(&self, goal: &Goal) -> u64 {
         match *goal {
-            Goal::Gone(id) => id.0,
+            Goal::Gone(id) | Goal::Live(id) => id.0,
+            Goal::Upgraded(id, _) => self.latest_revision(id),
             Goal::AccessInForce(id) => self.url_generation(id),
             Goal::Rotated(key) => key.0,
             _ => 0,
         }
+    }
+
+    fn latest_revision(&self, id: ProgramId) -> u64 {
+        let revisions =
+            self.fleet.program(id).and_then(|it| self.apps.revisions(&it.spec.app).ok());
+        revisions.map_or(0, |it| it.current().number)
     }
 
     fn url_generation(&self, id: ProgramId) -> u64 {

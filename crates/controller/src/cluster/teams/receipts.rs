@@ -1,6 +1,6 @@
 //! What the audit log knows of each change, so that no leader makes it twice.
 //!
-//! A receipt is stored at the end of its entry's `call`, as ` #TARGET-CALL-MADE` in hex. Every format level
+//! A receipt is stored at the end of its entry's `call`, as ` #TARGET-CALL-PROGRAM-MADE` in hex. Every format level
 //! that has the log keeps that text, so receipts protect a cluster before its level is raised.
 
 use std::collections::BTreeMap;
@@ -16,14 +16,16 @@ pub struct Receipt {
     pub target: u64,
     /// A digest of the caller's id for the command, or 0.
     pub call: u64,
+    /// The id of the program that had the name which the command gave, or 0.
+    pub program: u64,
     /// The number by which a repeat knows what the command made or removed, if it needs one.
     pub made: u64,
 }
 
 impl Receipt {
     pub fn attach(self, entry: &mut AuditEntry) {
-        let Self { target, call, made } = self;
-        entry.call += &format!("{SEPARATOR}{target:x}-{call:x}-{made:x}");
+        let Self { target, call, program, made } = self;
+        entry.call += &format!("{SEPARATOR}{target:x}-{call:x}-{program:x}-{made:x}");
     }
 
     /// The entry as operators see it.
@@ -32,16 +34,17 @@ impl Receipt {
         entry
     }
 
-    fn of(entry: &AuditEntry) -> Option<Self> {
+    pub fn of(entry: &AuditEntry) -> Option<Self> {
         let mut parts = entry.call.rsplit_once(SEPARATOR)?.1.split('-');
         let mut next = || u64::from_str_radix(parts.next()?, 16).ok();
-        Some(Self { target: next()?, call: next()?, made: next()? })
+        Some(Self { target: next()?, call: next()?, program: next()?, made: next()? })
     }
 }
 
 /// A command that an earlier try has begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Begun {
+    pub program: u64,
     pub made: u64,
     /// Whether another command has changed its target since.
     pub is_superseded: bool,
@@ -80,9 +83,10 @@ impl Receipts {
 
     pub fn begun(&self, target: u64, call: u64) -> Option<Begun> {
         let mut since = self.of(target).filter_map(|(_, it)| it).skip_while(|it| it.call != call);
-        let first = Begun { made: since.next()?.made, is_superseded: false };
+        let Receipt { program, made, .. } = since.next()?;
+        let first = Begun { program, made, is_superseded: false };
         Some(since.fold(first, |begun, later| match later.call == call {
-            true => Begun { made: later.made, ..begun },
+            true => Begun { made: later.made.max(begun.made), ..begun },
             false => Begun { is_superseded: true, ..begun },
         }))
     }
