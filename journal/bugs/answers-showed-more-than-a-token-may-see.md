@@ -11,7 +11,7 @@ It also counted every team's programs. An `admin` token for one app got `/past`,
 `status` is finished by the controller that was called, which may not know the grant. It gives an issued token the problems' text only if a confirmed leader has vouched for it.
 Refusing such tokens while nobody leads was rejected, since monitors most need `status` then.
 
-**Cost.** While no controller leads, or one of 0.4.0 does, an issued token is told only the kinds of problem. So is a revoked one while none leads.
+**Cost.** While no controller leads, or one of 0.4.0 does, an issued token is told only the kinds of the stores' problems. So is a revoked one while none leads.
 
 **Tests.** `no_route_shows_a_team_anothers_app_and_the_audit_log_has_each_refusal`, `a_read_token_is_shown_no_effect_of_a_rescued_parent`,
 `an_issued_token_is_told_only_the_kinds_of_problem_unless_a_leader_vouches_for_it`.

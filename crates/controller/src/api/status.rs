@@ -30,10 +30,16 @@ pub trait StoreHealth: Send + Sync + 'static {
     fn problems(&self) -> BoxFuture<'_, Vec<Problem>>;
 }
 
-pub(super) async fn of_leader(Extension(api): Extension<Api>) -> Result<Response, Refusal> {
+pub(super) async fn of_leader(
+    Extension(api): Extension<Api>,
+    request: Request,
+) -> Result<Response, Refusal> {
     let grant = api.handle.grant().clone();
+    let is_clusters_token = api.access.admit(&request) == Ok(None);
     let answer = api.handle.respond(move |cluster, confirmed| {
-        (confirmed.is_ok() && !grant.is_limited(), cluster.status_for(&grant))
+        let (is_vouched, status) =
+            (confirmed.is_ok() && !grant.is_limited(), cluster.status_for(&grant));
+        (is_vouched, if is_clusters_token || is_vouched { status } else { status.without_names() })
     });
     let (is_vouched, status) = answer.await?;
     Ok((is_vouched.then_some([(VOUCHED_HEADER, "true")]), Filtered(status)).into_response())
@@ -56,7 +62,9 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
     let status = body.and_then(|body| serde_json::from_slice::<StatusView>(&body).ok());
     let leaderless =
         || StatusView::default().caused_by(ProblemKind::NoLeader.of([NO_LEADER.into()]));
-    let status = status.unwrap_or_else(leaderless).caused_by(of_stores);
-    Json(if is_clusters_token || is_vouched { status } else { status.without_names() })
-        .into_response()
+    let of_stores = match is_clusters_token || is_vouched {
+        true => of_stores,
+        false => StatusView::default().caused_by(of_stores).without_names().problem_details,
+    };
+    Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()
 }
