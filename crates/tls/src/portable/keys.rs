@@ -19,6 +19,9 @@ const TAG_BYTES: usize = 16;
 const EXPLICIT_NONCE_BYTES: usize = 8;
 /// How many records one AES-GCM key may protect (RFC 8446, section 5.5). rustls has the same limit.
 const AES_RECORDS_MAX: u64 = 1 << 24;
+const AES_BLOCK_BYTES: usize = 16;
+/// What that many full records hold, which is what the limit is derived from.
+pub(super) const AES_BLOCKS_MAX: u64 = AES_RECORDS_MAX << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Cipher {
@@ -36,6 +39,10 @@ pub struct Keys {
     pub(super) sequence: u64,
     /// What the next key is derived from. Only TLS 1.3 has one.
     secret: Option<Vec<u8>>,
+    /// How many blocks this process has encrypted. TLS 1.2 cannot replace a key, so there a short
+    /// record must not count as a full one.
+    #[serde(skip)]
+    pub(super) sealed_blocks: u64,
     /// Made when it is first needed, so that taking over many idle connections is quick.
     #[serde(skip)]
     expanded: Option<LessSafeKey>,
@@ -55,7 +62,7 @@ impl Keys {
             _ => return Err(io::Error::other("the handshake chose an unknown cipher")),
         };
         let (key, iv) = (key.as_ref().to_vec(), iv.as_ref().try_into().map_err(io::Error::other)?);
-        Ok(Self { cipher, key, iv, sequence, secret, expanded: None })
+        Ok(Self { cipher, key, iv, sequence, secret, sealed_blocks: 0, expanded: None })
     }
 
     pub fn is_tls_13(&self) -> bool {
@@ -64,9 +71,11 @@ impl Keys {
 
     /// Whether only one more record may be sealed, to update the key or to close the connection.
     pub fn is_worn_out(&self) -> bool {
-        let limit =
-            if self.cipher == Cipher::ChaCha20Poly1305 { u64::MAX } else { AES_RECORDS_MAX };
-        self.sequence >= limit - 1
+        match self.cipher {
+            Cipher::ChaCha20Poly1305 => self.sequence >= u64::MAX - 1,
+            _ if self.is_tls_13() => self.sequence >= AES_RECORDS_MAX - 1,
+            _ => self.sealed_blocks >= AES_BLOCKS_MAX,
+        }
     }
 
     /// Goes on to the next key (RFC 8446, section 7.2). Fails under TLS 1.2.
@@ -87,6 +96,8 @@ impl Keys {
         let header = header(if self.is_tls_13() { APPLICATION_DATA } else { kind }, length)?;
         let (aad, aad_bytes) = self.additional_data(header, data.len())?;
 
+        // The tag takes one more.
+        self.sealed_blocks += data.len().div_ceil(AES_BLOCK_BYTES) as u64 + 1;
         out.reserve(HEADER_BYTES + length);
         out.extend_from_slice(&header);
         out.extend_from_slice(&nonce[NONCE_LEN - explicit_bytes..]);

@@ -129,7 +129,10 @@ impl Records {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
             if self.sending.is_worn_out() && !self.sending.is_tls_13() {
-                return Err(invalid("TLS 1.2 cannot replace a key that has been used up"));
+                // The socket is sound, so nothing else would tell a reader that all is over.
+                let problem = "TLS 1.2 cannot replace a key that has been used up";
+                self.ending.get_or_insert(Err(problem.into()));
+                return Err(invalid(problem));
             }
             if std::mem::take(&mut self.owes_update) || self.sending.is_worn_out() {
                 self.seal(HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, 0])?;

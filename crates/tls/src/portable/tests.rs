@@ -146,14 +146,17 @@ async fn a_key_that_is_used_up_is_replaced_or_else_used_no_more() {
         let suite = format!("{:?}", theirs.negotiated_cipher_suite());
         ours.sending.sequence = (1 << 24) - 1;
         let mut peer = Records::new(ours.receiving.clone(), ours.sending.clone(), false, &[]);
-        let written = ours.write(b"more");
-        if suite.contains("AES") && !ours.sending.is_tls_13() {
-            assert!(written.is_err(), "{suite}");
-            continue;
-        }
-        assert_eq!(ours.sending.sequence == 1, suite.contains("AES"), "{suite}");
+        ours.write(b"more").unwrap();
         peer.handle_received(ours.unsent());
         assert_eq!(read_all(&mut peer).0, b"more");
+        if suite.contains("AES") && !ours.sending.is_tls_13() {
+            ours.sending.sealed_blocks = keys::AES_BLOCKS_MAX - 1024;
+            ours.write(&[0; 16 << 10]).unwrap();
+            assert!(ours.write(b"more").is_err(), "{suite}");
+            assert!(matches!(read_all(&mut ours), (_, Some(Err(_)))), "it must not fall silent");
+        } else {
+            assert_eq!(ours.sending.sequence == 1, suite.contains("AES"), "{suite}");
+        }
     }
 }
 
