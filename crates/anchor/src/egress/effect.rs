@@ -8,7 +8,7 @@
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
 //! and each stream says which attempt it is.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
@@ -35,7 +35,7 @@ use crate::handover::Task;
 use crate::hub::Port;
 use crate::metrics::FAILED_EFFECTS;
 use crate::outside;
-use crate::switchboard::{Demand, Output};
+use crate::switchboard::{Demand, Output, Stream};
 use crate::wire::Wire;
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
@@ -46,6 +46,10 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
 const ABANDONED_GRACE: Duration = Duration::from_secs(1);
+/// A guest that closes this soon after its request never meant to wait for an answer.
+const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
+/// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
+const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
 const READS_PER_TURN: usize = 4;
 
 /// All that outlasts a wait is kept here, so that the task can be stopped at any one and go on in
@@ -264,7 +268,13 @@ impl Attempt<'_> {
             return Some(idle);
         }
         loop {
-            let error = match dial_once(self.port, self.rule).await {
+            let is_first = *failures == 0 && self.number == 1;
+            let dialled = tokio::select! {
+                biased;
+                () = self.until_cancelled(is_first) => return None,
+                dialled = dial_once(self.port, self.rule) => dialled,
+            };
+            let error = match dialled {
                 Ok(wire) => return Some(wire),
                 Err(error) => error,
             };
@@ -275,6 +285,26 @@ impl Attempt<'_> {
             }
             back_off(*failures).await;
         }
+    }
+
+    /// Ready once a request that has no connection yet must not be sent: the guest has given it up,
+    /// and it could undo what the guest has done since.
+    ///
+    /// A guest's own `connect` never waits, so it may also close a request that it takes for sent.
+    /// The first dial stands for that `connect`.
+    async fn until_cancelled(&self, is_first_dial: bool) {
+        let is_closed = |stream: &mut Stream| stream.is_closed_by_program();
+        if matches!(self.follow_up, Some(FollowUp::Cancel { .. })) {
+            return pending().await;
+        }
+        if is_first_dial {
+            sleep(SENT_AND_CLOSED_WITHIN).await;
+            if self.port.with(is_closed) {
+                return pending().await;
+            }
+            sleep(FIRST_DIAL_GRACE).await;
+        }
+        self.port.until(|stream| is_closed(stream).then_some(())).await;
     }
 
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {

@@ -500,3 +500,20 @@ async fn an_anchor_that_cannot_decrypt_a_programs_own_secrets_does_not_send_the_
     expect_failure(&mut executor, serial, "cannot be decrypted").await;
     assert!(server.gets_no_connection().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_cancelled_while_its_server_is_down_is_never_sent() {
+    for is_cancelled in [false, true] {
+        let rig = Rig::on_pipes().await;
+        let (mut executor, (_other, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
+        // Pipes give out their ports in order.
+        rule.to.port += 1;
+        let serial = post(&mut executor, &rule);
+        executor.during(sleep(Duration::from_secs(1))).await;
+        if is_cancelled {
+            executor.close(serial);
+        }
+        let (mut server, _) = rig.server(HTTP).await;
+        assert_eq!(server.gets_no_connection().await, is_cancelled);
+    }
+}
