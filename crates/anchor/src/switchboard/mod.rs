@@ -424,6 +424,14 @@ impl Switchboard {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }
+        self.call(id, opening)
+    }
+
+    /// The same for a parent's call. That is an effect, which a draining anchor still carries out.
+    pub fn call(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
+        if self.phase == Phase::Closed {
+            return Err(Refusal::Draining);
+        }
         self.record(id);
         self.review(id);
         let program = self.programs.get_mut(&id).expect("it has just been made");

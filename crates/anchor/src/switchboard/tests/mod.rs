@@ -675,3 +675,13 @@ fn a_wait_for_an_executor_that_freezes_and_goes_on_counts_as_a_stall() {
     assert_eq!(board.longest_wait(), Duration::ZERO);
     assert!(crate::metrics::STALLS.with_label_values(&["frozen"]).get_sample_sum() >= 2.0);
 }
+
+#[test]
+fn a_draining_anchor_takes_a_parents_call_until_the_deadline() {
+    let mut board = switchboard();
+    board.set_phase(Phase::Draining);
+    assert_eq!(board.admit(PROGRAM), Err(Refusal::Draining));
+    assert!(board.call(PROGRAM, None).is_ok());
+    board.set_phase(Phase::Closed);
+    assert_eq!(board.call(PROGRAM, None), Err(Refusal::Draining));
+}
