@@ -18,6 +18,7 @@
 mod budget;
 mod door;
 mod egress;
+mod fallback;
 mod handover;
 mod hub;
 mod ingress;

@@ -17,8 +17,9 @@ use driftwood_tls::Roles;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 
+use crate::fallback::dial_any;
 use crate::wire::Wire;
 
 const READ_BYTES: usize = 16 << 10;
@@ -38,9 +39,9 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 pub struct OutsideTcp;
 
 impl OutsideTcp {
-    /// Dials each of `addresses` in turn, until one answers.
+    /// Connects to whichever of `addresses` answers.
     pub(crate) async fn connect_to(addresses: &[SocketAddr]) -> io::Result<Socket> {
-        Resetting::socket(TcpStream::connect(addresses).await?)
+        Resetting::socket(dial_any(addresses, TcpStream::connect).await?)
     }
 
     /// Both ends of a connection over loopback, on which nothing has to be waited for.
@@ -84,7 +85,7 @@ impl OutsideTcp {
 #[async_trait]
 impl Network for OutsideTcp {
     async fn connect(&self, address: &str) -> io::Result<Socket> {
-        Resetting::socket(TcpStream::connect(address).await?)
+        Self::connect_to(&Vec::from_iter(lookup_host(address).await?)).await
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

@@ -1,6 +1,7 @@
 //! New connections to upstream servers, and idle ones that are used again.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 use super::local_ports::LocalPorts;
 use super::pool::Pool;
 use super::public;
+use crate::fallback::dial_any;
 use crate::resolver::{Asker, Resolver};
 use crate::wire::Wire;
 use crate::{Trust, outside};
@@ -79,16 +81,15 @@ impl Upstreams {
         asker: Asker<'_>,
         time_left: &mut Duration,
     ) -> io::Result<Wire> {
-        let mut outcome = Err(io::ErrorKind::NotFound.into());
-        for address in
-            within(time_left, public::resolve(&self.resolver, authority, asker)).await??
-        {
-            outcome = self.connect(&address.to_string(), asker, time_left).await;
-            if outcome.is_ok() || time_left.is_zero() {
-                break;
-            }
-        }
-        outcome
+        let found = within(time_left, public::resolve(&self.resolver, authority, asker)).await??;
+        let allowed = *time_left;
+        let dial = |address: SocketAddr| async move {
+            let mut left = allowed;
+            Ok((self.connect(&address.to_string(), asker, &mut left).await?, left))
+        };
+        let wire;
+        (wire, *time_left) = dial_any(&found, dial).await?;
+        Ok(wire)
     }
 
     async fn connect(
