@@ -6,7 +6,7 @@
 
 **Cause.** A call was admitted as a user is, and a draining anchor refuses users. Executors are not told of a `SIGTERM`, and go on sending effects there.
 
-**Fix.** `Switchboard::call` admits it for as long as any other effect is. At the deadline it is cut as if the anchor had died, and its next attempt takes it over.
+**Fix.** `Switchboard::connect` admits it for as long as any other effect is. At the deadline it is cut as if the anchor had died, and its next attempt takes it over.
 
 **What would not do.** Cutting the call at once, so that it goes elsewhere, leaves one under `retry = "never"` in doubt, and uses up its attempts if there is no other anchor.
 

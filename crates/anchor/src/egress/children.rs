@@ -150,7 +150,7 @@ async fn connect(
         let child = child.ok_or_else(ended)?;
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
-        match hub.gate.is_open().then(|| switchboard.call(child, opening.clone())) {
+        match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
             None => {}
             Some(Ok(slot)) => break slot,
             // The name may have been given to another since.

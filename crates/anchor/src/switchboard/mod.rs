@@ -404,13 +404,16 @@ impl Switchboard {
         if generation < self.programs[&id].url_generation {
             return Err(Refusal::UrlRotated);
         }
+        if self.phase != Phase::Serving {
+            return Err(Refusal::Draining);
+        }
         let (opening, age) = user.map(|it| (it.opening, it.age)).unzip();
         let slot = self.open_ingress(id, opening, age)?;
         self.streams[slot.0].came_by_url = true;
         Ok(slot)
     }
 
-    /// The same for anybody, with or without a URL. A user needs no `opening`.
+    /// The same for a parent's call. That is an effect, which a draining anchor still carries out.
     pub fn connect(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
         self.open_ingress(id, opening, None)
     }
@@ -421,14 +424,6 @@ impl Switchboard {
         opening: Option<Opening>,
         age: Option<Age>,
     ) -> Result<Slot, Refusal> {
-        if self.phase != Phase::Serving {
-            return Err(Refusal::Draining);
-        }
-        self.call(id, opening)
-    }
-
-    /// The same for a parent's call. That is an effect, which a draining anchor still carries out.
-    pub fn call(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
         if self.phase == Phase::Closed {
             return Err(Refusal::Draining);
         }

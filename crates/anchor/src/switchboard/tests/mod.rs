@@ -681,7 +681,7 @@ fn a_draining_anchor_takes_a_parents_call_until_the_deadline() {
     let mut board = switchboard();
     board.set_phase(Phase::Draining);
     assert_eq!(board.admit(PROGRAM), Err(Refusal::Draining));
-    assert!(board.call(PROGRAM, None).is_ok());
+    assert!(board.connect(PROGRAM, None).is_ok());
     board.set_phase(Phase::Closed);
-    assert_eq!(board.call(PROGRAM, None), Err(Refusal::Draining));
+    assert_eq!(board.connect(PROGRAM, None), Err(Refusal::Draining));
 }
