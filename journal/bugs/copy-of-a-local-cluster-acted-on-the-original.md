@@ -13,4 +13,5 @@ A copy takes no command until it has been started, and it then gets a node key o
 
 **Test.** `a_cluster_and_a_copy_of_its_directory_never_act_on_each_other`.
 
-**Cost.** A stopped cluster that is moved counts as a copy. With `--tls` it gets a new token.
+**Cost.** With `--tls` a copy gets a new token, which ends those that the original had issued. At first so did a cluster that had only been renamed,
+as an independent review of the fix found (`a_cluster_that_is_renamed_keeps_its_token_and_a_copy_gets_another`).

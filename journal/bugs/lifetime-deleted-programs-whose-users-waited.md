@@ -9,7 +9,8 @@ By the same mistake, a user at an anchor that was cut off from the leader could 
 That one rule covers an election, a pause and a partition, and replaces the grace. The time for which a leader was paused, or could save nothing, is also left out of the count.
 
 **Not chosen.** Stopping the cluster's clock during a pause, which is simpler. Long sleepers' timers count by that clock, and would all have been late.
-So the pauses are kept in the leader's memory, and the next leader counts them after all. By real time a removal is still never early.
+The first fix kept the pauses in the leader's memory. An independent review of it restarted the leader after a pause, and a program with `idle = "45s"` went after 12 s with a leader.
+Their sum is now saved beside the clock.
 
 **A wrong first try** allowed 1.2 s for an anchor to mention a new user, which made every removal that much later than an older test expects. That allowance is for a lost inquiry, and none is lost on an unbroken connection. It is 0.5 s.
 

@@ -313,3 +313,16 @@ fn a_cluster_and_a_copy_of_its_directory_never_act_on_each_other() {
     let key = |it: &Cluster| ClusterFile::read(it.0.path()).unwrap().unwrap().node_key;
     assert_ne!(key(&original), key(&copy));
 }
+
+#[test]
+fn a_cluster_that_is_renamed_keeps_its_token_and_a_copy_gets_another() {
+    let [original, copy, renamed] = [(); 3].map(|()| Cluster::new());
+    let token = |it: &Cluster| driftwood::local::read(it.0.path()).unwrap().unwrap().token;
+    original.run("up --detach --tls --executors 1 --anchors 1");
+    original.run("down");
+    let before = token(&original);
+    succeed(Command::new("cp").arg("-aT").args([original.0.path(), copy.0.path()]));
+    assert_ne!(token(&copy), before);
+    fs::rename(original.0.path(), renamed.0.path()).unwrap();
+    assert_eq!(token(&renamed), before);
+}

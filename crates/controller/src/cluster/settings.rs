@@ -54,6 +54,13 @@ impl ClusterSettings {
         }
     }
 
+    /// The leader has done no work for so long, until now.
+    pub fn handle_break(&mut self, length: Duration, now: Duration, unsaved: &mut Unsaved) {
+        self.record.breaks.total_ms += millis(length);
+        self.record.breaks.ended_at_ms = millis(self.clock(now));
+        unsaved.urgently(Key::Settings);
+    }
+
     pub fn set_quota(&mut self, app: String, quota: crate::view::Quota, unsaved: &mut Unsaved) {
         self.record.quotas.insert(app, quota);
         self.record.quotas.retain(|_, it| *it != Default::default());

@@ -206,6 +206,9 @@ pub struct Settings {
     /// read, by its own monotonic clock. So time may be lost at a change of leader, but is never gained.
     #[serde(default)]
     pub clock_ms: u64,
+    /// A leader of 0.4.0 drops this, and then counts those times as it always did.
+    #[serde(default)]
+    pub breaks: Breaks,
     #[serde(default)]
     pub edition: driftwood_protocol::edition::Edition,
     /// By app.
@@ -217,6 +220,22 @@ pub struct Settings {
     /// The id of the backup that is being restored. Until that is over, nothing runs or is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restoring: Option<String>,
+}
+
+/// When leaders were paused or could save nothing. The cluster's clock runs on then, and users cannot get in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breaks {
+    pub total_ms: u64,
+    /// When the last one ended, by that clock.
+    pub ended_at_ms: u64,
+}
+
+impl Breaks {
+    /// For how long a leader has worked between these two times, at the least.
+    pub fn worked_ms(self, since_ms: u64, until_ms: u64) -> u64 {
+        let after_the_last = until_ms.saturating_sub(since_ms.max(self.ended_at_ms));
+        after_the_last.max(until_ms.saturating_sub(since_ms).saturating_sub(self.total_ms))
+    }
 }
 
 /// Where nothing may be deleted, because a backup has yet to copy from there.

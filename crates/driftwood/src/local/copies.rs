@@ -15,6 +15,7 @@ use crate::report::failure;
 /// Reads cluster.json, leaving out whatever belongs to a cluster in another directory.
 pub fn read(dir: &Path) -> anyhow::Result<Option<ClusterFile>> {
     let Some(mut cluster) = ClusterFile::read(dir)? else { return Ok(None) };
+    let home = cluster.nodes.first().and_then(|it| it.dir.parent()).map(Path::to_owned);
     let mut disowned = 0;
     for node in &mut cluster.nodes {
         if node.dir.parent().is_some_and(|home| is_same_file(home, dir)) {
@@ -30,7 +31,8 @@ pub fn read(dir: &Path) -> anyhow::Result<Option<ClusterFile>> {
     if disowned == cluster.nodes.len() {
         // A controller proves the node key to commands. With TLS it shows a certificate, which was copied.
         cluster.node_key = layout::new_key();
-        if cluster.has_tls() {
+        let original = home.and_then(|it| ClusterFile::read(&it).ok()?);
+        if cluster.has_tls() && original.is_some_and(|it| it.token == cluster.token) {
             cluster.token = layout::new_key();
         }
     }

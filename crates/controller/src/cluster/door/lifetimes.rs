@@ -4,6 +4,7 @@
 //! but through the leader, and only once every living anchor has been heard since its time ran out.
 //! Time is the cluster's clock, which may run late and never runs early.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order, Outcome, millis};
@@ -17,33 +18,21 @@ use crate::records::Key;
 
 const REMOVED_PER_TICK: usize = 64;
 
-/// When this leader was paused or could save nothing. The cluster's clock runs on then, and users cannot get in.
+/// From the first to the last tick of the leader's latest stretch without a [break](crate::records::Breaks).
 #[derive(Default)]
-pub struct Breaks {
-    worked_at: Option<Duration>,
-    /// When the last one ended, or else when this term began.
-    ended_at: Duration,
-    total: Duration,
-}
+pub struct Stretch(Option<Range<Duration>>);
 
-impl Breaks {
-    fn handle_work(&mut self, clock: Duration) {
-        let gap = self.worked_at.replace(clock).map(|at| clock.saturating_sub(at));
-        if gap.is_none_or(|it| it > INQUIRIES_SPAN) {
-            (self.ended_at, self.total) = (clock, self.total + gap.unwrap_or_default());
-        }
+impl Stretch {
+    /// Returns the length of the break that this ends.
+    fn handle_work(&mut self, now: Duration) -> Option<Duration> {
+        let gap = self.0.as_ref().map(|it| now.saturating_sub(it.end));
+        self.0 = Some(now - self.length(now)..now);
+        gap.filter(|it| *it > INQUIRIES_SPAN)
     }
 
-    /// For how long it has worked without one.
-    fn unbroken(&self, clock: Duration) -> Duration {
-        let is_working = self.worked_at.is_some_and(|at| clock <= at + INQUIRIES_SPAN);
-        if is_working { clock.saturating_sub(self.ended_at) } else { Duration::ZERO }
-    }
-
-    /// For how long it has worked since `since_ms`, at the least.
-    fn worked_ms(&self, since_ms: u64, clock_ms: u64) -> u64 {
-        let after_the_last = clock_ms.saturating_sub(since_ms.max(millis(self.ended_at)));
-        after_the_last.max(clock_ms.saturating_sub(since_ms).saturating_sub(millis(self.total)))
+    fn length(&self, now: Duration) -> Duration {
+        let unbroken = self.0.as_ref().filter(|it| now <= it.end + INQUIRIES_SPAN);
+        unbroken.map_or(Duration::ZERO, |it| now.saturating_sub(it.start))
     }
 }
 
@@ -63,7 +52,7 @@ impl Cluster {
     pub(in crate::cluster) fn settle_idle_time(&mut self, id: ProgramId) {
         let clock = self.settings.clock(self.now);
         // An executor also counts the time without a leader.
-        let idle_ms_max = millis(self.door.breaks.unbroken(clock));
+        let idle_ms_max = millis(self.door.stretch.length(self.now).min(clock));
         self.fleet.change(id, |program| {
             let Disuse { idle_ms, is_throughout } = std::mem::take(&mut program.disuse);
             let own = (idle_ms > 0).then(|| millis(clock) - idle_ms.min(idle_ms_max));
@@ -99,7 +88,10 @@ impl Cluster {
 
     pub(super) fn remove_expired(&mut self) {
         let clock = self.settings.clock(self.now);
-        self.door.breaks.handle_work(clock);
+        if let Some(length) = self.door.stretch.handle_work(self.now) {
+            self.settings.handle_break(length, self.now, &mut self.unsaved);
+        }
+        let breaks = self.settings.record().breaks;
         let known_until = self.anchors.lag(self.now).map(|lag| clock.saturating_sub(lag));
         let (mut expired, mut is_any_counting) = (Vec::new(), false);
         for (name, app) in self.apps.deployed() {
@@ -111,9 +103,8 @@ impl Cluster {
                 let Some(for_ms) = for_ms else { continue };
                 let mut unused = self.fleet.unused(name, how).peekable();
                 is_any_counting |= unused.peek().is_some();
-                let due = unused.take_while(|(since, _)| {
-                    self.door.breaks.worked_ms(*since, millis(until)) >= for_ms
-                });
+                let due = unused
+                    .take_while(|(since, _)| breaks.worked_ms(*since, millis(until)) >= for_ms);
                 expired.extend(due.take(REMOVED_PER_TICK - expired.len()).map(|(_, id)| (id, how)));
             }
         }

@@ -18,7 +18,7 @@ pub struct Door {
     pub reservations: reservations::Reservations,
     creators: creators::Creators,
     lookups: lookups::Waiting,
-    breaks: lifetimes::Breaks,
+    stretch: lifetimes::Stretch,
 }
 
 impl Cluster {

@@ -291,6 +291,7 @@ fn a_user_who_came_while_the_leader_was_paused_keeps_its_program_and_the_pause_d
     world.input(Input::Tick);
     world.pass(secs(1));
     world.ask_for("wanted");
+    world.elect();
     world.pass(secs(8));
     assert_eq!(world.names(), "unused wanted");
     world.pass(secs(3));
