@@ -30,6 +30,7 @@ mod mirror;
 mod older_cluster;
 mod records;
 mod store_pace;
+mod stored_console;
 mod vault;
 pub mod view;
 

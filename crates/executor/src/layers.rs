@@ -8,9 +8,9 @@ use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Error, Trust, Urgency};
 use driftwood_image::{self as image, Corrupt, Source, Spool};
 use driftwood_protocol::audit::Object;
-use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::console::{Excerpt, StoredConsole};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Layer, ProgramId, Spec, Tag};
+use driftwood_protocol::{Checkpoint, Epoch, FormatLevel, Layer, ProgramId, Spec, Tag};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
 use tokio::sync::SemaphorePermit;
@@ -23,10 +23,6 @@ use crate::progress::{Wait, waiting_for};
 use crate::retry::{PAUSE_MAX, retry};
 use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 
-/// How long the end of a program waits for its console to be stored, and for how long the upload is
-/// tried after that. Should it never succeed, `driftwood replay` prints the same text.
-const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
-const CONSOLE_KEPT_FOR: Duration = Duration::from_hours(1);
 /// Each check may download a corrupt layer.
 const REPAIR_CHECK_EVERY: Duration = Duration::from_secs(10);
 
@@ -252,24 +248,20 @@ impl Layers {
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.
-    pub async fn save_console(&self, spec: &Spec, excerpt: &Excerpt) {
-        let (key, this) = (spec.id.console_key(&spec.uid), self.clone());
-        let object = Bytes::from(postcard::to_stdvec(excerpt).expect("it is plain data"));
-        let put = tokio::spawn(async move {
-            let put = async {
-                loop {
-                    match retry(&this.meters, || this.cache.store().put(&key, object.clone())).await
-                    {
-                        Err(Error::Occupied(_)) => sleep(CONSOLE_TIMEOUT / 2).await,
-                        outcome => return outcome,
-                    }
-                }
-            };
-            if !matches!(timeout(CONSOLE_KEPT_FOR, put).await, Ok(Ok(()))) {
-                tracing::warn!(key, "a program's console could not be saved");
-            }
-        });
-        _ = timeout(CONSOLE_TIMEOUT, put).await;
+    pub async fn save_console(
+        &self,
+        spec: &Spec,
+        epoch: Epoch,
+        excerpt: Excerpt,
+        level: FormatLevel,
+    ) {
+        let (key, epoch) =
+            (spec.id.console_key(&spec.uid), (level >= FormatLevel::V3).then_some(epoch));
+        let object = Bytes::from(StoredConsole { excerpt, epoch }.encode());
+        let put = retry(&self.meters, || self.cache.store().put(&key, object.clone()));
+        if let Err(error) = put.await {
+            tracing::warn!(key, %error, "a program's console could not be saved");
+        }
     }
 
     /// Makes sure that the store still has what a program is building on.

@@ -50,6 +50,7 @@ mod modules;
 mod forgotten;
 mod holder;
 
+mod consoles;
 mod long_sleep;
 mod repair;
 mod restore;

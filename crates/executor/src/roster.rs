@@ -193,11 +193,6 @@ impl Roster {
         entry.request(id)
     }
 
-    pub fn is_live(&self, id: Incarnation) -> bool {
-        let status = self.entries.get(&id).map(|entry| &entry.status);
-        matches!(status, Some(Status::Running(_) | Status::Sleeping))
-    }
-
     /// Reports that are due. `chunks` counts what each incarnation's program has written.
     pub fn poll_reports(
         &mut self,

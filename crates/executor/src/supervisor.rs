@@ -7,20 +7,21 @@ use std::time::Duration;
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_protocol::audit::Check;
-use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
     micros,
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::upgrade::Terms;
-use driftwood_protocol::{Boot, History, Offset, Page, Pages, ProgramId, Spec};
+use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
+use crate::Executor;
 use crate::connections::Connections;
+use crate::consoles::Consoles;
 use crate::disuse::IdleTimes;
 use crate::forgotten::Forgotten;
 use crate::holder::Holders;
@@ -33,7 +34,6 @@ use crate::restore::Preparation;
 use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::usage::UsageMeter;
-use crate::{Executor, long_sleep};
 
 pub const TICK: Duration = Duration::from_millis(250);
 /// Memory is measured this often, so the last heap shows there before the next is let in.
@@ -80,6 +80,7 @@ pub struct Supervisor {
     /// The controller asks for a few at a time.
     checks: JoinSet<()>,
     repairer: Repairer,
+    consoles: Consoles,
     /// An operator is waiting for each.
     errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
@@ -89,6 +90,7 @@ impl Supervisor {
     pub fn new(ports: Arc<Ports>, executor: &Executor, connections: Connections) -> Self {
         Self {
             repairer: Repairer::new(ports.restorer.clone()),
+            consoles: Consoles::new(ports.restorer.clone()),
             holders: ports.restorer.holders.clone(),
             ports,
             journal: executor.journal.clone(),
@@ -143,11 +145,12 @@ impl Supervisor {
             Order::Release(id) => self.post_to(id, Mail::Release),
             Order::PutAway(id, checkpoint) => self.post_to(id, Mail::PutAway(checkpoint)),
             Order::ReadStoredConsole(request, past, from) => {
-                let layers = self.ports.restorer.layers.clone();
-                self.run_errand(long_sleep::read(layers, request, past, from));
+                let read = self.consoles.read(request, past, from);
+                self.run_errand(read);
             }
             Order::SaveConsole(past) => {
-                self.run_errand(long_sleep::save(self.ports.restorer.layers.clone(), past));
+                let save = self.consoles.save(past, self.ports.clock.format_level());
+                self.run_errand(save);
             }
             Order::Upgrade { incarnation, spec, wait_ms, drop_files } => {
                 self.upgrade(
@@ -171,7 +174,7 @@ impl Supervisor {
             Order::Prepare(assignment) => self.prepare(assignment),
             Order::Abandon(program) => _ = self.preparations.remove(&program),
             Order::ReadConsole { request, program, from } => {
-                self.read_console(request, program, from);
+                self.post(program, Mail::Query(request, Query::Console(from)));
             }
             Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {
@@ -473,14 +476,6 @@ impl Supervisor {
                 .outbox
                 .report(Report::Checked(repairer.check(check, ports.platform.random()).await));
         });
-    }
-
-    fn read_console(&self, request: u64, program: ProgramId, from: Offset) {
-        if self.slots.get(&program).is_some_and(|slot| self.roster.is_live(slot.id)) {
-            self.post(program, Mail::Query(request, Query::Console(from)));
-        } else {
-            self.report([Report::Console { request, excerpt: Excerpt::empty(from) }]);
-        }
     }
 
     /// These need not wait at the gate, as the metadata store holds them.

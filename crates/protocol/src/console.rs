@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Offset;
+use crate::{Epoch, Offset};
 
 /// How many times a console keeps. Older lines have none.
 pub const TIMES_MAX: usize = 8 << 10;
 
-/// A stretch of a console. That of a program which has ended is stored in this form.
+/// A stretch of a console.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excerpt {
     /// Where it starts, which is later than was asked for if some has been overwritten.
@@ -18,6 +18,32 @@ pub struct Excerpt {
     pub is_mid_line: bool,
     /// In order. The lines that begin from each offset on were written so many milliseconds after 1970.
     pub times: Vec<(Offset, u64)>,
+}
+
+/// The console of a program that has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredConsole {
+    /// All that it held.
+    pub excerpt: Excerpt,
+    /// From level 3 on: the program's epoch at its end. One that is retried ends more than once.
+    pub epoch: Option<Epoch>,
+}
+
+impl StoredConsole {
+    /// The excerpt in postcard, and then the epoch if there is one.
+    pub fn encode(&self) -> Vec<u8> {
+        match self.epoch {
+            Some(epoch) => postcard::to_stdvec(&(&self.excerpt, epoch)),
+            None => postcard::to_stdvec(&self.excerpt),
+        }
+        .expect("it is plain data")
+    }
+
+    /// Nothing if it is malformed.
+    pub fn decode(object: &[u8]) -> Option<Self> {
+        let (excerpt, rest) = postcard::take_from_bytes(object).ok()?;
+        Some(Self { excerpt, epoch: postcard::from_bytes(rest).ok() })
+    }
 }
 
 impl Excerpt {
@@ -53,5 +79,22 @@ impl Excerpt {
             let time = self.times[..self.times.partition_point(|(at, _)| *at <= start)].last();
             Some((time.filter(|_| start > self.from || !self.is_mid_line).map(|it| it.1), line))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_console_has_its_epoch_after_what_level_2_stored() {
+        let excerpt = Excerpt { bytes: b"a".into(), ..Excerpt::empty(Offset(5)) };
+        for (epoch, object) in
+            [(None, &b"\x05\x01a\0\0"[..]), (Some(Epoch(7)), b"\x05\x01a\0\0\x07")]
+        {
+            let console = StoredConsole { excerpt: excerpt.clone(), epoch };
+            assert_eq!(console.encode(), object);
+            assert_eq!(StoredConsole::decode(object), Some(console));
+        }
     }
 }

@@ -194,7 +194,7 @@ pub enum Order {
     PutAway(Incarnation, Checkpoint),
     /// Like `ReadConsole`, from a long sleeper's checkpoint.
     ReadStoredConsole(u64, Assignment, Offset),
-    /// Copy a long sleeper's stdout and stderr out of its checkpoint, and report `ConsoleSaved`.
+    /// Rebuild an ended program's stdout and stderr from its history, store that, and report `ConsoleSaved`.
     SaveConsole(Assignment),
     /// Hand the program over to new code, and report `Upgraded` or `NotUpgraded`. It is ignored while
     /// another upgrade of the incarnation is under way.
@@ -408,7 +408,7 @@ pub enum Report {
     /// A copy of this module's machine code was not loaded, for this reason. The executor goes on
     /// to the next copy, or compiles the module again.
     RefusedCode(ModuleHash, String),
-    /// The answer to `ReadConsole`. Nothing if the program is not live here.
+    /// The answer to `ReadConsole`. None comes unless the program is live here.
     Console {
         /// The request's number.
         request: u64,

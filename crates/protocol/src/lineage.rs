@@ -23,8 +23,7 @@ impl ProgramId {
         format!("programs/{self}/")
     }
 
-    /// The store key of the last of its stdout and stderr, saved when it ends: the offset of the
-    /// first byte as eight big-endian bytes, then the bytes.
+    /// The store key of the last of its stdout and stderr, [saved](crate::console::StoredConsole) when it ends.
     ///
     /// It has the spec's `uid`, since a cluster that is restored from a backup gives ids out again.
     pub fn console_key(self, uid: &str) -> String {

@@ -5,16 +5,15 @@ use std::time::{Duration, SystemTime};
 use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
-use driftwood_checkpoint::{Error, Store};
+use driftwood_protocol::Offset;
 use driftwood_protocol::console::Excerpt;
-use driftwood_protocol::{Offset, ProgramId};
 use serde::Deserialize;
 
 use super::replay::store_refusal;
 use super::routes::Which;
 use super::{Api, END_HEADER, ENDED_HEADER, OFFSET_HEADER};
 use crate::view::{Refusal, RefusalKind};
-use crate::{Answer, Command};
+use crate::{Answer, Command, stored_console};
 
 /// The end of the year 9999. A time is a worker's word, and no later one can be printed.
 const TIME_MS_MAX: u64 = 253_402_300_799_999;
@@ -34,9 +33,11 @@ pub async fn logs(
     Query(LogsQuery { from, timestamps }): Query<LogsQuery>,
 ) -> Result<Response, Refusal> {
     let (excerpt, has_ended) =
-        match api.handle.command(which.only(Command::ReadConsole(name, from))).await? {
+        match api.handle.command(which.only(Command::ReadConsole(name.clone(), from))).await? {
             Answer::ConsoleStored(id, uid) => {
-                (stored(&api.stores.store, id, &uid).await?.since(from), true)
+                let stored = stored_console::read(&api.stores.store, id, &uid).await;
+                let stored = stored.map_err(store_refusal)?.ok_or_else(|| lost(&name))?;
+                (stored.excerpt.since(from), true)
             }
             Answer::Console(excerpt) if !excerpt.bytes.is_empty() => (excerpt, false),
             _ => (Excerpt::empty(from), false),
@@ -61,20 +62,8 @@ fn with_times(excerpt: &Excerpt) -> Vec<u8> {
     text
 }
 
-async fn stored(store: &Store, id: ProgramId, uid: &str) -> Result<Excerpt, Refusal> {
-    match store.get(&id.console_key(uid)).await {
-        Err(Error::NotFound(_)) => stored_at_level_1(store, id).await,
-        stored => postcard::from_bytes(&stored.map_err(store_refusal)?)
-            .map_err(|_| RefusalKind::Conflict.because("its stored output is malformed")),
-    }
-}
-
-/// That is the offset, big-endian, and then the bytes.
-async fn stored_at_level_1(store: &Store, id: ProgramId) -> Result<Excerpt, Refusal> {
-    let stored = match store.get(&id.level_1_console_key()).await {
-        Err(Error::NotFound(_)) => return Ok(Excerpt::default()),
-        stored => stored.map_err(store_refusal)?,
-    };
-    let (start, bytes) = stored.split_first_chunk().unwrap_or((&[0; 8], &[]));
-    Ok(Excerpt { bytes: bytes.into(), ..Excerpt::empty(Offset(u64::from_be_bytes(*start))) })
+fn lost(name: &str) -> Refusal {
+    RefusalKind::Conflict
+        .because(format!("the checkpoint store has no good copy of the output of `{name}`"))
+        .help("whatever it printed is lost, unless a backup or an earlier store has it")
 }

@@ -117,7 +117,8 @@ impl SavedProgram {
         let inherited = self.record.history.parent().into_iter().flat_map(|parent| {
             parent.checkpoint.layers.iter().map(|it| Wanted::Layer(it.key(parent.id), it.bytes))
         });
-        inherited.chain(may_run.then(|| Wanted::Module(self.spec.module.key())))
+        let needs_module = may_run || self.record.stopping;
+        inherited.chain(needs_module.then(|| Wanted::Module(self.spec.module.key())))
     }
 }
 

@@ -231,7 +231,8 @@ async fn read_object(client: Client, wanted: Wanted) -> Result<Option<Object>, R
     };
     match contents {
         Ok(contents) => Ok(Some((wanted, contents))),
-        Err(refusal) if refusal.kind == NotFound && matches!(wanted, Wanted::Console(_)) => {
+        // Nothing may be left to repair it from. The restored cluster rebuilds it or reports it, as this one does.
+        Err(Refusal { kind: NotFound | Conflict, .. }) if matches!(wanted, Wanted::Console(_)) => {
             Ok(None)
         }
         Err(refusal) if matches!(refusal.kind, NotFound | Conflict) => Err(refusal.help(

@@ -257,6 +257,7 @@ impl Cluster {
                 let order = |program| Order::ReadConsole { request: request.0, program, from };
                 let id = self.ask_owner(&name, order)?;
                 self.read_stored_console(id, request, from);
+                self.doubt_console(id);
                 Ok(Goal::Console(id, from))
             }
             Command::Copy(name, work) => self.copy(request, &name, work),
@@ -363,8 +364,6 @@ impl Cluster {
             self.fleet.change(id, |program| program.record.stopping = true);
             self.abandon_replica(id);
             self.unsaved.urgently(Key::Program(id));
-        } else if program.record.long_sleep.is_some() {
-            self.stop_long_sleeper(id);
         } else if program.record.outcome.is_none() {
             self.end_program(id, Outcome::Stopped);
         }
@@ -379,7 +378,9 @@ impl Cluster {
                 .because(format!("`{name}` has not ended"))
                 .help(format!("stop it first, with `driftwood stop {name}`")));
         }
-        if !program.has_ended() && !program.removed {
+        let is_ended =
+            |it: &ProgramRecord| it.outcome.is_some() && it.epoch == program.record.epoch;
+        if !program.saved.as_ref().is_some_and(is_ended) && !program.removed {
             return Err(Pending.because(format!("`{name}` is still ending")));
         }
         self.delete_program(id);

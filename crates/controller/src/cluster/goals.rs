@@ -217,6 +217,7 @@ impl Cluster {
                     return Ok(Answer::Console(Excerpt::empty(end)));
                 }
                 self.check_ended(id)?;
+                self.check_console_stored(self.surviving(id)?)?;
                 return Ok(Answer::ConsoleStored(id, self.surviving(id)?.spec.uid.clone()));
             }
             &Goal::Streams(id) => {

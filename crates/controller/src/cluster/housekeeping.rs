@@ -185,7 +185,11 @@ impl Housekeeping {
         let drops_layer =
             old.history.layers().any(|it| !new.history.layers().any(|kept| kept == it));
         let passes_epoch = newest_epoch(old) != newest_epoch(new) && new.epoch.0 > 1;
-        if drops_layer || passes_epoch || old.outcome != new.outcome {
+        if drops_layer
+            || passes_epoch
+            || old.outcome != new.outcome
+            || old.stopping && !new.stopping
+        {
             self.collect_soon(id, now);
         }
     }
@@ -269,7 +273,7 @@ impl Housekeeping {
                 None => continue,
                 Some(program) => program,
             };
-            if program.has_ended() && !program.needs_module() && inherited.is_none() {
+            if program.has_ended() && !program.keeps_history() && inherited.is_none() {
                 return Some(Job::Collect(id, Layers::All));
             }
             if let Some(saved) = &program.saved {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag};
+use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::{Boot, Epoch, Layer, ModuleHash, Position, ProgramId, Tag};
 
 use crate::custody::Raise;
 use crate::records::Pinned;
@@ -27,6 +28,8 @@ pub enum Job {
     /// Write to the checkpoint store, to tell an outage of the store from one of an executor's link
     /// to it.
     TryStore,
+    /// Read the console of the program with this uid, which has ended.
+    ReadConsole(Incarnation, String),
     /// Find out whether we may delete. It also tries a put, a get and a listing.
     RaiseGeneration(Tag),
     /// Put one more, so that a snapshot of the metadata falls behind.
@@ -48,6 +51,7 @@ impl Job {
                 | Self::Repair
                 | Self::ScanStore
                 | Self::TryStore
+                | Self::ReadConsole(..)
                 | Self::RaiseGeneration(_)
                 | Self::MarkGeneration(_)
         )
@@ -80,6 +84,8 @@ pub enum Finding {
     Nothing,
     Logs(Vec<Boot>),
     Raise(Raise),
+    /// It is sound, and was stored at the end of this epoch, if it says.
+    Console(Option<Epoch>),
     /// How many ledgers are still short of a copy.
     Degraded(usize),
     /// How many layers each program with any object has, and which modules have any.

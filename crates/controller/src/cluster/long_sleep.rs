@@ -3,8 +3,6 @@
 //! A wake only gives the program an owner, which takes it over as it would any sleeper. Whether the guest
 //! then runs is the owner's decision, so a wake that comes too soon fires no timer.
 
-use std::time::Duration;
-
 use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::stop_point::StopPoint;
@@ -15,11 +13,8 @@ use super::fleet::{Activity, Program};
 use super::placer::WhyNot;
 use super::policies::{recovery, wakes};
 use super::{Cluster, RequestId};
-use crate::records::{Key, LongSleep};
+use crate::records::LongSleep;
 use crate::view::Ending;
-
-/// How long a stop waits for an executor to save the program's stdout and stderr.
-const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Putting away.
 impl Cluster {
@@ -125,32 +120,11 @@ impl Cluster {
     pub(super) fn read_stored_console(&mut self, id: ProgramId, request: RequestId, from: Offset) {
         let has_more =
             |it: &&Program| it.long_sleep().is_some_and(|it| from < it.resting.console_end);
-        if let Some(past) = self.fleet.program(id).filter(has_more).map(|it| self.durable_past(it))
+        if let Some(program) = self.fleet.program(id).filter(has_more)
+            && let Ok(reader) = self.place(&recovery::reader(program, None))
         {
-            self.ask_any_executor(id, Order::ReadStoredConsole(request.0, past, from));
-        }
-    }
-
-    fn ask_any_executor(&mut self, id: ProgramId, order: Order) -> bool {
-        let reader = self.fleet.program(id).and_then(|it| self.place(&recovery::rescuer(it)).ok());
-        reader.map(|reader| self.order(reader, order)).is_some()
-    }
-
-    /// The stop deletes the checkpoint, and `logs` must go on working.
-    pub(super) fn stop_long_sleeper(&mut self, id: ProgramId) {
-        let Some(program) = self.fleet.long_sleeper(id) else { return };
-        let has_printed = program.long_sleep().is_some_and(|it| it.resting.console_end.0 > 0);
-        let order = Order::SaveConsole(self.durable_past(program));
-        let is_saving = has_printed && self.ask_any_executor(id, order);
-        self.fleet.change(id, |program| program.record.stopping = true);
-        self.unsaved.urgently(Key::Program(id));
-        if is_saving { self.reassign_after(id, CONSOLE_TIMEOUT) } else { self.reassign(id, None) }
-    }
-
-    pub(super) fn handle_console_saved(&mut self, id: ProgramId) {
-        let record = self.fleet.program(id).map(|program| &program.record);
-        if record.is_some_and(|it| it.stopping && it.long_sleep.is_some()) {
-            self.reassign(id, None);
+            let past = self.durable_past(program);
+            self.order(reader, Order::ReadStoredConsole(request.0, past, from));
         }
     }
 }

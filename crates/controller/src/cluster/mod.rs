@@ -22,6 +22,7 @@ mod capacity;
 mod child_requests;
 mod children;
 mod commands;
+mod consoles;
 mod controllers;
 mod copies;
 mod credentials;
@@ -43,6 +44,7 @@ mod idle_modules;
 mod inquiries;
 mod jobs;
 mod keys;
+mod last_output;
 mod long_sleep;
 mod membership;
 mod names;
@@ -307,6 +309,7 @@ pub struct Cluster {
     housekeeping: Housekeeping,
     unused_modules: unused_modules::UnusedModules,
     audit: Audit,
+    consoles: consoles::Consoles,
 }
 
 impl Cluster {
@@ -347,6 +350,7 @@ impl Cluster {
             progressed: false,
             policies: Policies::new(now),
             unused_modules: Default::default(),
+            consoles: Default::default(),
             events: Events::default(),
         }
     }
@@ -380,6 +384,7 @@ impl Cluster {
                 }
             }
             Input::Refused(boot) => self.anchors.handle_refused(boot),
+            Input::JobDone(Job::ReadConsole(of, _), it) => self.handle_console_read(of, it.ok()),
             Input::JobDone(job, finding) => {
                 self.keep_house(|it, facts| it.handle_job_done(&job, finding, facts))
             }
@@ -396,6 +401,7 @@ impl Cluster {
         if self.outputs.is_empty() {
             if std::mem::take(&mut self.progressed) {
                 self.wake_those_due();
+                self.advance_consoles();
                 self.check_goals();
             }
             self.begin_commit();
@@ -427,6 +433,7 @@ impl Cluster {
         if self.knows_node_states() {
             self.run_audit(Audit::handle_tick);
         }
+        self.tick_consoles();
         self.prepare_census();
         self.keys.handle_tick(&self.fleet, &mut self.unsaved);
         self.policies.wakes.handle_tick(self.now);
@@ -478,7 +485,10 @@ impl Cluster {
                     self.send_cluster_info();
                     self.send_modules();
                 }
-                Decision::SearchStore => self.audit.handle_setback(),
+                Decision::SearchStore => {
+                    self.audit.handle_setback();
+                    self.consoles.handle_setback();
+                }
                 Decision::Stop(why) => self.outputs.push_back(Output::Stop(why)),
             }
         }

@@ -26,6 +26,7 @@ impl Cluster {
             self.journal_problems(),
             Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),
+            self.console_problems(),
             self.program_problems(),
         ]
         .concat()

@@ -19,7 +19,7 @@ const SPANS_TO_SPLIT_MAX: usize = 128;
 impl Cluster {
     pub(super) fn add_program(&mut self, mut program: Program) {
         let id = program.spec.id;
-        if program.needs_module() {
+        if program.keeps_history() {
             self.use_module(&program.spec.module);
         }
         self.forks.add(id, &program.record);
@@ -42,18 +42,20 @@ impl Cluster {
         // Until its owner says otherwise, so that no sleeper gets a second standby from a new leader.
         program.asleep_since = program.saved.is_some().then_some(self.now);
         self.fleet.add_program(program);
+        self.review_console(id);
     }
 
     /// Undoes [`Self::add_program`], for a follower that has found the record changed.
     pub(super) fn unload_program(&mut self, id: ProgramId) {
         let Some(program) = self.fleet.remove_program(id) else { return };
-        if program.needs_module() {
+        if program.keeps_history() {
             self.apps.remove_user(&program.spec.module);
         }
         if program.record.history.parent().is_some() {
             self.forks.remove(id);
         }
         self.families.forget_record(id);
+        self.consoles.forget(id);
     }
 
     /// Opens the next epoch on `owner`.
@@ -121,7 +123,6 @@ impl Cluster {
             self.settings.save_clock(self.now, &mut self.unsaved);
             let clock_ms = millis(self.settings.clock(self.now));
             self.fleet.change(id, |it| it.record.unused_since_ms = Some(clock_ms));
-            self.release_module(&spec.module, Key::Program(id));
         }
         self.review_standbys(id);
         self.record_event(spec.name.clone(), text);

@@ -236,6 +236,7 @@ impl Cluster {
         }
         self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
         self.review_witnesses(id);
+        self.review_console(id);
         self.release_parent(id, Some(&new));
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
@@ -245,7 +246,8 @@ impl Cluster {
 
     fn program_deleted(&mut self, id: ProgramId) -> Option<ProgramId> {
         let program = self.fleet.remove_program(id)?;
-        if program.needs_module() {
+        self.consoles.forget(id);
+        if program.keeps_history() {
             self.release_module(&program.spec.module, Key::Program(id));
         }
         self.housekeeping.purge_soon(id, self.now);

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Finding, Job, Layers};
 use crate::metadata_writer::CALL_TIMEOUT;
-use crate::{Stores, custody};
+use crate::{Stores, custody, stored_console};
 
 const LOSSES_PERIOD: Duration = Duration::from_secs(1);
 const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -133,6 +133,10 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         Job::ListLogs => return Ok(Finding::Logs(journal.logs().await?)),
         Job::Repair => return Ok(Finding::Degraded(journal.repair().await?.degraded)),
         Job::ScanStore => return scan_store(store).await,
+        Job::ReadConsole(of, uid) => {
+            let stored = stored_console::read(store, of.program, uid).await?;
+            return Ok(stored.map_or(Finding::Nothing, |it| Finding::Console(it.epoch)));
+        }
         Job::TryStore => store.try_write().await?,
         Job::RaiseGeneration(tag) => {
             return Ok(Finding::Raise(custody::raise(stores, *tag).await?));

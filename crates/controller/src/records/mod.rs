@@ -266,8 +266,12 @@ pub struct ProgramRecord {
     /// The first is sent the most. Level 1 named one, whose boot has ended with its cluster's last stop.
     #[serde(default)]
     pub standbys: Vec<Boot>,
+    /// It is to be stopped. Once it has exited or been stopped: its history is kept until its console is stored.
     pub stopping: bool,
     pub outcome: Option<Outcome>,
+    /// From level 3 on: its last console has been read from the checkpoint store, which must not lose it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_console: bool,
     pub past: Vec<PastIncarnation>,
     pub started_at_ms: u64,
     /// The caller's id for its `start` request, by which a repeat is recognised.

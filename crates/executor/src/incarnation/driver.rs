@@ -40,6 +40,9 @@ use crate::restore::{Bequest, Candidate, Preparation, Replica, RestoreError, Res
 use crate::scheduled_worker::ScheduledWorker;
 use crate::scheduler::{LARGE_BYTES, Ticket, Work};
 
+/// How long the end of a program waits for its console to be stored. After that, the leader has it rebuilt.
+const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// After this many inputs in a row, other programs get the thread.
 const INPUTS_PER_TURN: usize = 32;
 /// An answer that misses its tick is looked for at the end of the next, with the others that did. After so
@@ -467,9 +470,11 @@ impl Driver {
             }
             Action::SaveConsole(excerpt) => {
                 let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());
+                let level = ports.clock.format_level();
                 self.spawn(async move {
                     log.sync().await;
-                    layers.save_console(&spec, &excerpt).await;
+                    let save = layers.save_console(&spec, id.epoch, excerpt, level);
+                    _ = tokio::time::timeout(CONSOLE_TIMEOUT, save).await;
                     Done::Input(Input::ConsoleSaved)
                 });
             }

@@ -10,12 +10,15 @@ use driftwood_protocol::{Boot, Epoch, Layer, Lineage, ProgramId};
 
 use super::Facts;
 use crate::cluster::fleet::{Activity, Program, Readiness};
+use crate::view::Ending;
 
 /// Once everybody has been asked in vain, the pause doubles from the one to the other.
 const PAUSE_MIN: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// The same while a program waits.
 const URGENT_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// Unless something is wrong, the history of a program that has exited is dropped by then.
+const DELETED_WITHIN: Duration = Duration::from_secs(5);
 
 /// Something that may be done only once the store's copies have been read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,9 +128,10 @@ impl Case {
 
     pub fn rests_until(&self, subject: &Subject, facts: &Facts) -> Option<Duration> {
         let must_yield = match self.damaged.is_empty() {
-            // Mere verifying must not compete with the program's restore.
+            // Mere verifying must not compete with the program's restore, or read what is about to be deleted.
             true => facts.program(subject).is_some_and(|it| {
                 it.record.owner().is_some() && it.activity == Activity::NotLive && !self.is_urgent()
+                    || it.came_here_within(DELETED_WITHIN, Ending::Exited, facts.now)
             }),
             false => self.damaged.keys().all(|it| facts.is_replaced(it)),
         };

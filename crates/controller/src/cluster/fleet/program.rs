@@ -218,9 +218,14 @@ impl Program {
         self.record.incarnation(self.spec.id)
     }
 
-    /// Whether its history is still kept. If not, that looks like a new program's.
+    /// Whether it could go on from its history. If not, that may look like a new program's.
     pub fn has_past(&self) -> bool {
         self.needs_module() && !self.removed
+    }
+
+    /// Whether its history and its module are kept, if only to rebuild its console from.
+    pub fn keeps_history(&self) -> bool {
+        self.needs_module() || self.record.stopping
     }
 
     /// Whether it might ever run again.
@@ -289,10 +294,16 @@ impl Program {
     /// It must have no owner.
     pub fn end(&mut self, outcome: Outcome) {
         self.record.long_sleep = None;
-        (self.record.outcome, self.record.stopping) = (Some(outcome), false);
+        (self.record.outcome, self.record.has_console) = (Some(outcome), false);
         (self.failover, self.placement_failure, self.give_ups) = (None, None, None);
         self.needs_owner_at = None;
-        if !self.needs_module() {
+        self.record.stopping = !self.needs_module();
+    }
+
+    /// **The rule for dropping a history:** but for `rm`, it goes only once the console has been read from the store.
+    pub fn handle_console_stored(&mut self, may_record: bool) {
+        self.record.has_console = may_record;
+        if std::mem::take(&mut self.record.stopping) {
             self.record.history = History::default();
         }
     }

@@ -51,6 +51,11 @@ pub fn rescuer(program: &Program) -> Wish {
     Wish::new(program, Duty::Own, Needs::at_worst(Fitness::CutOff))
 }
 
+/// Somebody to get the stdout and stderr of a program that has no owner out of its history.
+pub fn reader(program: &Program, avoid: Option<Boot>) -> Wish {
+    Wish::new(program, Duty::Own, Needs { avoid, ..Needs::at_worst(Fitness::Draining) })
+}
+
 /// Has the slow part of recovery begin now, so that it overlaps the timeout and the seal.
 pub fn on_suspicion(suspect: &Executor, fleet: &Fleet) -> Vec<Wish> {
     // Nobody is waiting for a sleeper, and most suspicions come to nothing.

@@ -228,7 +228,7 @@ fn a_migration_and_new_code_wake_it() {
 }
 
 #[test]
-fn a_stop_saves_its_output_if_any_executor_can_and_its_data_is_deleted_either_way() {
+fn a_stop_deletes_its_data_once_its_output_is_saved_and_rm_does_either_way() {
     for is_stuck in [false, true] {
         let mut world = with_long_sleeper();
         world.nodes.values_mut().for_each(|node| node.defers_orders = is_stuck);
@@ -237,7 +237,7 @@ fn a_stop_saves_its_output_if_any_executor_can_and_its_data_is_deleted_either_wa
         world.ask_for("p0");
         world.pass(secs(6));
         assert_eq!(world.state("p0"), ProgramState::Exited);
-        assert!(world.jobs.contains(&Job::Collect(ProgramId(1), Layers::All)));
+        assert_eq!(world.jobs.contains(&Job::Collect(ProgramId(1), Layers::All)), !is_stuck);
         world.command(Command::Remove("p0".into())).unwrap();
         world.pass(secs(1));
         assert!(world.jobs.contains(&Job::Purge(ProgramId(1))));

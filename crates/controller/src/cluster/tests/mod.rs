@@ -7,6 +7,7 @@ mod changes;
 mod chaos;
 mod children;
 mod commands;
+mod consoles;
 mod custody;
 mod door;
 mod failover;

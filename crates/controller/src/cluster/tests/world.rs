@@ -52,6 +52,9 @@ pub struct World {
     /// its repair has been saved.
     pub damaged: BTreeSet<Object>,
     pub is_damage_silent: bool,
+    /// The consoles in the store.
+    pub consoles: BTreeMap<ProgramId, driftwood_protocol::Epoch>,
+    pub loses_consoles: bool,
     pub commits: Vec<Vec<Write>>,
     pub jobs: Vec<Job>,
     pub unlisted_logs: Vec<Boot>,
@@ -127,6 +130,8 @@ impl World {
             is_store_stuck: false,
             damaged: BTreeSet::new(),
             is_damage_silent: false,
+            consoles: BTreeMap::new(),
+            loses_consoles: false,
             commits: Vec::new(),
             jobs: Vec::new(),
             unlisted_logs: Vec::new(),
@@ -394,8 +399,16 @@ impl World {
                     self.inputs.push_back(Input::Refused(boot));
                 }
             }
-            Output::Job(job @ Job::TryStore) if self.is_store_down => {
+            Output::Job(job @ (Job::TryStore | Job::ReadConsole(..))) if self.is_store_down => {
                 self.inputs.push_back(Input::JobDone(job, Err("no answer".into())));
+            }
+            Output::Job(job @ Job::ReadConsole(of, _)) => {
+                let written = self.nodes.values_mut().flat_map(|it| it.consoles.drain(..));
+                let kept = written.filter(|_| !self.loses_consoles);
+                self.consoles.extend(kept.map(|it| (it.program, it.epoch)));
+                let epoch = self.consoles.get(&of.program).copied();
+                let finding = epoch.map_or(Finding::Nothing, |_| Finding::Console(epoch));
+                self.inputs.push_back(Input::JobDone(job, Ok(finding)));
             }
             Output::Job(job @ Job::RaiseGeneration(_)) => {
                 self.inputs.push_back(Input::JobDone(
