@@ -74,6 +74,12 @@ pub struct SavedProgram {
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     pub programs: Vec<SavedProgram>,
+    /// The other members of each family whose lowest id is among those.
+    #[serde(default)]
+    pub relatives: Vec<SavedProgram>,
+    /// The id that the next new program will get.
+    #[serde(default)]
+    pub next_id: Option<ProgramId>,
     /// Where the next page begins.
     pub next: Option<ProgramId>,
     /// How many programs the cluster has.

@@ -11,7 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use super::archive::Writer;
-use super::contents::{Manifest, SavedProgram, Section, Wanted, pack, unpack};
+use super::contents::{Manifest, Page, SavedProgram, Section, Wanted, pack, unpack};
+use super::families::{Families, Original};
 use super::logs::{LogCopy, Needs};
 use super::transfers::Transfers;
 use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Repository, Summary, format_level};
@@ -107,8 +108,9 @@ impl Backup<'_> {
 
     async fn copy_records(&self, survey: &mut Survey) -> Result<Section, Refusal> {
         let (mut records, mut next) = (self.archive.write("records"), Some(ProgramId(0)));
+        let mut families = Families::default();
         while let Some(from) = next {
-            let page = self.client.backup_page(self.archive.id(), from).await?;
+            let page = families.page(self, from).await?;
             if survey.programs == 0 {
                 self.progress.begin("copying records", page.total);
             }
@@ -127,9 +129,8 @@ impl Backup<'_> {
 
     /// The ends are found after the last record was read, so each is past all that any record rests on.
     async fn plan_logs(&self, spans: Needs) -> Result<Vec<LogCopy>, Refusal> {
-        let locate = |log| async move { self.client.log_end(log).await.map(|end| (log, end)) };
-        let ends = stream::iter(spans.open_logs()).map(locate).buffer_unordered(OBJECTS_AT_ONCE);
-        Ok(spans.plan(&ends.try_collect::<BTreeMap<_, _>>().await?))
+        let ends = self.log_ends(spans.open_logs()).await?;
+        Ok(spans.plan(&ends))
     }
 
     async fn copy_logs(&self, mut logs: Vec<LogCopy>) -> Result<Vec<LogCopy>, Refusal> {
@@ -207,6 +208,17 @@ impl Backup<'_> {
             }
         }
         writer.push(&[]).await
+    }
+}
+
+impl Original for Backup<'_> {
+    async fn page(&self, from: ProgramId) -> Result<Page, Refusal> {
+        self.client.backup_page(self.archive.id(), from).await
+    }
+
+    async fn log_ends(&self, logs: BTreeSet<Boot>) -> Result<BTreeMap<Boot, Position>, Refusal> {
+        let locate = |log| async move { self.client.log_end(log).await.map(|end| (log, end)) };
+        stream::iter(logs).map(locate).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
     }
 }
 

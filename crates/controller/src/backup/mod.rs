@@ -14,6 +14,7 @@
 mod archive;
 mod contents;
 mod create;
+mod families;
 mod logs;
 mod restore;
 mod transfers;

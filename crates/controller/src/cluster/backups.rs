@@ -1,5 +1,6 @@
 //! The leader's part in a [backup](crate::backup): it deletes nothing meanwhile, and hands out its records.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use driftwood_protocol::control::{Order, millis};
@@ -106,20 +107,32 @@ impl Cluster {
     pub(crate) fn backup_page(&self, backup: &str, from: ProgramId) -> Result<Page, Refusal> {
         self.check_may_hand_out(backup)?;
         let (mut programs, mut next) = (Vec::new(), self.fleet.first_from(Bound::Included(from)));
+        let mut relatives = BTreeSet::new();
         while let Some(program) = next.and_then(|id| self.fleet.program(id))
-            && programs.len() < PAGE_PROGRAMS
+            && programs.len() + relatives.len() < PAGE_PROGRAMS
         {
+            let mut family = self.families.family(program.id());
+            if family.iter().any(|id| *id < program.id()) {
+                family = vec![program.id()];
+            }
             // Its spec may be newer than its saved record.
-            if program.saved.is_some() && (program.is_spec_dirty || program.saving.is_some()) {
+            let is_unsaved =
+                |it: &&Program| it.saved.is_some() && (it.is_spec_dirty || it.saving.is_some());
+            if let Some(unsaved) = self.fleet.each(&family).find(is_unsaved) {
                 if programs.is_empty() {
-                    return Err(Pending.because(format!("`{}` is being saved", program.spec.name)));
+                    return Err(Pending.because(format!("`{}` is being saved", unsaved.spec.name)));
                 }
                 break;
             }
+            relatives.extend(family);
+            relatives.remove(&program.id());
             programs.extend(self.saved_program(program));
             next = self.fleet.first_from(Bound::Excluded(program.id()));
         }
-        Ok(Page { programs, next, total: self.fleet.names().len() as u64 })
+        let relatives =
+            self.fleet.each(&relatives).filter_map(|it| self.saved_program(it)).collect();
+        let (next_id, total) = (Some(self.fleet.next_id()), self.fleet.names().len() as u64);
+        Ok(Page { programs, relatives, next_id, next, total })
     }
 
     fn saved_program(&self, program: &Program) -> Option<SavedProgram> {

@@ -76,9 +76,14 @@ impl Families {
 
     /// How many descendants the topmost ancestor of `member` has.
     pub fn size_of_family(&self, member: ProgramId) -> usize {
+        self.family(member).len() - 1
+    }
+
+    /// The topmost ancestor of `member`, and its descendants.
+    pub fn family(&self, member: ProgramId) -> Vec<ProgramId> {
         let line = std::iter::successors(Some(member), |id| self.parent(*id));
         let founder = line.take(self.parents.len() + 1).last().unwrap_or(member);
-        self.subtree(founder).len() - 1
+        self.subtree(founder)
     }
 
     /// The children that have been dismissed, and their descendants.

@@ -168,6 +168,10 @@ impl Cluster {
                     .for_each(|it| it.restored_after = Some(epoch));
             }
         }
+        // A parent may count its effects again from a lower number, and no late request of the original's comes here.
+        let record = &mut program.record;
+        (record.started_by, record.kept_by, record.removals, record.forgotten_removal) =
+            Default::default();
         self.add_program(program);
         self.unsaved.urgently(Key::Program(id));
         let changed = self.accesses.handle_restored(id, access);

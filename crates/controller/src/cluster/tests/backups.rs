@@ -18,11 +18,11 @@ impl World {
         self.command(Command::Backup(step)).map_err(|it| it.kind)
     }
 
-    fn restore_step(&mut self, step: RestoreStep) -> Result<Answer, RefusalKind> {
+    pub fn restore_step(&mut self, step: RestoreStep) -> Result<Answer, RefusalKind> {
         self.command(Command::Restore(ID.into(), step)).map_err(|it| it.kind)
     }
 
-    fn back_up(&mut self) -> (Vec<SavedProgram>, Box<Catalog>) {
+    pub fn back_up(&mut self) -> (Vec<SavedProgram>, Box<Catalog>) {
         self.backup_step(BackupStep::Begin(ID.into())).unwrap();
         let mut programs = self.cluster.backup_page(ID, ProgramId(0)).unwrap().programs;
         for it in &mut programs {
@@ -31,13 +31,13 @@ impl World {
         (programs, Box::new(self.cluster.backup_catalog(ID).unwrap()))
     }
 
-    fn restoring() -> Self {
+    pub fn restoring() -> Self {
         let mut world = Self::unused(2, 2);
         world.restore_step(RestoreStep::Begin).unwrap();
         world
     }
 
-    fn finish_restore(&mut self, catalog: Box<Catalog>) {
+    pub fn finish_restore(&mut self, catalog: Box<Catalog>) {
         self.restore_step(RestoreStep::Catalog(catalog)).unwrap();
         self.restore_step(RestoreStep::Finish).unwrap();
         self.pass(secs(3));

@@ -2,7 +2,7 @@ use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildR
 use driftwood_protocol::{ModuleHash, ProgramId};
 
 use super::world::*;
-use crate::cluster::{Command, Input};
+use crate::cluster::{Command, Input, RestoreStep};
 use crate::records::App;
 
 /// `p0` may have children of its own app.
@@ -145,4 +145,30 @@ fn long_sleepers_stay_each_others_parent_and_child() {
     assert_eq!(ask(&mut world, 3, start()), ChildAnswer::Is(ProgramId(2)));
     assert_eq!(ask(&mut world, 4, ChildAction::Remove), ChildAnswer::Removed);
     assert!(world.cluster.inspect("p0.k").is_err());
+}
+
+#[test]
+fn a_restored_parent_that_counts_its_effects_again_reaches_starts_and_removes_its_child() {
+    let mut original = with_parent();
+    ask(&mut original, 20, ChildAction::Remove);
+    let child = ask(&mut original, 21, start());
+    let (programs, catalog) = original.back_up();
+    let mut world = World::restoring();
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.finish_restore(catalog);
+
+    assert_eq!(ask(&mut world, 1, start()), child);
+    assert_eq!(ask(&mut world, 2, ChildAction::Find), child);
+    assert_eq!(ask(&mut world, 3, ChildAction::Remove), ChildAnswer::Removed);
+    assert_eq!(ask(&mut world, 4, start()), ChildAnswer::Is(ProgramId(3)));
+}
+
+#[test]
+fn a_page_of_a_backup_brings_the_children_that_later_pages_would_have() {
+    let mut world = with_parent();
+    (1..600).for_each(|index| _ = world.start(&format!("p{index}")).unwrap());
+    ask(&mut world, 1, start());
+    world.back_up();
+    let page = world.cluster.backup_page("b", ProgramId(0)).unwrap();
+    assert_eq!(Vec::from_iter(page.relatives.iter().map(|it| &it.spec.name)), ["p0.k"]);
 }
