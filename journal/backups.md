@@ -87,5 +87,4 @@ The simulation has one cluster, and makes no backups.
 
 - Incremental backups, and copying by executors.
 - A restore that is interrupted before its records sends all objects again. It also reads the backup twice, so that a damaged one changes nothing.
-- A layer of level 1 cannot be read in part, so one of over 1 GiB fails the backup until its program has written a new base.
 - `release --all` makes one call for each program, and also releases forks that were held in the original.

@@ -20,6 +20,8 @@ use crate::{Turn, Urgency, ciphertext};
 pub(crate) const PART_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 4;
 const OBJECT_BYTES_MAX: usize = 16 << 30;
+/// Half of what a client of the API takes in one answer.
+const LONG_PART_BYTES: usize = 512 << 20;
 
 /// How best to read an object of which some parts are needed sooner than others.
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +82,7 @@ impl Store {
     }
 
     /// Reads an object from the start of `range` on, and says how large the whole is. It stops at the end
-    /// of the range, unless the object is of level 1, which cannot be read in part.
+    /// of the range, unless the object is of level 1, which is read whole each time.
     pub async fn get_part(&self, key: &str, range: Range<usize>) -> Result<(usize, Bytes), Error> {
         self.objects(key)?;
         let turn = self.admit(Urgency::Bulk).await;
@@ -94,7 +96,7 @@ impl Store {
         else {
             drop(turn);
             let whole = self.get(key).await?;
-            return Ok((whole.len(), whole.slice(range.start.min(whole.len())..)));
+            return Ok((whole.len(), whole.slice(long_part(range.start, whole.len()))));
         };
         let size = cipher.plaintext_bytes();
         let range = range.start.min(range.end).min(size)..range.end.min(size);
@@ -220,5 +222,23 @@ impl Ranges {
 
     fn check_size(&self, bytes: u64) -> Result<(), Error> {
         if bytes == self.bytes as u64 { Ok(()) } else { Err(Error::Corrupt(self.key.clone())) }
+    }
+}
+
+/// What to hand out from `start` on, of an object of `size` bytes that has had to be read whole.
+fn long_part(start: usize, size: usize) -> Range<usize> {
+    start.min(size)..start.saturating_add(LONG_PART_BYTES).min(size)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_object_of_level_1_comes_in_a_few_parts_of_under_a_gibibyte() {
+        const SIZE: usize = 1_200 << 20;
+        let next = |last: &Range<usize>| (last.end < SIZE).then(|| long_part(last.end, SIZE));
+        let parts = std::iter::successors(Some(long_part(0, SIZE)), next);
+        assert_eq!(Vec::from_iter(parts.map(|it| it.len() >> 20)), [512, 512, 176]);
     }
 }
