@@ -186,7 +186,8 @@ async fn calls_through_a_follower_outlive_the_leader() {
         .put(&id.console_key("of-another-program"), "12345678 its output".into())
         .await
         .unwrap();
-    assert_eq!(client.console("p0", Offset(0), false).await.unwrap().bytes, "");
+    let unstored = client.console("p0", Offset(0), false);
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(1), unstored).await.is_err());
     rig.store.put(&id.level_1_console_key(), console.into()).await.unwrap();
     for (asked, from, text) in [(0, 10, "abcdef"), (13, 13, "def"), (99, 99, "")] {
         let console = client.console("p0", Offset(asked), false).await.unwrap();

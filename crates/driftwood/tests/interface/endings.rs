@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use driftwood_lab::{Cluster, Damage, Role, guest, wait};
 use memchr::memmem;
 
-use crate::rig::{User, await_state, cluster};
+use crate::rig::{User, await_state, cluster, deploy, refusal};
 
 pub fn files_under(dir: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -206,5 +206,21 @@ fn removing_a_program_deletes_its_data_from_every_disk() -> Result<()> {
     let namesake = cluster.start("probe", "a", &[])?;
     assert!(User::connect(&program, "anchor-0").is_err(), "an old URL opened a new program");
     assert_eq!(User::connect(&namesake, "anchor-0")?.ask("env MARK")?, "");
+    Ok(())
+}
+
+#[test]
+fn a_program_that_is_stopped_while_it_has_no_executor_keeps_its_output() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(1).up()?;
+    deploy(&cluster, "")?;
+    User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("print last words")?;
+    cluster.kill("executor-0")?;
+    cluster.cli(&["stop", "a"])?;
+    cluster.restart("executor-0")?;
+    assert!(cluster.cli(&["logs", "a"])?.contains("last words\n"));
+
+    // Nothing is left to rebuild it from.
+    std::fs::remove_dir_all(cluster.dir().join("embedded/store/programs/1"))?;
+    assert!(refusal(&cluster, &["logs", "a"]).contains("no good copy of the output of `a`"));
     Ok(())
 }
