@@ -31,7 +31,7 @@ impl Executor {
             () if !is_log_moving(&self.vitals) => Fitness::WaitsForJournal,
             () if !self.is_saved => Fitness::Joining,
             () if self.departure == Departure::Dismissed => Fitness::Drained,
-            () if self.is_retiring() && self.is_empty() => Fitness::Drained,
+            () if self.is_drained && self.is_empty() => Fitness::Drained,
             () if self.is_retiring() => Fitness::Draining,
             () if self.is_cut_off => Fitness::CutOff,
             () if self.vitals.metadata_down => Fitness::LacksMetadata,

@@ -205,6 +205,21 @@ fn a_silent_executor_is_not_waited_for_while_the_only_other_is_shutting_down() {
 }
 
 #[test]
+fn an_executor_that_is_shutting_down_takes_a_program_back_if_its_heir_falls_silent() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.checkpoint("p0", &[1]);
+    world.report("e0", Report::Leaving);
+    let has_moved = (0..20).any(|_| {
+        world.pass(ms(50));
+        world.owner("p0") == "e1"
+    });
+    assert!(has_moved);
+    world.node("e1").is_paused = true;
+    world.pass(secs(2));
+    assert_eq!(world.owner("p0"), "e0");
+}
+
+#[test]
 fn the_only_executor_is_waited_for() {
     let mut world = World::with_programs(1, 1, 1);
     world.node("e0").is_paused = true;
