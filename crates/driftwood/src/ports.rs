@@ -9,6 +9,7 @@ use std::time::Duration;
 use driftwood_bookkeeper::{Catalog, NamedLedgers};
 use driftwood_controller::{Handle, Leadership};
 use driftwood_net::Network;
+use driftwood_protocol::timeouts::ANNOUNCE_PORTS_EVERY;
 use futures::future::select_ok;
 use tokio::time::sleep;
 use url::Url;
@@ -16,7 +17,6 @@ use url::Url;
 use crate::node::flags::{Stores, join_address};
 use crate::security::Security;
 
-const REPEAT_EVERY: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Every way to write the address of a listener on `listen`, a `host:port`.
@@ -49,7 +49,7 @@ pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<
             let tell = |to| Box::pin(driftwood_controller::announce(&*network, to, &ports));
             let is_delivered =
                 select_ok(controllers.iter().map(String::as_str).map(tell)).await.is_ok();
-            sleep(if is_delivered { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+            sleep(if is_delivered { ANNOUNCE_PORTS_EVERY } else { RETRY_PAUSE }).await;
         }
     });
 }
@@ -75,7 +75,7 @@ pub async fn announce_with_stores(
             Leadership::Leading(_) | Leadership::Unknown => control_address.clone(),
         };
         let is_delivered = driftwood_controller::announce(&*network, &leader, &ports).await.is_ok();
-        sleep(if is_delivered { REPEAT_EVERY } else { RETRY_PAUSE }).await;
+        sleep(if is_delivered { ANNOUNCE_PORTS_EVERY } else { RETRY_PAUSE }).await;
     }
 }
 

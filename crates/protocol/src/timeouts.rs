@@ -11,6 +11,9 @@ const fn ms(count: u64) -> Duration {
 
 // What users are promised, and what we aim for.
 
+/// How often a node tells the leader which ports it has.
+pub const ANNOUNCE_PORTS_EVERY: Duration = Duration::from_secs(30);
+
 /// No failure that the cluster can bear stalls a connection for longer.
 pub const STALL_MAX: Duration = ms(30_000);
 /// The aim for an executor that freezes or loses power.

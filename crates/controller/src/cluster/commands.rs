@@ -458,9 +458,18 @@ impl Cluster {
                 .help("stop it, and wait until `driftwood nodes` shows it as down"));
         }
         self.membership.forget_name(name, &mut self.unsaved);
-        self.settings.forget(name, &mut self.unsaved);
+        self.settings.forget(name, self.now, &mut self.unsaved);
         self.record_event(name.to_owned(), "was forgotten");
         Ok(())
+    }
+
+    pub(super) fn release_forgotten_ports(&mut self) {
+        let leftover = self.settings.leftover_ports(self.now);
+        let are_all_up =
+            leftover.is_empty() || self.nodes().iter().all(|it| it.state != NodeState::Down);
+        if self.settings.release_ports(&leftover, are_all_up, self.now, &mut self.unsaved) {
+            self.send_anchor_settings();
+        }
     }
 
     pub(super) fn forget_ephemeral_executors(&mut self) {

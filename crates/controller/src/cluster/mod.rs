@@ -422,6 +422,7 @@ impl Cluster {
             self.tick_door();
         }
         self.forget_ephemeral_executors();
+        self.release_forgotten_ports();
         self.forget_silent_backups();
         self.run_policies();
         if self.knows_all_that_is_named() && self.settings.pinned().is_none() {

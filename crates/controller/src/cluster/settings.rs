@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
+use driftwood_protocol::timeouts::ANNOUNCE_PORTS_EVERY;
 use driftwood_protocol::{FormatLevel, FormatRange};
 
 use super::unsaved::Unsaved;
@@ -14,6 +15,8 @@ use crate::records::{Key, Pinned, Settings};
 
 /// A machine that has left the cluster may come to serve programs on the same port.
 const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
+/// A node that is up announces its ports again within this.
+const PORTS_REPEATED_WITHIN: Duration = ANNOUNCE_PORTS_EVERY.saturating_add(Duration::from_secs(5));
 /// Together these keep the list within one commit.
 const PORTS_MAX: usize = 2_048;
 const PORT_BYTES_MAX: usize = 128;
@@ -27,6 +30,8 @@ pub struct ClusterSettings {
     saved_format: FormatLevel,
     /// When each of the record's ports was last announced, or else when this term began.
     ports_heard: BTreeMap<String, Duration>,
+    /// When a node was last forgotten, unless its ports cannot be told from another's.
+    node_forgotten_at: Option<Duration>,
     /// When the cluster's clock had the value that `record` has.
     clock_set_at: Duration,
     /// When each of the record's backups was last heard of, or else when this term began.
@@ -37,7 +42,14 @@ impl ClusterSettings {
     pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
         let ports_heard = record.ports.iter().map(|port| (port.clone(), now)).collect();
         let backups_heard = record.backups.keys().map(|id| (id.clone(), now)).collect();
-        Self { record, saved_format, ports_heard, clock_set_at: now, backups_heard }
+        Self {
+            record,
+            saved_format,
+            ports_heard,
+            node_forgotten_at: None,
+            clock_set_at: now,
+            backups_heard,
+        }
     }
 
     /// The [cluster's clock](Settings::clock_ms), by which long sleepers sleep.
@@ -119,6 +131,35 @@ impl ClusterSettings {
             }
         }
         self.ports_heard.retain(|_, heard| now < *heard + FORGET_PORT_AFTER);
+        self.save_ports(unsaved)
+    }
+
+    /// The ports that nobody has announced since a node was forgotten, though that was due.
+    pub fn leftover_ports(&self, now: Duration) -> Vec<String> {
+        let Some(forgotten_at) = self.node_forgotten_at else { return Vec::new() };
+        let is_left = |heard| heard <= forgotten_at && now >= heard + PORTS_REPEATED_WITHIN;
+        let left = self.ports_heard.iter().filter(|(_, heard)| is_left(**heard));
+        left.map(|(port, _)| port.clone()).collect()
+    }
+
+    /// Announcements name no node. But while all nodes are up, the leftover ports are nobody's.
+    /// Returns whether the list has changed.
+    pub fn release_ports(
+        &mut self,
+        leftover: &[String],
+        are_all_up: bool,
+        now: Duration,
+        unsaved: &mut Unsaved,
+    ) -> bool {
+        self.node_forgotten_at.take_if(|at| !are_all_up || now >= *at + PORTS_REPEATED_WITHIN);
+        if !are_all_up || leftover.is_empty() {
+            return false;
+        }
+        self.ports_heard.retain(|port, _| !leftover.contains(port));
+        self.save_ports(unsaved)
+    }
+
+    fn save_ports(&mut self, unsaved: &mut Unsaved) -> bool {
         let has_changed = !self.ports_heard.keys().eq(&self.record.ports);
         if has_changed {
             self.record.ports = self.ports_heard.keys().cloned().collect();
@@ -157,7 +198,8 @@ impl ClusterSettings {
         if is_cordoned { all.insert(name.to_owned()) } else { all.remove(name) }
     }
 
-    pub fn forget(&mut self, name: &str, unsaved: &mut Unsaved) {
+    pub fn forget(&mut self, name: &str, now: Duration, unsaved: &mut Unsaved) {
+        self.node_forgotten_at = Some(now);
         self.record.cordoned.remove(name);
         self.record.controllers.remove(name);
         self.record.drained.remove(name);
