@@ -135,7 +135,8 @@ class Exchange {
       ["end", () => socket.destroy()],
       ["error", (error) => this.handleMalformed(error)],
       ["timeout", () => this.#handleTimeout()],
-      [LEFT, () => socket.destroy()],
+      // A user who has its answer has not broken off, so the handler may read on to the body's end.
+      [LEFT, () => this.#isAnswered || socket.destroy()],
     ];
     for (const [event, listener] of this.#listeners) socket.on(event, listener);
     readMessage(socket, "REQUEST", this);

@@ -46,6 +46,9 @@ pub fn check(cluster: &Cluster) -> Result<()> {
             until_count_is(users, users)?;
         }
         if kind == "http" {
+            std::io::Read::read_exact(&mut arrive(&format!("{url}accept"), 300_000)?, &mut [0])?;
+            let answer = get(&format!("{url}accepted"))?;
+            assert!(answer.contains("read 300000."), "{answer}");
             let answer = get(&format!("{url}address"))?;
             assert!(answer.contains("127.0.0.1, EADDRINUSE"), "{answer}");
             let answer = get(&format!("{url}flowing"))?;

@@ -27,6 +27,8 @@ const KINDS = {
       if (req.url === "/count") return res.end(count());
       if (req.url === "/address") return res.end(`${req.socket.remoteAddress}, ${await second}`);
       if (req.url === "/flowing") return flow(res);
+      if (req.url === "/accept") return void (accepted = readAfterAnswer(req, res));
+      if (req.url === "/accepted") return res.end(await accepted);
       arrived++;
       res.on("close", leave);
       if (req.url === "/events") res.flushHeaders();
@@ -47,6 +49,16 @@ const KINDS = {
     Object.assign(server, { requestTimeout: 100 }).listen(80);
   },
 };
+
+let accepted: Promise<string> | undefined;
+
+/** Reads most of the body only well after its answer. */
+function readAfterAnswer(req: http.IncomingMessage, res: http.ServerResponse): Promise<string> {
+  let bytes = 0;
+  req.on("data", (piece) => (bytes += piece.length)).once("data", () => req.pause());
+  setTimeout(() => res.writeHead(202).end("accepted", () => setTimeout(() => req.resume(), 500)), 500);
+  return new Promise((resolve) => req.on("error", () => {}).on("close", () => resolve(`read ${bytes}.`)));
+}
 
 /** Writes for twice as long as the timeout, and then falls silent. Its timers fire in order, however slow the machine. */
 function flow(res: http.ServerResponse) {
