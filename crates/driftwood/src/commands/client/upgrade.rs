@@ -192,11 +192,27 @@ async fn upgrade_in_roll(
     }
 }
 
+/// Counts the looks at a program since its new code's first calls were answered.
+#[derive(Default)]
+struct Calm {
+    first_calls: BTreeSet<String>,
+    looks: u32,
+}
+
+impl Calm {
+    fn handle_look(&mut self, calls: &BTreeSet<String>) {
+        if self.first_calls.is_empty() {
+            self.first_calls.clone_from(calls);
+        }
+        self.looks = if calls.is_disjoint(&self.first_calls) { self.looks + 1 } else { 0 };
+    }
+}
+
 /// Watches a program that has just been upgraded, and returns the last that was seen of it.
 async fn probation(client: &Client, mut program: ProgramView) -> ProgramView {
-    let (mut first_calls, mut calm_looks) = (None, 0);
+    let mut calm = Calm::default();
     for _ in 0..LOOKS_MAX {
-        if program.outcome.is_some() || calm_looks == CALM_LOOKS {
+        if program.outcome.is_some() || calm.looks == CALM_LOOKS {
             break;
         }
         sleep(LOOK_EVERY).await;
@@ -210,8 +226,7 @@ async fn probation(client: &Client, mut program: ProgramView) -> ProgramView {
         let Ok(streams) = streams else { continue };
         let calls =
             BTreeSet::from_iter(streams.into_iter().filter(|it| !it.held).filter_map(|it| it.key));
-        calm_looks +=
-            u32::from(calls.is_disjoint(first_calls.get_or_insert_with(|| calls.clone())));
+        calm.handle_look(&calls);
     }
     program
 }
@@ -324,5 +339,20 @@ impl Roll {
             "{failed} programs failed to upgrade, and {left_alone} have no state handler"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probation_waits_for_a_first_call_that_begins_after_the_first_look() {
+        let mut calm = Calm::default();
+        let looks = [None, Some("first"), Some("first"), Some("second"), None].map(|call| {
+            calm.handle_look(&call.map(str::to_owned).into_iter().collect());
+            calm.looks
+        });
+        assert_eq!(looks, [1, 0, 0, 1, 2]);
     }
 }
