@@ -15,4 +15,4 @@ New code that must be started a second time, because the files have changed, had
 
 **Tests.** `no_timer_can_come_due_while_old_code_works_on_its_answer` and `a_handler_may_write_files_before_it_answers_unless_something_else_has_woken_the_guest`.
 
-**Cost.** A handler that times itself reads zero, and one that spins until the clock moves is refused after 10 s. One that both waits for a timer or a server and writes to a file or a peer is refused as busy.
+**Cost.** A handler that times itself reads zero, and one that spins until the clock moves [was refused at first](handler-waited-for-a-stopped-clock.md). One that both waits for a timer or a server and writes to a file or a peer is refused as busy.

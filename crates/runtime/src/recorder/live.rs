@@ -50,7 +50,7 @@ impl Recorder {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
-            is_still: false,
+            stillness: None,
             trial: None,
             lost_streams: BTreeMap::new(),
         });
@@ -305,7 +305,9 @@ impl Recorder {
         let Mode::Live(live) = &mut self.mode else { return };
         live.fresh_for_call = Some(self.state.calls);
         let uptime_ns = nanos(live.world.uptime());
-        if live.is_still || !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
+        live.stillness.take_if(|it| it.ends_with_reading(uptime_ns));
+        if live.stillness.is_some()
+            || !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
         {
             return;
         }

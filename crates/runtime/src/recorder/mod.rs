@@ -141,7 +141,7 @@ struct Live {
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
     /// See [`Recorder::hold_still`].
-    is_still: bool,
+    stillness: Option<question::Stillness>,
     trial: Option<own_host::Trial>,
     /// Streams that slow readers have lost, and the uptime at which the host is to hear of it. After a crash,
     /// their anchors say so again.

@@ -103,6 +103,16 @@ fn no_timer_can_come_due_while_old_code_works_on_its_answer() {
 }
 
 #[test]
+fn the_clock_moves_again_for_a_handler_that_keeps_reading_it() {
+    let (mut guest, _handover, _) = begin_to_hand_over();
+    let [first, .., last] = [(); 7].map(|()| {
+        guest.world.advance(Duration::from_secs(1));
+        guest.get("clock_time_get", &[1, 0], b"").unwrap()
+    });
+    assert!(last >= first + 6_000_000_000);
+}
+
+#[test]
 fn a_handler_may_write_files_before_it_answers_unless_something_else_has_woken_the_guest() {
     for (path, is_woken) in [("workspace/a", false), ("workspace/a", true), ("tmp/a", true)] {
         let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
