@@ -108,9 +108,10 @@ fn a_parked_call_holds_up_new_code_and_breaks_in_a_fork() {
     let guest = &mut ScriptedGuest::new();
     let (_, fd) = begin(guest, 1);
     guest.lose_anchor(ANCHOR);
+    assert_eq!(guest.read(fd), Err(AGAIN));
     let mut handover = Handover::new(Duration::MAX);
     handover.advance(&mut guest.program, true, Duration::ZERO).unwrap();
-    assert_eq!((guest.read(fd), handover.is_asking()), (Err(AGAIN), false));
+    assert!(!handover.is_asking());
 
     guest.program = guest.replay_on(&guest.code).unwrap();
     let (spec, world) = (guest.spec.clone(), guest.world.clone());
