@@ -7,6 +7,7 @@
 **The design.** One replay, the survey, notes where the guest reads the first byte of each request or message. It also notes where a server's answer begins, a stream ends or the clock moves.
 From such a moment the program can be rehearsed with no anchors, and with its waits skipped. A search by halves finds the last turn before which the program does not fail by itself.
 The rescue is the latest moment from there on at which a fork outlives the failure. If there is none, it is refused.
+The search only proposes that moment. [One check](bugs/rescue-lacked-answered-inputs.md) then decides whether it lacks a harmless input.
 
 A turn that came with others is taken out by a *cut*. The replay is exact up to the host call that would read it. Those bytes are then hidden, and the guest runs on with no further record until it waits.
 That is deterministic, so the fork's record needs only five numbers.
@@ -26,4 +27,4 @@ None of these was built. The first cut still compared its steps with the journal
 
 - A turn makes a call, another user is served, and the program then fails whatever the answer. Nothing tells that from a lost subscription, so the rescue is refused. 0.4.0 dropped the other user's turn.
 - A server's answer is the fatal input, and a user's turn arrives in the same chunk. Only users' input can be cut, so that turn is left out, and counted.
-- A turn sets a timer that is bound to fail, and others follow. The rescue has them all, and fails when the timer is due.
+- A turn sets a timer that is bound to fail, and others follow. The rescue has them all, and fails when the timer is due. If one was answered in the last second before that, it is refused.

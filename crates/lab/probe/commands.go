@@ -133,6 +133,29 @@ func carryOut(verb, argument string) (answer string, err error) {
 	case "dial":
 		raw, err = net.Dial("tcp", argument)
 		lines = bufio.NewReader(raw)
+	case "consume":
+		// The server gives commands, and gets the answers that are not empty.
+		go func() {
+			for commands := bufio.NewScanner(lines); commands.Scan(); {
+				if result := obey(commands.Text(), nil); result != "" {
+					fmt.Fprintln(raw, result)
+				}
+			}
+		}()
+	case "job":
+		// Some seconds after it has counted, it makes calls until the fortieth or a bad answer, and fails.
+		go func() {
+			for count == 0 {
+				time.Sleep(time.Second)
+			}
+			time.Sleep(2 * time.Second)
+			for range 40 {
+				if result, _ := post(argument, ""); result != "200 ok" {
+					break
+				}
+			}
+			os.Exit(3)
+		}()
 	case "write":
 		_, err = io.WriteString(raw, argument+"\n")
 	case "read":

@@ -1,6 +1,7 @@
 //! `driftwood fork`.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
 
 use anyhow::Result;
 use driftwood_lab::{Cluster, Program, Role, wait};
@@ -167,6 +168,45 @@ fn a_rescue_has_the_messages_that_came_in_one_piece_with_the_fatal_one() -> Resu
 }
 
 #[test]
+fn a_rescue_has_every_message_that_was_confirmed_to_a_server_or_is_refused() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'tcp://{address}'"))?;
+    for (name, last_piece) in [("apart", "fuse\n"), ("together", "count\nexit 3\n")] {
+        let mut user = User::connect(&cluster.start("probe", name, &[])?, "anchor-0")?;
+        user.ask(&format!("dial {address}"))?;
+        user.ask("consume")?;
+        let mut queue = BufReader::new(listener.accept()?.0);
+        for _ in 0..3 {
+            queue.get_mut().write_all(b"count\n")?;
+            queue.read_line(&mut String::new())?;
+        }
+        queue.get_mut().write_all(format!("print dying\n{last_piece}").as_bytes())?;
+        wait::until("its last words", || Ok(cluster.cli(&["logs", name])?.contains("dying")))?;
+        // It may have failed already.
+        queue.get_mut().write_all(b"count\n").ok();
+        await_state(&cluster, name, "failed")?;
+    }
+    assert_eq!(User::connect(&fork(&cluster, "apart", "a")?, "anchor-0")?.ask("count")?, "4");
+    let refusal = refusal(&cluster, &["fork", "together", "--name", "b"]);
+    assert!(refusal.contains("lack inputs that were answered"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_has_the_turn_before_a_fatal_job_of_many_calls() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask(&format!("job http://{address}/"))?;
+    user.ask("count")?;
+    (0..40).try_for_each(|_| answer(request(&listener)?.0))?;
+    await_state(&cluster, "a", "failed")?;
+    cluster.cli(&["fork", "a", "--name", "b"])?;
+    assert_eq!(User::connect(&cluster.program("b")?, "anchor-0")?.ask("count")?, "2");
+    Ok(())
+}
+
+#[test]
 fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> Result<()> {
     let (listener, address) = server()?;
     let rule = format!("[[egress]]\nto = 'http://{address}'");
@@ -180,7 +220,8 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
         answer(request(&listener)?.0)?;
         await_state(&cluster, name, "failed")?;
     }
-    assert!(refusal(&cluster, &["fork", "served", "--name", "b"]).contains("would fail too"));
+    let refusal = refusal(&cluster, &["fork", "served", "--name", "b"]);
+    assert!(refusal.contains("its new code has served users"), "{refusal}");
 
     let forked: Value =
         serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;

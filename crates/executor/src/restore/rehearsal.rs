@@ -12,12 +12,12 @@ use super::Replica;
 
 /// It must outlive the failure by this much. A failure after less waiting than this comes at once.
 const MARGIN: Duration = Duration::from_secs(1);
-/// One that has come to no verdict in this much real time is taken to be on its way to the failure.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 
 /// How a program has fared, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
+    /// It was still on its way to the moment of the failure when time ran out.
+    Undecided,
     FailsAtOnce,
     /// It served for a while first.
     FailsLater,
@@ -27,21 +27,23 @@ pub(super) enum Verdict {
 }
 
 /// Rehearses a program that failed `time_left` after this moment, by its own clock.
+/// That takes no more real time than `patience`.
 pub(super) async fn rehearse(
     replica: &mut Replica,
     time_left: Duration,
     level: FormatLevel,
+    patience: Duration,
 ) -> Result<Verdict, String> {
     replica.send(Command::FormatLevel(level));
     replica.send(Command::Rehearse(time_left + MARGIN));
-    let (mut waited, mut first_cpu) = (Duration::ZERO, None);
+    let (mut waited, mut cpu, mut first_cpu) = (Duration::ZERO, Duration::ZERO, None);
     let watch = async {
         loop {
             match replica.recv().await.map_err(|lost| lost.to_string())? {
                 Event::Rehearsed => return Ok(Some(Verdict::Lives)),
                 Event::Skipped(time) => waited += time,
                 Event::Status(status) if status.activity == Activity::Busy => {
-                    let cpu = status.cpu.saturating_sub(*first_cpu.get_or_insert(status.cpu));
+                    cpu = status.cpu.saturating_sub(*first_cpu.get_or_insert(status.cpu));
                     if cpu > 3 * (time_left + MARGIN) {
                         return Ok(Some(Verdict::NeverRests));
                     }
@@ -54,6 +56,10 @@ pub(super) async fn rehearse(
             }
         }
     };
-    let verdict = timeout(GIVE_UP_AFTER, watch).await.unwrap_or(Ok(None))?;
+    let verdict = match timeout(patience, watch).await {
+        Ok(verdict) => verdict?,
+        Err(_) if cpu > (time_left + MARGIN) * 3 / 2 => Some(Verdict::NeverRests),
+        Err(_) => Some(Verdict::Undecided),
+    };
     Ok(verdict.unwrap_or(if waited < MARGIN { Verdict::FailsAtOnce } else { Verdict::FailsLater }))
 }

@@ -7,8 +7,9 @@
 //! ```
 //!
 //! The last turn before which the program was not bound to fail is the only one that may be the fatal one.
-//! A rescue never goes back further, so it has every turn before that, or is refused.
+//! The search never goes back further. It only proposes a moment: [`Search::lacks_harmless_input`] decides.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +24,14 @@ use super::rehearsal::{Verdict, rehearse};
 use super::{Failed, Replica, Restorer};
 use crate::platform::Clock;
 
-/// How many moments after that turn are tried. Each costs up to three restores.
+/// How many of the latest sound moments after that turn are tried. Each costs up to three restores.
 const MOMENTS_TRIED_MAX: usize = 32;
+/// How many of the first and of the last moments between turns are tried besides.
+const RESTS_TRIED_MAX: usize = 4;
+/// The real time that a rehearsal may take in the search...
+const SEARCH_PATIENCE: Duration = Duration::from_secs(20);
+/// ...and the one that is to show that a turn was fatal.
+const PROOF_PATIENCE: Duration = Duration::from_secs(90);
 
 /// One of the failed program's lineages.
 struct Past<'a> {
@@ -91,7 +98,15 @@ impl Restorer {
             return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade().await?));
         }
         match best {
+            Some(index) if search.lacks_harmless_input(index).await? => {
+                Err("a fork would lack inputs that were answered, and may have done no harm".into())
+            }
             Some(index) => search.conclude(index).await,
+            None if search.has_served_since_upgrade == Some(true) => {
+                Err("a fork would fail too, and \
+                cannot go back to the old code, since its new code has served users"
+                    .into())
+            }
             None if search.has_served_since_upgrade.is_some() && turn.is_none() => {
                 Err("a fork would fail too, from each wait since its upgrade".into())
             }
@@ -144,33 +159,75 @@ impl<'a> Search<'a> {
     /// The last of the first `count` moments that is before a turn, and at which the program was not about
     /// to fail by itself.
     async fn last_sound_turn(&self, count: usize) -> Result<Option<usize>, String> {
-        let turns = Vec::from_iter((0..count).filter(|it| self.is_turn(*it)));
-        // Nearly always it is the very last, but a slow death may see any number of requests.
-        let (mut sound, mut doomed, mut stride) = (0, turns.len(), 1);
+        self.last_sound(&Vec::from_iter((0..count).filter(|it| self.is_turn(*it)))).await
+    }
+
+    async fn last_sound(&self, indices: &[usize]) -> Result<Option<usize>, String> {
+        // Nearly always it is the very last, but a slow death may see any number of inputs.
+        let (mut sound, mut doomed, mut stride) = (0, indices.len(), 1);
         while sound < doomed {
             let middle = doomed.saturating_sub(stride).max(sound.midpoint(doomed));
-            match self.is_doomed(turns[middle]).await? {
+            match self.is_doomed(indices[middle]).await? {
                 true => (doomed, stride) = (middle, 4 * stride),
                 false => sound = middle + 1,
             }
         }
-        Ok(turns[..sound].last().copied())
+        Ok(indices[..sound].last().copied())
+    }
+
+    /// The moments from `turn` until the next that are worth a try.
+    async fn candidates(&self, turn: Option<usize>) -> Result<BTreeSet<usize>, String> {
+        let later = turn.map_or(0, |it| it + 1)..self.moments.len();
+        let mut later = Vec::from_iter(later.take_while(|it| !self.is_turn(*it)));
+        if later.len() > MOMENTS_TRIED_MAX {
+            let last = self.last_sound(&later).await?;
+            later.retain(|it| Some(*it) <= last);
+        }
+        let rests = later.iter().filter(|it| self.moments[**it].at.is_between_turns);
+        let rests = rests.clone().take(RESTS_TRIED_MAX).chain(rests.rev().take(RESTS_TRIED_MAX));
+        Ok(later.iter().rev().take(MOMENTS_TRIED_MAX).chain(rests).copied().chain(turn).collect())
+    }
+
+    /// A rescue may lack an input that was answered only if the first that it lacks is shown to be fatal:
+    /// the program fails with it, and does not fail without it.
+    async fn lacks_harmless_input(&self, index: usize) -> Result<bool, String> {
+        let next = |from: usize, is_it: fn(&Juncture) -> bool| {
+            (from..self.moments.len()).find(|it| is_it(&self.moments[*it].at))
+        };
+        let Some(answered) = next(index, |it| it.is_answered || it.is_before_gap) else {
+            return Ok(false);
+        };
+        // Nothing tells where a server's messages end, so its fatal one may have come with others.
+        let first = next(index, |it| !matches!(it.cause, Cause::Time { .. })).unwrap_or(index);
+        if answered <= first && !self.is_turn(answered)
+            || self.rehearse(&self.moments[index], Role::Itself).await?.0 < Verdict::NeverRests
+        {
+            return Ok(true);
+        }
+        let after = match self.is_turn(index) {
+            true => next(index + 1, |it| it.is_between_turns || it.cause == Cause::Turn),
+            false => Some(answered),
+        };
+        let Some(after) = after else {
+            // It failed within that turn.
+            return Ok(false);
+        };
+        let (verdict, _) =
+            self.rehearse_for(&self.moments[after], Role::Itself, PROOF_PATIENCE).await?;
+        Ok(!matches!(verdict, Verdict::FailsAtOnce | Verdict::FailsLater))
     }
 
     /// The best moment from `turn` until the next, and how a fork would fare there.
     async fn choose(&self, turn: Option<usize>) -> Result<(Verdict, Option<usize>), String> {
-        let first = turn.map_or(0, |it| it + 1);
-        let end = (first..self.moments.len()).find(|it| self.is_turn(*it));
-        let later = (first..end.unwrap_or(self.moments.len())).rev().take(MOMENTS_TRIED_MAX);
         let mut sound = Vec::new();
-        for index in later.chain(turn) {
+        for index in self.candidates(turn).await?.into_iter().rev() {
             if Some(index) != turn && self.is_doomed(index).await? {
                 continue;
             }
             let moment = &self.moments[index];
             // What a timer sets off after a turn has been answered is no part of that turn.
             let role = match moment.at.cause {
-                Cause::Time { is_between_turns: true, .. } => Role::Fork,
+                Cause::Time { .. } if moment.at.is_between_turns => Role::Fork,
                 _ => Role::OfflineFork,
             };
             if self.rehearse(moment, role).await?.0 == Verdict::Lives {
@@ -269,13 +326,22 @@ impl<'a> Search<'a> {
     }
 
     async fn is_doomed(&self, index: usize) -> Result<bool, String> {
-        Ok(self.rehearse(&self.moments[index], Role::Itself).await?.0 == Verdict::FailsAtOnce)
+        Ok(self.rehearse(&self.moments[index], Role::Itself).await?.0 <= Verdict::FailsAtOnce)
     }
 
     async fn rehearse(
         &self,
+        moment: &Moment<'_>,
+        role: Role,
+    ) -> Result<(Verdict, Replica), String> {
+        self.rehearse_for(moment, role, SEARCH_PATIENCE).await
+    }
+
+    async fn rehearse_for(
+        &self,
         Moment { past, at }: &Moment<'_>,
         role: Role,
+        patience: Duration,
     ) -> Result<(Verdict, Replica), String> {
         let mut replica = self.replay(past, at.chunks, at.cut).await?;
         match role {
@@ -287,7 +353,7 @@ impl<'a> Search<'a> {
             }
         }
         let time_left = self.failed_at.saturating_sub(at.clock);
-        Ok((rehearse(&mut replica, time_left, self.level).await?, replica))
+        Ok((rehearse(&mut replica, time_left, self.level, patience).await?, replica))
     }
 
     async fn replay(

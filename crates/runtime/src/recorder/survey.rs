@@ -14,6 +14,8 @@ use crate::host::{Arrival, InvalidArrival, Key};
 use crate::record::Record;
 
 const JUNCTURES_MAX: usize = 16_384;
+/// How many pieces are kept of a run of minor inputs.
+const PIECES_MAX: usize = 256;
 /// A guest whose clock moves this far at once has been waiting, and was not merely preempted.
 const LONG_WAIT_US: u64 = 1_000_000;
 
@@ -46,6 +48,12 @@ pub struct Juncture {
     pub clock: Duration,
     /// How many turns of other users had arrived, if the guest went on to read them all.
     pub turns_waiting: u64,
+    /// Whether its last turn had been answered, and no effect was under way.
+    pub is_between_turns: bool,
+    /// Whether the guest went on to write to a user, if the input is a turn, or else to a raw connection.
+    pub is_answered: bool,
+    /// Whether pieces followed that have no juncture.
+    pub is_before_gap: bool,
 }
 
 /// A kind of input.
@@ -55,14 +63,14 @@ pub enum Cause {
     Turn,
     /// The beginning of a server's answer, or the end of any stream.
     News,
-    /// More from a server or a user.
+    /// A piece from a server on a raw connection. It may hold any number of messages.
+    Raw,
+    /// Another piece of an effect's answer, or of a turn.
     More,
     /// The clock has moved.
     Time {
         /// Whether the guest had long been waiting.
         is_long: bool,
-        /// Whether its last turn had been answered, and no effect was under way.
-        is_between_turns: bool,
     },
 }
 
@@ -74,6 +82,7 @@ struct Start {
     /// How many turns had been read, and how many writes had gone to users.
     served: (u64, u64),
     has_unread_turns: bool,
+    is_between_turns: bool,
 }
 
 /// A turn that has arrived.
@@ -102,7 +111,9 @@ pub(crate) struct Surveyor {
     has_cause: bool,
     arrived_turns: u64,
     read_turns: u64,
-    writes_at_last_turn: u64,
+    owes_answer: bool,
+    /// To users, and to raw connections.
+    writes: (u64, u64),
     clock: Duration,
     released_in: Option<u64>,
     copies: u64,
@@ -113,6 +124,7 @@ impl Surveyor {
     /// For a program that has so many `chunks` behind it.
     pub fn new(chunks: u64, state: &State) -> Self {
         let mut this = Self { next_chunk: chunks, clock: clock(state), ..Self::default() };
+        this.handle_writes(state);
         this.start = Start { has_unread_turns: true, ..this.start_here(state) };
         for (key, bytes) in state.host.net.streams.with_unread_from_users() {
             this.handle_turns(key, bytes, [bytes]);
@@ -162,6 +174,7 @@ impl Surveyor {
     /// The guest has finished a host call.
     pub fn handle_call(&mut self, state: &State) {
         self.clock = clock(state);
+        self.handle_writes(state);
         let (streams, mut read) = (&state.host.net.streams, Vec::new());
         for (key, inbox) in &mut self.inboxes {
             let Some(bytes) = streams.unread_from_user(*key).filter(|it| *it < inbox.bytes) else {
@@ -210,11 +223,27 @@ impl Surveyor {
             clock: clock(state),
             served: self.served(state),
             has_unread_turns: !self.inboxes.is_empty(),
+            is_between_turns: !self.owes_answer && !state.host.net.streams.awaits_effect(),
         }
     }
 
     fn served(&self, state: &State) -> (u64, u64) {
         (self.read_turns, state.host.net.streams.writes_to_users())
+    }
+
+    fn handle_writes(&mut self, state: &State) {
+        let streams = &state.host.net.streams;
+        let (to_users, raw) = self.writes;
+        self.writes = (streams.writes_to_users(), streams.raw_writes());
+        let mut latest = self.junctures.iter_mut().rev().map(|(it, _)| it);
+        let answered = if self.writes.0 > to_users && std::mem::take(&mut self.owes_answer) {
+            latest.find(|it| it.cause == Cause::Turn)
+        } else if self.writes.1 > raw {
+            latest.take_while(|it| it.cause != Cause::Turn).find(|it| it.cause == Cause::Raw)
+        } else {
+            None
+        };
+        answered.into_iter().for_each(|it| it.is_answered = true);
     }
 
     fn handle_turns(&mut self, key: Key, bytes: usize, from_end: impl IntoIterator<Item = usize>) {
@@ -231,6 +260,9 @@ impl Surveyor {
         let streams = &state.host.net.streams;
         match record {
             Record::Network(Arrival::Ack(..)) => return,
+            Record::Network(Arrival::Data(key, _)) if streams.is_raw(key) => {
+                self.note_start(Cause::Raw);
+            }
             Record::Network(it @ Arrival::Data(..)) if streams.is_mid_stream(it) => {
                 self.note_start(Cause::More);
             }
@@ -244,14 +276,14 @@ impl Surveyor {
             ) => self.note_start(Cause::News),
             Record::Network(Arrival::Hold(false)) => self.released_in = Some(self.start.chunks),
             Record::Elapsed { us } if !self.has_cause => {
-                let is_answered =
-                    self.read_turns == 0 || streams.writes_to_users() > self.writes_at_last_turn;
-                let is_between_turns = is_answered && !streams.awaits_effect();
-                self.note_start(Cause::Time { is_long: us >= LONG_WAIT_US, is_between_turns });
+                self.note_start(Cause::Time { is_long: us >= LONG_WAIT_US });
             }
             Record::Copy { .. } => {
                 self.copies += 1;
-                self.note_start(Cause::Turn);
+                self.note_unless_passed(Juncture {
+                    is_answered: true,
+                    ..self.start.before(Cause::Turn)
+                });
             }
             Record::Predecessor(_) => {
                 self.junctures.clear();
@@ -280,24 +312,35 @@ impl Surveyor {
         }
         self.note(it);
         self.read_turns += 1;
-        self.writes_at_last_turn = state.host.net.streams.writes_to_users();
+        self.owes_answer = true;
     }
 
-    /// Notes the start of this chunk, unless a later moment has been noted already.
     fn note_start(&mut self, cause: Cause) {
-        let new = self.start.before(cause);
+        self.note_unless_passed(self.start.before(cause));
+    }
+
+    /// Does nothing if a later moment has been noted already.
+    fn note_unless_passed(&mut self, new: Juncture) {
         if self.junctures.back().is_none_or(|(it, _)| it.chunks <= new.chunks && *it != new) {
             self.note(new);
         }
     }
 
-    /// Of a run of minor inputs, only the first is kept, and the last of each kind.
+    /// Of a run of minor inputs, only the first is kept, the latest pieces, and the last time of each kind.
     fn note(&mut self, new: Juncture) {
-        let is_minor = |it: &Juncture| matches!(it.cause, Cause::More | Cause::Time { .. });
-        let run = self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
-        let mut after_first = (self.junctures.len() - run..self.junctures.len()).skip(1);
-        if let Some(same) = after_first.find(|index| self.junctures[*index].0.cause == new.cause) {
-            self.junctures.remove(same);
+        let is_piece = |it: &Juncture| matches!(it.cause, Cause::Raw | Cause::More);
+        let is_minor = |it: &Juncture| is_piece(it) || matches!(it.cause, Cause::Time { .. });
+        let is_alike = |it: &Juncture| match is_piece(&new) {
+            true => is_piece(it),
+            false => (it.cause, it.is_between_turns) == (new.cause, new.is_between_turns),
+        };
+        let end = self.junctures.len();
+        let first = end - self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
+        let mut alike = (first + 1..end).rev().filter(|index| is_alike(&self.junctures[*index].0));
+        if let Some(surplus) = alike.nth(if is_piece(&new) { PIECES_MAX - 1 } else { 0 }) {
+            self.junctures.remove(surplus);
+            let earlier = self.junctures.range_mut(first..surplus);
+            earlier.for_each(|(it, _)| it.is_before_gap |= is_piece(&new));
         } else if self.junctures.len() == JUNCTURES_MAX {
             self.junctures.pop_front();
         }
@@ -307,8 +350,18 @@ impl Surveyor {
 
 impl Start {
     fn before(&self, cause: Cause) -> Juncture {
-        let Self { chunks, clock, .. } = *self;
-        Juncture { chunks, cut: None, whole_chunks: Some(chunks), cause, clock, turns_waiting: 0 }
+        let Self { chunks, clock, is_between_turns, .. } = *self;
+        Juncture {
+            chunks,
+            cut: None,
+            whole_chunks: Some(chunks),
+            cause,
+            clock,
+            turns_waiting: 0,
+            is_between_turns,
+            is_answered: false,
+            is_before_gap: false,
+        }
     }
 }
 

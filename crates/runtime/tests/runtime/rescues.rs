@@ -53,6 +53,21 @@ fn each_message_that_the_guest_reads_is_a_turn_and_a_fork_between_two_can_be_rep
 }
 
 #[test]
+fn a_control_frame_answers_nobody() {
+    for (frame, is_answered) in [("\x08\x00", false), ("\x0a\x01a", false), ("\x01\x00", true)] {
+        let guest = &mut ScriptedGuest::new();
+        let (user, fd) = accept(guest);
+        guest.peer(user).sender.write(b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
+        guest.read(fd).unwrap();
+        guest.write(fd, "HTTP/1.1 101 \r\n\r\n").unwrap();
+        guest.peer(user).sender.write(b"\x01\x01a");
+        guest.read(fd).unwrap();
+        guest.write(fd, frame).unwrap();
+        assert_eq!(turns(guest)[1].is_answered, is_answered, "{frame:?}");
+    }
+}
+
+#[test]
 fn no_file_is_copied_into_a_program_that_has_exited() {
     let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
     let mut guest = ScriptedGuest::with(spec, Disruption::Nothing);

@@ -19,6 +19,8 @@ mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use driftwood_http::websocket::FramePart;
+use driftwood_http::websocket::frame::CLOSE;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
@@ -28,6 +30,7 @@ use self::parents_calls::ParentsCalls;
 pub(crate) use self::resting::RestingStreams;
 pub(crate) use self::resumables::ALL_ABSENT_BYTES;
 use self::resumables::Resumables;
+use super::dialogue::Dialogue;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
 
@@ -114,8 +117,10 @@ pub(crate) struct Streams {
     has_spoken_since_answer: bool,
     /// Whether it has done that, or has changed any file, since the host made its call.
     has_acted_since_question: bool,
-    /// How often it has written to a user since it was loaded.
+    /// How often it has written to a user since it was loaded. A WebSocket's control frames do not count.
     writes_to_users: u64,
+    /// The same for raw connections to servers.
+    raw_writes: u64,
 }
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
@@ -193,13 +198,18 @@ impl Streams {
         }
         let (is_local, is_first) = (stream.is_local(), stream.sender.kept_bytes() == 0);
         stream.sender.write(bytes);
-        self.writes_to_users += u64::from(!is_local && self.get(key).opening.is_none());
+        let mut has_content =
+            !matches!(stream.dialogue.as_deref(), Some(Dialogue::WebSocket { .. }));
         if let Some(dialogue) = self.all.get_mut(&key).and_then(|it| it.dialogue.as_mut()) {
             let mut user = self.resumables.open.get_mut(&key);
             dialogue.handle_output(bytes, |part| {
                 user.iter_mut().for_each(|user| user.pings.handle_output(&part));
+                has_content |= matches!(part, FramePart::Header(it) if it.opcode < CLOSE);
             });
         }
+        self.writes_to_users +=
+            u64::from(has_content && !is_local && self.get(key).opening.is_none());
+        self.raw_writes += u64::from(self.is_raw(key));
         if !is_local {
             self.outdate_answer();
         } else if is_first {
@@ -292,7 +302,7 @@ convert!(struct Streams as stored::Streams {
     all, last_key, serials, route, backlog, refusing, is_held, parents_calls, resumables,
 } without {
     placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
-    writes_to_users
+    writes_to_users, raw_writes
 } then Self::indexed);
 
 /// Loading.

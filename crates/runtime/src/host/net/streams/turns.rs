@@ -1,7 +1,7 @@
 //! Where users' requests and messages begin in what the guest has yet to read, for a rescue.
 
 use driftwood_http::websocket::Messages;
-use driftwood_protocol::stream::{Receiver, ReceiverState};
+use driftwood_protocol::stream::{Opening, Receiver, ReceiverState};
 
 use super::{Key, Streams};
 use crate::host::net::dialogue::Dialogue;
@@ -32,6 +32,14 @@ impl Streams {
 
     pub fn writes_to_users(&self) -> u64 {
         self.writes_to_users
+    }
+
+    pub fn raw_writes(&self) -> u64 {
+        self.raw_writes
+    }
+
+    pub fn is_raw(&self, key: Key) -> bool {
+        self.all.get(&key).is_some_and(|it| matches!(it.opening.as_deref(), Some(Opening::Raw(_))))
     }
 
     /// Whether the guest may yet get an answer to an effect.
