@@ -13,3 +13,6 @@ Binding by a *later* deploy stays, since a team cannot name a secret that is not
 **Cost.** On a cluster with teams, `deploy` followed by a plain `secret set` is refused.
 
 **Test.** `a_teams_app_that_once_had_a_secret_does_not_get_a_later_one_of_that_name`.
+
+**After a review of the fix.** An app that a team had deployed under 0.4.0 left no note, so it still got the secret once the team's tokens were gone, as they are after a restore.
+In a cluster whose manifests named secrets under 0.4.0, any app may now be a team's (`an_app_that_an_earlier_release_deployed_may_be_a_teams`).

@@ -13,3 +13,6 @@ For a program with no executor, the leader's `note_use` gets each copy and each 
 **Tests.** `idle_time_outlasts_a_move_and_a_wake_but_not_a_peer_a_copy_or_a_timer`, `a_user_who_gives_up_before_the_program_attaches_has_used_it`.
 
 **Cost.** None to speak of: the record is written in the commit that wakes the program.
+
+**After a review of the fix.** Only the start of a user's wait counted, so a long wait for an executor used the lifetime up. The wake that ends such a wait now clears the idle time
+(`a_users_wait_for_an_executor_is_a_use_until_it_ends`).

@@ -97,7 +97,11 @@ impl Cluster {
         let owner = self.place(&wakes::wish(program, only))?;
         StopPoint::Waking.reach("");
         let clock = self.settings.clock(self.now);
-        self.fleet.change(id, |program| program.end_long_sleep(clock));
+        let is_awaited = self.policies.wakes.is_queued(id);
+        self.fleet.change(id, |program| {
+            program.end_long_sleep(clock);
+            program.record.unused_since_ms.take_if(|_| is_awaited);
+        });
         self.begin_incarnation(id, owner);
         Ok(())
     }

@@ -22,7 +22,8 @@ const SECRETS_BYTES_MAX: usize = 256 << 10;
 pub struct ClusterSecrets(Secrets);
 
 impl ClusterSecrets {
-    pub fn new(record: Secrets) -> Self {
+    pub fn new(mut record: Secrets) -> Self {
+        record.knows_who_named |= record.named_by.is_empty();
         Self(record)
     }
 
@@ -73,7 +74,7 @@ impl ClusterSecrets {
         let list = |apps: Vec<&String>| {
             Vec::from_iter(apps.iter().map(|app| format!("`{app}`"))).join(", ")
         };
-        let is_shared = has_teams || changed_by.contains_key(name);
+        let is_shared = has_teams || !self.0.knows_who_named || changed_by.contains_key(name);
         let why = match (changed_by.get(name), named_by.get(name)) {
             (Some(other), _) if !other.is_empty() && other != team => {
                 format!("was last changed with a token for {}", list(Vec::from_iter(other)))
@@ -183,4 +184,19 @@ fn refusal(name: &str, binding: &Binding, app: &str, to: &Target) -> Refusal {
             bound.join(", ")
         ))
         .help(format!("to allow that, set it again with `driftwood secret set {name}{flags}`"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_app_that_an_earlier_release_deployed_may_be_a_teams() {
+        for knows_who_named in [false, true] {
+            let named_by = [("KEY".into(), vec!["app".into()])].into();
+            let record = Secrets { named_by, knows_who_named, ..Secrets::default() };
+            let checked = ClusterSecrets::new(record).check_needs_no_apps("KEY", &[].into(), false);
+            assert_eq!(checked.is_ok(), knows_who_named);
+        }
+    }
 }

@@ -187,6 +187,9 @@ pub struct Secrets {
     /// of the token that last set or removed it, which are none if that was for all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub changed_by: BTreeMap<String, BTreeSet<String>>,
+    /// Whether that has all that such tokens have named. 0.4.0 did not note it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub knows_who_named: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

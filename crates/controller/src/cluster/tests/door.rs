@@ -360,3 +360,19 @@ fn a_move_carries_the_idle_time_over() {
     world.pass(secs(42));
     assert_eq!(world.names(), "");
 }
+
+#[test]
+fn a_users_wait_for_an_executor_is_a_use_until_it_ends() {
+    let mut world = world("lifetime.idle = '30s'");
+    world.start("a").unwrap();
+    world.put_away("a", None);
+    world.kill(&["e0", "e1", "e2"]);
+    world.ask_for("a");
+    world.pass(secs(25));
+    world.boot("e0", "r0");
+    world.pass(secs(3));
+    world.report_disuse("a", 1, true);
+    world.put_away("a", None);
+    world.pass(secs(25));
+    assert_eq!(world.names(), "a");
+}
