@@ -198,9 +198,8 @@ impl Tunnel {
 
     fn confirm_goodbye(&mut self, stream: &mut Stream, outbox: &mut Vec<u8>) {
         let is_passed_on = self.pass_goodbye_on(stream);
-        if stream.is_cut() {
-            // On its next socket, the user learns whether the goodbye is still needed.
-            self.close(SERVICE_RESTART, outbox);
+        if let (true, Output::Ended(ending)) = (stream.is_cut(), stream.output()) {
+            self.finish(ending, stream, outbox);
         } else if is_passed_on && (stream.is_input_finished() || !stream.is_announced()) {
             self.close(NORMAL_CLOSURE, outbox);
         }
