@@ -15,11 +15,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Doubt, Malformed, Notice, Outcome, ResponseReader, StatusCode};
+use driftwood_http::{Doubt, Malformed, Notice, Outcome, Response, ResponseReader, StatusCode};
+use driftwood_net::within;
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, Retry};
+use driftwood_protocol::{EgressRule, FormatLevel, Resume, Retry};
 use driftwood_tasks::yield_turn;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -27,7 +29,7 @@ use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
-use super::resuming::{self, Break, Cursor, Events};
+use super::resuming::{self, Break, Cursor, Events, Wait};
 use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, own_ticket, upstreams};
@@ -42,6 +44,8 @@ use crate::wire::Wire;
 const DIALS_MAX: u8 = 8;
 /// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+/// The longest that a server can put off the rest of an answer at a time.
+const ASKED_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How long a server has to read a request whose answer nobody waits for any more.
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
@@ -122,6 +126,7 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             number: *attempt,
             interface: *interface,
             follow_up: follow_up.as_ref(),
+            server: Mutex::default(),
         };
         if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
@@ -135,6 +140,14 @@ struct Attempt<'a> {
     number: u8,
     interface: FormatLevel,
     follow_up: Option<&'a FollowUp>,
+    server: Mutex<Observed>,
+}
+
+/// What this process has seen of the server.
+#[derive(Default)]
+struct Observed {
+    asked_pause: Duration,
+    was_down: bool,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -279,11 +292,12 @@ impl Attempt<'_> {
                 Err(error) => error,
             };
             *failures += 1;
+            self.server.lock().was_down = true;
             if *failures >= DIALS_MAX || error.kind() == io::ErrorKind::PermissionDenied {
                 let notice = bad_gateway(format!("cannot connect to {to}: {error}"));
                 return self.explain(&notice, self.earlier_attempts(), info.for_head);
             }
-            back_off(*failures).await;
+            sleep(backoff(*failures)).await;
         }
     }
 
@@ -309,14 +323,28 @@ impl Attempt<'_> {
 
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
         let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
-        let error = match self.await_head(question, wire.as_mut()?).await {
+        let resumed = self.rule.resume.zip(self.resumed());
+        let is_limited =
+            resumed.is_some_and(|(dialect, (_, at))| Wait::after(dialect, at.stage).is_some());
+        let head = tokio::select! {
+            biased;
+            head = self.await_head(question, wire.as_mut()?) => head,
+            () = sleep(Wait::Progress.limit()), if is_limited => {
+                Some(Err(AttemptError::Lost(io::ErrorKind::TimedOut.into())))
+            }
+        };
+        let error = match head {
             Some(Ok((answer, head))) if answer.has_events() || self.resumed().is_none() => {
                 return self.begin_reply(question, answer, head, wire);
             }
-            Some(Ok((answer, _))) => match answer.status() {
-                status @ (408 | 409 | 429 | 500..) => io::Error::other(format!("status {status}")),
+            Some(Ok((answer, head))) => match answer.status() {
+                status @ (408 | 409 | 429 | 500 | 502..) => {
+                    self.server.lock().asked_pause = retry_after(&head).unwrap_or_default();
+                    io::Error::other(format!("status {status}"))
+                }
                 status => {
-                    return self.give_up(&format!("{to} sent no events, with status {status}"));
+                    return self
+                        .handle_refusal(&format!("{to} sent no events, with status {status}"));
                 }
             },
             Some(Err(AttemptError::Unreadable(problem))) => {
@@ -361,17 +389,43 @@ impl Attempt<'_> {
         let after_head = Some(question.received.rest());
         match self.port.with(|stream| reply.pass_on(&head, after_head, stream)) {
             Ok(()) => Some(Stage::Answering(reply)),
-            Err(cause) => self.handle_break(&reply, &cause, wire),
+            Err(cause) => self.handle_break(&mut reply, &cause, wire),
         }
     }
 
     /// If it returns nothing, dropping the port ends the stream with an error.
-    fn handle_break(&self, reply: &Reply, cause: &Break, wire: &mut Option<Wire>) -> Option<Stage> {
+    fn handle_break(
+        &self,
+        reply: &mut Reply,
+        cause: &Break,
+        wire: &mut Option<Wire>,
+    ) -> Option<Stage> {
+        const STRAYS: &str = "the server did not go on where it had stopped";
         *wire = None;
+        let events = reply.events.as_ref()?;
+        let (has_advanced, asked_pause) = (events.has_advanced(), events.retry());
         match cause {
-            Break::Splice => self.give_up("the server did not go on where it had stopped"),
-            Break::Cut => (!reply.events.as_ref()?.has_advanced()).then_some(Stage::BackingOff),
+            Break::Splice if has_advanced => self.give_up(STRAYS),
+            Break::Splice => self.handle_refusal(STRAYS),
+            Break::Cut => {
+                if has_advanced {
+                    self.port.with(|stream| reply.release(stream));
+                }
+                self.server.lock().asked_pause = asked_pause;
+                (!has_advanced || !asked_pause.is_zero()).then_some(Stage::BackingOff)
+            }
         }
+    }
+
+    /// The server will not go on. It need not if an event has ended the answer, or if it has just
+    /// closed the answer itself and has been up ever since.
+    fn handle_refusal<T>(&self, why: &str) -> Option<T> {
+        let seems_over = self.resumed().is_some_and(|(_, at)| at.stage != resuming::Stage::Running);
+        let may_have_died = self.number > 1 || self.server.lock().was_down;
+        if !seems_over || may_have_died && self.rule.resume == Some(Resume::LastEventId) {
+            return self.give_up(why);
+        }
+        self.answer(&resuming::end_of_answer())
     }
 
     /// The answer that this attempt takes up again, and where.
@@ -432,11 +486,33 @@ impl Attempt<'_> {
 
     async fn finish(&self, reply: &mut Reply, wire: &mut Option<Wire>) -> Option<Stage> {
         let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
-        let read = poll_fn(|cx| {
-            reply.upload.advance(open, self.port, cx);
-            self.poll_body(reply, open, read_ahead_bytes, cx)
-        });
-        if let Err(cause) = read.await {
+        let read = loop {
+            let wait = reply.wait();
+            let reading = poll_fn(|cx| {
+                reply.upload.advance(open, self.port, cx);
+                match self.poll_body(reply, open, read_ahead_bytes, cx) {
+                    Poll::Pending if reply.wait() != wait => Poll::Ready(None),
+                    read => read.map(Some),
+                }
+            });
+            let read = match wait {
+                Some(wait) => within(&mut wait.limit(), reading).await.map_err(|_| wait),
+                None => Ok(reading.await),
+            };
+            let is_full = |stream: &mut Stream| stream.demand(read_ahead_bytes) == Demand::Full;
+            match read {
+                Ok(Some(read)) => break read,
+                Ok(None) => {}
+                // The server was not being read, so its silence shows nothing.
+                Err(_) if self.port.with(is_full) => {}
+                Err(Wait::FirstEvent | Wait::Repeats) => {
+                    self.port.with(|stream| reply.release(stream))
+                }
+                Err(Wait::Progress) => break Err(Break::Cut),
+                Err(Wait::Remainder) => return self.handle_refusal("the server sends nothing"),
+            }
+        };
+        if let Err(cause) = read {
             return self.handle_break(reply, &cause, wire);
         }
         let Reply { upload, answer, held, .. } = reply;
@@ -506,7 +582,8 @@ impl Attempt<'_> {
     }
 
     async fn ask_for_another(&self) -> Option<Stage> {
-        back_off(self.number).await;
+        let asked_pause = self.server.lock().asked_pause.min(ASKED_PAUSE_MAX);
+        sleep(backoff(self.number).max(asked_pause)).await;
         self.cut(Failure::Unknown)
     }
 
@@ -556,6 +633,17 @@ fn bad_gateway(message: String) -> Notice {
     Notice::new(StatusCode::BAD_GATEWAY, message)
 }
 
-async fn back_off(failures: u8) {
-    sleep(FIRST_BACKOFF * (1 << failures.saturating_sub(1))).await;
+fn backoff(failures: u8) -> Duration {
+    FIRST_BACKOFF * (1 << failures.saturating_sub(1))
+}
+
+/// A date is taken by the server's own clock.
+fn retry_after(head: &[u8]) -> Option<Duration> {
+    let (Response { headers, .. }, _) = Response::parse(head).ok()??;
+    let value = |name| str::from_utf8(headers.values(name).next()?).ok();
+    let date = |name| httpdate::parse_http_date(value(name)?).ok();
+    match value("retry-after")?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => date("retry-after")?.duration_since(date("date")?).ok(),
+    }
 }

@@ -4,7 +4,7 @@ use driftwood_protocol::stream::Ending;
 use serde::{Deserialize, Serialize};
 
 use super::answer::Answer;
-use super::resuming::{Break, Events, Inflater};
+use super::resuming::{Break, End, Events, Inflater, Wait};
 use super::upload::Upload;
 use crate::switchboard::Stream;
 
@@ -28,6 +28,21 @@ impl Reply {
 
     pub fn is_complete(&self) -> bool {
         self.answer.is_complete() && !self.is_behind()
+    }
+
+    pub fn wait(&self) -> Option<Wait> {
+        self.events.as_ref()?.wait()
+    }
+
+    /// Hands the program all pieces that are withheld, of an answer that is not complete.
+    pub fn release(&mut self, stream: &mut Stream) {
+        let Some(events) = &mut self.events else { return };
+        let mut pieces = self.held.as_mut().map(std::mem::take).unwrap_or_default();
+        events.release(&mut pieces);
+        if !pieces.is_empty() {
+            stream.write(&pieces);
+        }
+        stream.set_unwritten_bytes(events.held_bytes());
     }
 
     /// Hands the program `head` and the next bytes of the body, or `None` once the server has closed.
@@ -62,8 +77,10 @@ impl Reply {
         }
         if let Some(events) = &mut self.events {
             let is_cut = has_ended && self.inflater.as_ref().is_some_and(|it| !it.is_whole());
+            let is_framed = bytes.is_some() || self.inflater.is_some();
+            let end = if is_framed { End::Framed } else { End::Closed };
             let mut pieces = Vec::new();
-            let polled = events.poll(has_ended && !is_cut, has_room, &mut pieces);
+            let polled = events.poll((has_ended && !is_cut).then_some(end), has_room, &mut pieces);
             send(&pieces);
             stream.set_unwritten_bytes(events.held_bytes());
             polled?;

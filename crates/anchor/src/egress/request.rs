@@ -76,6 +76,9 @@ impl Outgoing {
         };
         let in_isolation = self.scan.needs_isolation(&head.method, &bytes);
         let dialect = self.resume.filter(|it| resuming::asks_for_resumable(*it, &head, &bytes));
+        if dialect.is_some() {
+            resuming::narrow_codings(&mut head);
+        }
         let info = RequestInfo {
             for_head: self.asks_for_head,
             with_body: !bytes.is_empty(),

@@ -163,9 +163,13 @@ impl Executor {
     }
 
     pub async fn read_to_end(&mut self, serial: Serial) -> (String, Ending) {
+        let (bytes, ending) = self.read_bytes_to_end(serial).await;
+        (String::from_utf8(bytes).unwrap(), ending)
+    }
+
+    pub async fn read_bytes_to_end(&mut self, serial: Serial) -> (Vec<u8>, Ending) {
         let stream = self.until(serial, |stream| stream.receiver.ending().is_some()).await;
-        let text = String::from_utf8(std::mem::take(&mut stream.read)).unwrap();
-        (text, stream.receiver.ending().unwrap())
+        (std::mem::take(&mut stream.read), stream.receiver.ending().unwrap())
     }
 
     /// Waits until the anchor has taken, or refused, all of an output that has ended.

@@ -10,6 +10,7 @@ mod outgoing_websockets;
 mod raw;
 mod refusals;
 mod reports;
+mod resumed_answers;
 mod reuse;
 mod rig;
 mod timeouts;

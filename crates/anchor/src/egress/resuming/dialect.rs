@@ -75,6 +75,8 @@ struct GeminiEvent<'a> {
     event_type: Cow<'a, str>,
     event_id: Option<String>,
     interaction: Option<Answer>,
+    #[serde(default)]
+    error: serde_json::Value,
 }
 
 /// Whether the answer to this request outlives its connection. The others are cancelled with it.
@@ -82,6 +84,20 @@ pub fn asks_for_resumable(dialect: Resume, request: &Request, body: &[u8]) -> bo
     let is_in_background =
         || serde_json::from_slice(body).is_ok_and(|it: Options| it.background == Some(true));
     is_call(dialect, request) && (dialect == Resume::LastEventId || is_in_background())
+}
+
+/// Keeps a request from inviting a compression in which no event could be found.
+pub fn narrow_codings(request: &mut Request) {
+    let accepted = Vec::from_iter(request.headers.values("accept-encoding")).join(&b',');
+    let accepted = String::from_utf8_lossy(&accepted).to_ascii_lowercase();
+    let (known, others): (Vec<_>, Vec<_>) = accepted.split(',').map(str::trim).partition(|it| {
+        let coding = it.split(';').next().unwrap_or_default().trim();
+        matches!(coding, "" | "gzip" | "deflate" | "identity")
+    });
+    if !others.is_empty() {
+        let known = if known.is_empty() { "identity".into() } else { known.join(", ") };
+        request.headers.set("Accept-Encoding", known);
+    }
 }
 
 fn is_call(dialect: Resume, request: &Request) -> bool {
@@ -171,13 +187,17 @@ fn of_openai(data: &[u8]) -> Option<Meaning> {
     }
     let kind = kind.strip_prefix("response.").unwrap_or(&kind);
     let is_last = matches!(kind, "completed" | "failed" | "incomplete" | "cancelled" | "error");
-    let (name, answer) = (Some(sequence_number?.to_string()), response.and_then(|it| it.id));
+    let (name, answer) = (sequence_number.map(|it| it.to_string()), response.and_then(|it| it.id));
     Some(Meaning::Part(Part { name, answer, is_first: kind == "created", is_last }))
 }
 
 fn of_gemini(data: &[u8]) -> Option<Meaning> {
-    let GeminiEvent { event_type, event_id, interaction } = serde_json::from_slice(data).ok()?;
-    let is_last = event_type.starts_with("interaction.complete") || event_type == "error";
+    let GeminiEvent { event_type, event_id, interaction, error } =
+        serde_json::from_slice(data).ok()?;
+    // An interaction goes on after an error that says nothing.
+    let says_why = ["code", "message"].iter().any(|it| !error[it].is_null() && error[it] != "");
+    let is_last =
+        event_type.starts_with("interaction.complete") || event_type == "error" && says_why;
     let is_first = matches!(&*event_type, "interaction.created" | "interaction.start");
     let (name, answer) = (event_id.filter(|id| !id.is_empty()), interaction.and_then(|it| it.id));
     Some(Meaning::Part(Part { name, answer, is_first, is_last }))

@@ -6,9 +6,12 @@
 
 mod dialect;
 mod inflater;
+mod seam;
 mod sse;
 #[cfg(test)]
 mod tests;
+
+use std::time::Duration;
 
 use driftwood_protocol::Resume;
 use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
@@ -16,8 +19,9 @@ use driftwood_protocol::sabotage::Safeguard;
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
-pub use self::dialect::{asks_for_resumable, redirect};
+pub use self::dialect::{asks_for_resumable, narrow_codings, redirect};
 pub use self::inflater::{Coding, Inflater};
+use self::seam::{Doubt, Seam};
 use self::sse::Splitter;
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
@@ -43,6 +47,51 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
+    /// These two are not handed over: an anchor of level 2 could not read them.
+    #[serde(skip)]
+    seam: Option<Seam>,
+    #[serde(skip)]
+    retry: Duration,
+}
+
+/// How a body has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    /// Where its length, its chunks or its compression said.
+    Framed,
+    /// With its connection, as it also would if the server died.
+    Closed,
+}
+
+/// What a stream is waited for, and not for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// The head is withheld until an event comes. But the guest may need it to cause one.
+    FirstEvent,
+    /// Events are withheld that may turn out to be [repeats](seam).
+    Repeats,
+    /// The provider has agreed to go on, and has sent nothing new.
+    Progress,
+    /// The answer seems to be over, and the provider has been asked whether there is more.
+    Remainder,
+}
+
+impl Wait {
+    /// For a stream that is to go on at `stage`. A subscription may be silent for any time.
+    pub fn after(dialect: Resume, stage: Stage) -> Option<Self> {
+        match stage {
+            Stage::Running => dialect::marks_its_end(dialect).then_some(Self::Progress),
+            Stage::Finished | Stage::Done => Some(Self::Remainder),
+        }
+    }
+
+    pub fn limit(self) -> Duration {
+        match self {
+            Self::FirstEvent | Self::Repeats => Duration::from_millis(500),
+            Self::Progress => Duration::from_secs(30),
+            Self::Remainder => Duration::from_secs(5),
+        }
+    }
 }
 
 /// The provider's name for an event, and how far the answer has come with it.
@@ -55,7 +104,8 @@ pub struct Cursor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     Running,
-    /// The model has finished, but `[DONE]` may follow.
+    /// The model has finished, but `[DONE]` may follow. Where no event says so, the server has
+    /// [closed](End::Closed) after this one.
     Finished,
     Done,
 }
@@ -119,24 +169,54 @@ impl Events {
             is_past_cursor: false,
             has_advanced: false,
             is_at_seam: false,
+            seam: None,
+            retry: Duration::ZERO,
         }
     }
 
     /// For the rest of one.
     pub fn resume(dialect: Resume, id: String, cursor: Cursor) -> Self {
+        let is_at_seam = !Safeguard::SeamCheck.is_disabled();
+        let seam = (is_at_seam && dialect != Resume::OpenaiResponses)
+            .then(|| Seam { cursor: cursor.clone(), doubt: None });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
             head: None,
             id,
             is_id_told: true,
             cursor,
-            is_at_seam: !Safeguard::SeamCheck.is_disabled(),
+            is_at_seam,
+            seam,
             ..Self::begin(dialect, Vec::new())
         }
     }
 
     pub fn has_advanced(&self) -> bool {
         self.has_advanced
+    }
+
+    /// How long the server has asked to be left alone if this stream breaks.
+    pub fn retry(&self) -> Duration {
+        if self.stage() == Stage::Running { self.retry } else { Duration::ZERO }
+    }
+
+    pub fn wait(&self) -> Option<Wait> {
+        match self.doubt() {
+            Some(Doubt::Unordered) => Some(Wait::Repeats),
+            Some(Doubt::Earlier) => Some(Wait::Progress),
+            None if self.is_at_seam && !self.has_advanced => {
+                Wait::after(self.dialect, self.stage())
+            }
+            None => (self.head.is_some() && self.dialect == Resume::LastEventId)
+                .then_some(Wait::FirstEvent),
+        }
+    }
+
+    /// Appends all whole events to `out`, and the head even if there are none.
+    pub fn release(&mut self, out: &mut Vec<u8>) {
+        if self.settle_doubt().is_ok() {
+            self.write_piece(false, out);
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -152,7 +232,7 @@ impl Events {
     /// nothing back.
     pub fn poll(
         &mut self,
-        has_ended: bool,
+        end: Option<End>,
         has_room: bool,
         out: &mut Vec<u8>,
     ) -> Result<(), Break> {
@@ -162,29 +242,104 @@ impl Events {
                 true => dialect::meaning(self.dialect, event.bytes),
                 false => Meaning::Part(Part::default()),
             };
+            if self.dialect == Resume::LastEventId {
+                self.retry = sse::retry(event.bytes).unwrap_or(self.retry);
+            }
             self.handle_event(meaning, event.bytes)?;
         }
-        let is_last = has_ended && !self.expects_more();
-        let is_too_long = !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX;
-        if is_too_long || is_last && splitter.held_bytes() > 0 {
+        if let Some(end) = end {
+            return self.handle_end(end, splitter, out);
+        }
+        if !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX {
             self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
+            self.settle_doubt()?;
         }
         self.splitter = splitter;
-        if is_last || self.head.is_none() || self.has_advanced {
-            self.write_piece(is_last, out);
+        if self.doubt().is_none() && (self.head.is_none() || self.has_advanced) {
+            self.write_piece(false, out);
         }
-        if has_ended && !is_last { Err(Break::Cut) } else { Ok(()) }
+        Ok(())
     }
 
-    /// A provider, or a proxy before it, may end a body cleanly in the middle of an answer. And a server
-    /// that is asked to go on, and has nothing to say, may have forgotten it.
-    fn expects_more(&self) -> bool {
-        (dialect::marks_its_end(self.dialect) || !self.has_advanced)
-            && !self.is_past_cursor
-            && self.cursor.as_ref().is_some_and(|cursor| cursor.stage == Stage::Running)
+    /// A provider, or a proxy before it, may end a body cleanly in the middle of an answer.
+    fn handle_end(&mut self, end: End, mut rest: Splitter, out: &mut Vec<u8>) -> Result<(), Break> {
+        let is_whole = if dialect::marks_its_end(self.dialect) {
+            // The mark counts even if it lacks its empty line.
+            if let Some(mark @ (Meaning::Done | Meaning::Part(Part { is_last: true, .. }))) =
+                rest.unfinished().map(|it| dialect::meaning(self.dialect, it))
+            {
+                self.handle_event(mark, rest.take_unfinished())?;
+            }
+            self.stage() != Stage::Running
+        } else {
+            rest.unfinished().is_some_and(|rest| self.may_end_with(rest, end))
+        };
+        if !is_whole {
+            self.release(out);
+            return Err(Break::Cut);
+        }
+        self.settle_doubt()?;
+        let can_ask = self.cursor.is_some() && !self.is_past_cursor;
+        if end == End::Closed && self.stage() == Stage::Running && can_ask {
+            self.write_piece(false, out);
+            self.reach(Stage::Finished);
+            let cursor = self.cursor.as_ref().map(Cursor::label);
+            Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
+            return Err(Break::Cut);
+        }
+        self.ready.extend_from_slice(rest.take_unfinished());
+        self.write_piece(true, out);
+        Ok(())
+    }
+
+    /// Whether an answer that has no last event may be over, with `rest` after its whole events.
+    fn may_end_with(&self, rest: &[u8], end: End) -> bool {
+        if !sse::has_fields(rest) {
+            // A server that is asked to go on, and has nothing to say, may have forgotten the answer.
+            return self.has_advanced || self.cursor.is_none() || self.stage() != Stage::Running;
+        }
+        // Some servers leave the last empty line out. That is believed where asking again cannot help.
+        let has_no_ids = self.cursor.is_none() && sse::values(rest, "id").next().is_none();
+        let lacks_only_that = rest.ends_with(b"\n") && sse::data(rest).is_some();
+        end == End::Framed
+            && (has_no_ids || lacks_only_that && (!self.has_advanced || self.is_past_cursor))
+    }
+
+    fn stage(&self) -> Stage {
+        self.cursor.as_ref().map_or(Stage::Running, |cursor| cursor.stage)
+    }
+
+    fn reach(&mut self, stage: Stage) {
+        self.is_past_cursor |= self.cursor.is_none();
+        self.cursor.get_or_insert(Cursor { stage, event: String::new() }).stage = stage;
+    }
+
+    fn doubt(&self) -> Option<Doubt> {
+        self.seam.as_ref()?.doubt
+    }
+
+    /// Takes the events that are withheld for new ones, if they can be.
+    fn settle_doubt(&mut self) -> Result<(), Break> {
+        if self.doubt() == Some(Doubt::Earlier) {
+            return Err(Break::Splice);
+        }
+        self.seam.iter_mut().for_each(|seam| seam.doubt = None);
+        Ok(())
     }
 
     fn handle_event(&mut self, meaning: Meaning, bytes: &[u8]) -> Result<(), Break> {
+        let name = if let Meaning::Part(part) = &meaning { part.name.as_deref() } else { None };
+        let was_at_seam = self.is_at_seam;
+        if let Some(seam) = &mut self.seam
+            && !was_at_seam
+            && name == Some(&seam.cursor.event)
+        {
+            // All of this stream so far was a replay.
+            seam.doubt.take().ok_or(Break::Splice)?;
+            (self.ready, self.cursor) = (Vec::new(), Some(seam.cursor.clone()));
+            (self.is_at_seam, self.has_advanced, self.is_past_cursor) = (true, false, false);
+            return Ok(());
+        }
         match self.succession(&meaning) {
             Succession::Follows => self.is_at_seam = false,
             Succession::Unknown => {}
@@ -192,11 +347,17 @@ impl Events {
             // If this is a repeat, so was the event without a name that came before it.
             Succession::Repeats | Succession::Strays => return Err(Break::Splice),
         }
+        if let Some((seam, id)) = self.seam.as_mut().zip(self.id.as_ref())
+            && was_at_seam
+            && meaning != Meaning::SignOfLife
+        {
+            seam.handle_first(name.unwrap_or_default(), id);
+        }
         self.ready.extend_from_slice(bytes);
         self.has_advanced |= meaning != Meaning::SignOfLife;
         match meaning {
             Meaning::SignOfLife => {}
-            Meaning::Done => self.cursor.iter_mut().for_each(|it| it.stage = Stage::Done),
+            Meaning::Done => self.reach(Stage::Done),
             Meaning::Part(Part { name, answer, is_last, .. }) => {
                 if self.id.is_none() {
                     self.id = answer.filter(|id| id.len() <= LABEL_BYTES_MAX);
@@ -206,8 +367,10 @@ impl Events {
                     is_ambiguous || name.len() >= LABEL_BYTES_MAX
                 });
                 if let Some(event) = name {
-                    let stage = if is_last { Stage::Finished } else { Stage::Running };
-                    self.cursor = Some(Cursor { stage, event });
+                    self.cursor = Some(Cursor { stage: Stage::Running, event });
+                }
+                if is_last {
+                    self.reach(Stage::Finished);
                 }
             }
         }

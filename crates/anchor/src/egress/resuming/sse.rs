@@ -1,6 +1,7 @@
 //! Finds where server-sent events end, and leaves their bytes as they are.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,11 @@ impl Splitter {
         }
     }
 
+    /// The present event so far, unless its start has been taken.
+    pub fn unfinished(&self) -> Option<&[u8]> {
+        (!self.is_in_event).then(|| &self.bytes[self.start..])
+    }
+
     /// Gives up waiting for the end of the present event.
     pub fn take_unfinished(&mut self) -> &[u8] {
         let start = std::mem::replace(&mut self.start, self.bytes.len());
@@ -78,6 +84,18 @@ pub fn values<'a>(event: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]>
             _ => None,
         }
     })
+}
+
+/// Whether it has a line that is no comment.
+pub fn has_fields(event: &[u8]) -> bool {
+    let mut lines = event.split(|byte| matches!(byte, b'\r' | b'\n'));
+    lines.any(|line| !matches!(line.trim_ascii(), [] | [b':', ..]))
+}
+
+/// How long the server wants its client to wait before connecting again.
+pub fn retry(event: &[u8]) -> Option<Duration> {
+    let ms = str::from_utf8(values(event, "retry").last()?).ok()?.parse().ok()?;
+    Some(Duration::from_millis(ms))
 }
 
 pub fn data(event: &[u8]) -> Option<Cow<'_, [u8]>> {

@@ -20,7 +20,7 @@ impl Seen {
     fn feed(&mut self, events: &mut Events, bytes: &[u8], has_ended: bool) -> Result<(), Break> {
         let mut pieces = Vec::new();
         events.push(bytes);
-        let polled = events.poll(has_ended, true, &mut pieces);
+        let polled = events.poll(has_ended.then_some(End::Framed), true, &mut pieces);
         let mut rest = &pieces[..];
         while let Some((piece, length)) = Piece::decode(rest).unwrap() {
             match piece {
