@@ -112,6 +112,10 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::AnchorLost(Boot(anchor)) => Stored::AnchorLost { anchor },
                 Arrival::Hold(is_held) => Stored::Hold { is_held },
                 Arrival::Refuse(Key(stream)) => Stored::Refuse { stream },
+                Arrival::ResendCancel(Key(stream)) => Stored::ResendCancel { stream },
+                Arrival::OvertakenCall { anchor: Boot(anchor), serial, key } => {
+                    Stored::OvertakenCall { anchor, serial, key }
+                }
                 Arrival::Call => Stored::Call,
                 Arrival::Alarm(request) => Stored::AlarmCall(request),
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
@@ -174,6 +178,10 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::AnchorLost { anchor } => Arrival::AnchorLost(Boot(anchor)),
             Stored::Hold { is_held } => Arrival::Hold(is_held),
             Stored::Refuse { stream } => Arrival::Refuse(Key(stream)),
+            Stored::ResendCancel { stream } => Arrival::ResendCancel(Key(stream)),
+            Stored::OvertakenCall { anchor, serial, key } => {
+                Arrival::OvertakenCall { anchor: Boot(anchor), serial, key }
+            }
             Stored::Call => Arrival::Call,
             Stored::AlarmCall(request) => Arrival::Alarm(request),
             Stored::OwnAnswer { socket, bytes } => {

@@ -62,6 +62,7 @@ impl Recorder {
             self.admit_own(Record::FileLimits(file_limits));
         }
         self.keep_file_details();
+        self.state.host.net.streams.handle_going_live();
         if let Some(rules) = self.state.host.new_egress() {
             if self.state.calls > 0 && self.format_level() >= FormatLevel::V3 {
                 self.admit_own(Record::LastAttempts(&rules));
@@ -114,11 +115,16 @@ impl Recorder {
             {
                 continue;
             }
+            for cancel in self.state.host.net.streams.cancels_lost_by(&input) {
+                if self.format_level() >= FormatLevel::V3 {
+                    self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
+                }
+            }
             let streams = &self.state.host.net.streams;
             let record = match &input {
-                Input::Frame(id, frame) => {
-                    streams.deduplicate(*id, frame).map(|new| new.map(Record::Network))
-                }
+                Input::Frame(id, frame) => streams
+                    .deduplicate(*id, frame, || self.format_level())
+                    .map(|new| new.map(Record::Network)),
                 Input::Route(route) => Ok(streams.deduplicate_route(*route).map(Record::Network)),
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))
@@ -182,7 +188,9 @@ impl Recorder {
         };
         for (id, _) in Vec::from_iter(lost_streams.extract_if(.., is_due)) {
             let reset = Frame::Reset(Failure::Unknown);
-            if let Ok(Some(arrival)) = self.state.host.net.streams.deduplicate(id, &reset) {
+            if let Ok(Some(arrival)) =
+                self.state.host.net.streams.deduplicate(id, &reset, || self.format_level())
+            {
                 self.admit_own(Record::Network(arrival));
             }
         }

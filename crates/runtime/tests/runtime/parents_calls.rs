@@ -300,3 +300,24 @@ fn new_code_is_not_given_a_call_that_the_old_code_has_had() {
     assert!(takeover.is_done());
     assert_error(repeat(new, (1, 2)), "424");
 }
+
+#[test]
+fn a_call_that_many_have_overtaken_is_delivered_unless_a_later_attempt_was() {
+    let guest = &mut ScriptedGuest::new();
+    guest.world.set_format_level(FormatLevel::V3);
+    for call in [(1, 2)].into_iter().chain((3..600).map(|number| (number, 1))) {
+        let stream = attempt(guest, ANCHOR, call, REQUEST);
+        let fd = accept(guest).unwrap();
+        guest.write(fd, ANSWER).unwrap();
+        guest.close(fd);
+        guest.peer(stream).read();
+    }
+    assert_error(repeat(guest, (1, 1)), "424");
+    let (_, fd) = begin(guest, 2);
+    guest.crash(Duration::from_secs(1));
+    guest.write(fd, ANSWER).unwrap();
+    guest.close(fd);
+    guest.disruption = Disruption::Move;
+    assert_eq!(repeat(guest, (2, 2)), Ok(ANSWER.into()));
+    assert_error(repeat(guest, (1, 1)), "424");
+}

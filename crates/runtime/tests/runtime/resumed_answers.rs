@@ -2,7 +2,7 @@
 
 use driftwood_protocol::answer_pieces::{FollowUp, Piece};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{Frame, StreamId};
+use driftwood_protocol::{FormatLevel, Frame, StreamId};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, REQUEST, answer, effect};
@@ -124,6 +124,28 @@ fn an_answer_that_the_guest_closes_is_cancelled() {
         assert_eq!(follow_up(guest, egress(ANCHOR, 2)), Some(cancel));
         assert_eq!(guest.peer(egress(ANCHOR, 1)).final_frame, Some(Frame::Reset(Failure::Aborted)));
     });
+}
+
+#[test]
+fn a_cancellation_that_its_anchor_never_took_goes_through_another_from_level_3_on() {
+    let refusal = || Input::Frame(egress(ANCHOR, 2), Frame::Reset(Failure::AnchorLost));
+    for level in [FormatLevel::V2, FormatLevel::V3] {
+        for loss in [refusal(), Input::AnchorLost(ANCHOR)] {
+            let guest = &mut ScriptedGuest::new();
+            guest.world.set_format_level(level);
+            let fd = begin(guest);
+            guest.close(fd);
+            guest.program.deliver(loss);
+            guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+            guest.run_until_idle();
+            let again = egress(OTHER_ANCHOR, 1);
+            assert_eq!(guest.peers.contains_key(&again), level == FormatLevel::V3);
+            if level == FormatLevel::V3 {
+                let cancel = FollowUp::Cancel { id: "r".into(), cursor: Some("1".into()) };
+                assert_eq!(follow_up(guest, again), Some(cancel));
+            }
+        }
+    }
 }
 
 #[test]

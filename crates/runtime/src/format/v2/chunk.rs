@@ -134,4 +134,14 @@ pub(crate) enum Record<'a> {
     FileDetails,
     /// From level 3 on. Holds the same as the `Rules` that follow it.
     LastAttempts(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From level 3 on.
+    ResendCancel {
+        stream: u64,
+    },
+    /// From level 3 on.
+    OvertakenCall {
+        anchor: u64,
+        serial: u64,
+        key: &'a str,
+    },
 }

@@ -1,7 +1,7 @@
 //! Frames from anchors: discarding duplicates, and applying the rest.
 
 use driftwood_protocol::stream::{Failure, Opening};
-use driftwood_protocol::{Boot, Frame, Serial, StreamId};
+use driftwood_protocol::{Boot, FormatLevel, Frame, Serial, StreamId};
 
 use super::parents_calls::KEY_BYTES_MAX;
 use super::{Arrival, InvalidArrival, Key, Streams};
@@ -17,6 +17,7 @@ impl Streams {
         &self,
         id: StreamId,
         frame: &'a Frame,
+        level: impl Fn() -> FormatLevel,
     ) -> Result<Option<Arrival<'a>>, InvalidArrival> {
         let Some(&key) = self.placed.get(&id) else {
             return Ok(match (frame, id.serial) {
@@ -28,7 +29,13 @@ impl Streams {
                         Opening::FromParent { ref key, attempt, interface }
                             if key.len() <= KEY_BYTES_MAX =>
                         {
-                            Arrival::FromParent { anchor, serial, key, attempt, interface }
+                            if self.parents_calls.is_overtaken(key, attempt)
+                                && level() >= FormatLevel::V3
+                            {
+                                Arrival::OvertakenCall { anchor, serial, key }
+                            } else {
+                                Arrival::FromParent { anchor, serial, key, attempt, interface }
+                            }
                         }
                         Opening::Resumable { claim, ref request } => {
                             let request =
@@ -157,6 +164,10 @@ impl Streams {
                 let id = self.count_connection(anchor, serial);
                 self.admit_from_parent(id, key, attempt, interface);
             }
+            Arrival::OvertakenCall { anchor, serial, key } => {
+                let id = self.count_connection(anchor, serial);
+                self.admit_new_call(id, key, 1);
+            }
             Arrival::Resumable { anchor, serial, claim, request } => {
                 let id = self.count_connection(anchor, serial);
                 self.admit_resumable(id, claim, request);
@@ -184,6 +195,7 @@ impl Streams {
             Arrival::Refuse(key) => {
                 self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
             }
+            Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),
             Arrival::Alarm(request) => self.admit_alarm(request)?,
             Arrival::HangUp(key) => self.hang_up(key)?,

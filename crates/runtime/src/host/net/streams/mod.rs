@@ -6,6 +6,7 @@
 
 mod alarm_calls;
 mod arrivals;
+mod cancels;
 mod departures;
 mod handover;
 mod holding;
@@ -61,6 +62,12 @@ pub(crate) enum Arrival<'a> {
         attempt: u8,
         interface: FormatLevel,
     },
+    /// The same, for a first attempt that is older than the keys that are kept, and is known to be new.
+    OvertakenCall {
+        anchor: Boot,
+        serial: u64,
+        key: &'a str,
+    },
     /// A user who can resume. The request's head is left out unless the connection is new.
     Resumable {
         anchor: Boot,
@@ -76,6 +83,8 @@ pub(crate) enum Arrival<'a> {
     Hold(bool),
     /// An operator will not let this held effect go.
     Refuse(Key),
+    /// This cancellation of an answer is about to lose its anchor, and goes to another.
+    ResendCancel(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.
     Call,
     /// An alarm's whole request, on a connection of its own.

@@ -27,7 +27,7 @@ use crate::host::net::keys::doubt;
 use crate::host::net::stream::{Place, Stream};
 
 pub(super) const KEY_BYTES_MAX: usize = 128;
-/// Twice as many as a parent can have under way.
+/// A call that more have overtaken is known for new only by [`ParentsCalls::is_overtaken`].
 const KEYS_MAX: usize = 512;
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 /// Bounds the answers that are being written, and again those that are whole.
@@ -47,6 +47,9 @@ pub(super) struct ParentsCalls {
     forgotten: Option<String>,
     /// Attempts that the host answers. Their requests are read and dropped.
     answered: BTreeSet<Key>,
+    /// No key with a higher number has come as a later attempt. This is not stored, so it may
+    /// decide only what is recorded.
+    repeated_up_to: u64,
 }
 
 struct OpenCall {
@@ -109,6 +112,24 @@ impl ParentsCalls {
         }
     }
 
+    /// Whether the call is new, though it is too old for its key to say so. A first attempt comes only
+    /// once, so the guest can have had the call only by a later one.
+    pub fn is_overtaken(&self, key: &str, attempt: u8) -> bool {
+        attempt == 1
+            && number_of(key) > self.repeated_up_to
+            && self.forgotten.as_ref().is_some_and(|latest| is_earlier_key(key, latest))
+            && self.keys().all(|it| it != key)
+    }
+
+    fn keys(&self) -> impl Iterator<Item = &String> {
+        self.ended.iter().chain(self.open.values().map(|it| &it.key)).chain(&self.forgotten)
+    }
+
+    /// Nothing says which attempts brought the calls so far.
+    fn assume_repeats(&mut self) {
+        self.repeated_up_to = self.keys().map(|key| number_of(key)).max().unwrap_or(0);
+    }
+
     /// Whether the guest has been given this call, or may have been before it was forgotten.
     fn may_have_ended(&self, key: &str, attempt: u8) -> bool {
         let may_be_forgotten = self.forgotten.as_deref().is_some_and(|latest| {
@@ -124,6 +145,10 @@ impl ParentsCalls {
             attempt > 1 && split_key(key).is_some_and(|(uid, n)| key == format!("{uid}-{n}"));
         may_be_forgotten || may_be_unrecorded || self.ended.iter().any(|it| it == key)
     }
+}
+
+fn number_of(key: &str) -> u64 {
+    split_key(key).map_or(0, |(_, number)| number)
 }
 
 impl OpenCall {
@@ -147,6 +172,10 @@ impl Streams {
         attempt: u8,
         interface: FormatLevel,
     ) {
+        if attempt > 1 {
+            let highest = &mut self.parents_calls.repeated_up_to;
+            *highest = number_of(key).max(*highest);
+        }
         let calls = &self.parents_calls;
         if let Some((&stream, call)) = calls.open.iter().find(|(_, it)| it.key == key) {
             let first = self.get(stream);
@@ -164,7 +193,13 @@ impl Streams {
         } else if calls.may_have_ended(key, attempt) {
             let answer = calls.answers.iter().find(|it| it.key == key);
             self.answer_repeat(id, answer.map(|it| it.bytes.clone()), interface);
-        } else if let Some(stream) = self.admit_connection(id, Dialogue::Plain) {
+        } else {
+            self.admit_new_call(id, key, attempt);
+        }
+    }
+
+    pub(super) fn admit_new_call(&mut self, id: StreamId, key: &str, attempt: u8) {
+        if let Some(stream) = self.admit_connection(id, Dialogue::Plain) {
             let call = OpenCall {
                 key: key.to_owned(),
                 attempt,
@@ -284,6 +319,11 @@ impl Streams {
 
 /// Time, new code and forks.
 impl Streams {
+    /// The program may have been restored, from a checkpoint or with its parent from a backup.
+    pub fn handle_going_live(&mut self) {
+        self.parents_calls.assume_repeats();
+    }
+
     /// The guest's clock has moved.
     pub fn handle_time(&mut self, now: Instant) {
         let ParentsCalls { open, answers, .. } = &mut self.parents_calls;
@@ -327,6 +367,7 @@ impl Streams {
         self.resumables.ended = Convert::load(names)?;
         self.parents_calls.forgotten = forgotten;
         keys.into_iter().for_each(|key| self.parents_calls.remember(key));
+        self.parents_calls.assume_repeats();
         Ok(())
     }
 
@@ -343,7 +384,9 @@ impl Streams {
     }
 }
 
-convert!(struct ParentsCalls as stored::ParentsCalls { open, ended, answers, forgotten, answered });
+convert!(struct ParentsCalls as stored::ParentsCalls {
+    open, ended, answers, forgotten, answered,
+} without { repeated_up_to });
 convert!(struct OpenCall as stored::OpenCall {
     key, attempt, answer, was_cut, skip_bytes, earlier, parked_at,
 });
