@@ -18,3 +18,6 @@ Running the client's listener last: no order of listeners is certain. A new mess
 **Tests.** `a_goodbye_is_confirmed_only_once_the_program_has_it`, `the_last_frames_of_a_user_who_has_gone_wait_for_the_program_and_its_head`, `the_client_follows_the_protocol_over_scripted_sockets`, `the_client_gives_what_chromiums_own_classes_give`.
 
 **Cost.** A socket lives one commit longer. With no network, a Node process stays for 10 s after its last close, or for the window if input is unconfirmed. A 0.4.0 anchor ignores `leaving`, so there the program waits for the window.
+
+**The fix had a bug,** which seed 19 of `ResumingAnswers` and seed 94 of `Resuming` showed. If the first goodbye arrived and its confirmation was lost, the program refused the repeat, as it should. The anchor answered every such refusal
+with "try another socket", so the client went round for its whole window. It now passes the refusal on (`a_repeated_goodbye_that_the_program_refuses_is_not_asked_for_again`).

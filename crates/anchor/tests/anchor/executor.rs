@@ -61,7 +61,7 @@ struct Stream {
 }
 
 pub struct Executor {
-    program: ProgramId,
+    pub program: ProgramId,
     link: Option<Link>,
     epoch: Epoch,
     streams: BTreeMap<Serial, Stream>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
 use driftwood_protocol::Frame;
-use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_resuming::frames::{Decoder, encode};
 use serde_json::{Value, json};
@@ -89,6 +89,17 @@ async fn a_goodbye_is_confirmed_only_once_the_program_has_it() {
     executor.resume(rig.link().await).await;
     assert_eq!(executor.read(serial, MESSAGE.len()).await, MESSAGE);
     assert_eq!(executor.during(user.next()).await, json!({"close": 1000}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_goodbye_that_the_program_refuses_is_not_asked_for_again() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, mut user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    user.send(BINARY, MESSAGE).await;
+    user.say(json!({"type": "bye"})).await;
+    let serial = executor.accept().await;
+    executor.send(ToAnchor::Frame(executor.program, serial, Frame::Reset(Failure::Aborted)));
+    assert_eq!(user.next().await["status"], 409);
 }
 
 #[tokio::test(start_paused = true)]

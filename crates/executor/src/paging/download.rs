@@ -30,6 +30,8 @@ const BYTES_PER_END_BYTE: usize = 64;
 /// A download that takes this long over so much gives up its turn. The store may never be able to read it.
 const TURN_LAPSES_AFTER: Duration = Duration::from_secs(5);
 const TURN_BYTES: usize = 32 << 20;
+/// No real store's stride takes more for a turn. The simulation's would, for its few large layers.
+const REQUESTS_PER_TURN_MAX: usize = TURN_BYTES / Stride::NEAR.unit_bytes;
 
 /// A layer that is elsewhere.
 pub struct Remote {
@@ -187,6 +189,7 @@ impl Filling {
     /// The units that `range` lies in, as many at a time as one request takes.
     fn runs(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
         let Stride { unit_bytes, units, .. } = self.stride;
+        let units = units.max(range.len().min(TURN_BYTES) / unit_bytes / REQUESTS_PER_TURN_MAX);
         let end = range.end.div_ceil(unit_bytes);
         (range.start / unit_bytes..end)
             .step_by(units)
