@@ -41,6 +41,9 @@ public class CheckedFiles extends FileTxnSnapLog {
     private final Object snapshots = new Object();
 
     private volatile ZKDatabase database;
+    /** The thread that is loading the files. It saves the empty tree if it finds none. */
+    private volatile Thread restorer;
+    private volatile boolean isClearing;
 
     public CheckedFiles(File dir) throws IOException {
         super(dir, dir);
@@ -49,6 +52,14 @@ public class CheckedFiles extends FileTxnSnapLog {
     /** A database whose snapshots end with the zxid of the last write that they may hold any part of. */
     public ZKDatabase newDatabase() {
         return new ZKDatabase(this) {
+            /** ZooKeeper's own would still count as loaded for a moment after it has replaced the tree. */
+            @Override
+            public void clear() {
+                isClearing = true;
+                super.clear();
+                isClearing = false;
+            }
+
             @Override
             public DataTree createDataTree() {
                 return new Tree();
@@ -56,7 +67,10 @@ public class CheckedFiles extends FileTxnSnapLog {
         };
     }
 
-    /** From now on, a tree that {@code database} has discarded is not saved, since it may hold dropped writes. */
+    /**
+     * From now on, only the tree that {@code database} has loaded is saved. One that it has discarded may hold
+     * dropped writes, and one that it is still loading has holes.
+     */
     public void saveOnly(ZKDatabase database) {
         this.database = database;
     }
@@ -77,7 +91,13 @@ public class CheckedFiles extends FileTxnSnapLog {
         // If no file is left, ZooKeeper saves the empty tree, which clears it.
         Long end = truncatedTo;
         Replay replay = new Replay(tree, listener);
-        long last = super.restore(tree, sessions, replay);
+        long last;
+        restorer = Thread.currentThread();
+        try {
+            last = super.restore(tree, sessions, replay);
+        } finally {
+            restorer = null;
+        }
         // A snapshot is taken while writes go on, and digests match only from the last that it saw.
         DataTree.ZxidDigest awaited = tree.getDigestFromLoadedSnapshot();
         if (replay.isBroken || (awaited != null && awaited.getZxid() < last)) {
@@ -136,7 +156,7 @@ public class CheckedFiles extends FileTxnSnapLog {
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
         synchronized (snapshots) {
-            if (database != null && database.getDataTree() != tree) {
+            if (!maySave(tree)) {
                 return null;
             }
             boolean replaces = snapshot(tree.lastProcessedZxid).exists();
@@ -144,6 +164,14 @@ public class CheckedFiles extends FileTxnSnapLog {
             truncatedTo = null;
             return snapshot;
         }
+    }
+
+    private boolean maySave(DataTree tree) {
+        if (database == null) {
+            return true;
+        }
+        boolean isWhole = restorer == Thread.currentThread() || (!isClearing && database.isInitialized());
+        return isWhole && database.getDataTree() == tree;
     }
 
     /** An epoch's zxid 0 is no write. It stands for the history that the epoch began with, which is committed. */

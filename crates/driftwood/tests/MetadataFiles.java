@@ -38,6 +38,8 @@ public class MetadataFiles {
             truncateHalfAppliedWrite(args[1]);
         } else {
             snapshotAgain(args[1]);
+            snapshotWithinSessionsEnd(args[1]);
+            snapshotDuringLoad(args[1]);
         }
         System.exit(0);
     }
@@ -55,6 +57,37 @@ public class MetadataFiles {
         };
         tree.lastProcessedZxid = FIRST + 1;
         wasSent.files.save(tree, wasSent.database.getSessionWithTimeOuts(), false);
+    }
+
+    /** The thread that takes a snapshot stalls for an election, and fetches a tree that is yet to be loaded. */
+    static void snapshotDuringLoad(String dir) throws IOException {
+        MetadataFiles loading = new MetadataFiles(new File(dir, "loading"));
+        loading.files.saveOnly(loading.database);
+        loading.log(FIRST + 1).database.clear();
+        // This is the part of the leader's tree that has come so far.
+        loading.apply(SECOND + 2).database.setlastProcessedZxid(0);
+        loading.snapshot(false);
+        new MetadataFiles(loading.dir).assertHolds(FIRST + 1);
+
+        CheckedFiles empty = new CheckedFiles(new File(dir, "empty"));
+        ZKDatabase first = empty.newDatabase();
+        empty.saveOnly(first);
+        first.loadDataBase();
+        loading.require(empty.findMostRecentSnapshot() != null, "a first load saved no snapshot");
+    }
+
+    /** A whole snapshot is taken after a committed write has ended a session, and before it reaches the tree. */
+    static void snapshotWithinSessionsEnd(String dir) throws IOException {
+        MetadataFiles ending = new MetadataFiles(new File(dir, "ending"));
+        Request create = write(FIRST + 1);
+        ((CreateTxn) create.getTxn()).setEphemeral(true);
+        ending.database.append(create);
+        ending.database.processTxn(create.getHdr(), create.getTxn(), null);
+        TxnHeader end = new TxnHeader(1, 2, FIRST + 2, 0, ZooDefs.OpCode.closeSession);
+        ending.database.append(new Request(1, 2, end.getType(), end, null, end.getZxid()));
+        ending.database.commit();
+        ending.snapshot(false).assertHolds(FIRST + 1);
+        new MetadataFiles(ending.dir).assertHolds();
     }
 
     static void truncate(String dir) throws IOException {
