@@ -20,6 +20,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,16 +30,20 @@ import org.slf4j.LoggerFactory;
  * <p>The collector's last step is to read the ledger's metadata, and nothing else in our bookies does
  * that. It is told "no such ledger" at once only if the client has recorded the deletion (see
  * {@code crates/bookkeeper/src/zookeeper.rs}). Any other unlisted ledger is an orphan, which goes
- * after a long wait, if two servers of this bookie's own cluster lack it.
+ * after a long wait, if two servers of this bookie's own cluster lack it, and a leader with custody has
+ * vouched for the metadata since the wait ended. Metadata that was put back lacks all newer ledgers.
  */
 final class Tombstones {
     private static final Logger LOG = LoggerFactory.getLogger(Tombstones.class);
     private static final String DELETED = "/deleted-ledgers";
+    private static final String VOUCHED = "/vouched";
+    private static final long NOT_DUE = Long.MAX_VALUE;
     private static final long BUCKETS = 1024;
     /** An orphan that the collector has not asked about for this long may have been listed meanwhile. */
     private static final long BREAK_NS = TimeUnit.MINUTES.toNanos(1);
 
-    private record Orphan(long sinceNs, long lastAskedNs) {}
+    /** {@code dueAtZxid} is the last vouching from before its grace ended. */
+    private record Orphan(long sinceNs, long lastAskedNs, long dueAtZxid) {}
 
     /** In the order in which they were last asked about. */
     private final Map<Long, Orphan> orphans = new LinkedHashMap<>();
@@ -87,9 +92,10 @@ final class Tombstones {
         if (hasTombstone(ledger)) {
             return true;
         }
-        Orphan orphan = new Orphan(before == null ? now : before.sinceNs, now);
-        if (now - orphan.sinceNs < graceNs) {
-            orphans.put(ledger, orphan);
+        long sinceNs = before == null ? now : before.sinceNs;
+        long vouchedZxid = now - sinceNs < graceNs ? NOT_DUE : lastVouched();
+        if (before == null || vouchedZxid <= before.dueAtZxid) {
+            orphans.put(ledger, new Orphan(sinceNs, now, vouchedZxid));
             return false;
         }
         // A follower answered the read. This is judged by the leader, and fails if that has the ledger.
@@ -97,6 +103,11 @@ final class Tombstones {
                 Op.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT),
                 Op.delete(path, -1)));
         return true;
+    }
+
+    private long lastVouched() throws KeeperException, InterruptedException {
+        Stat stat = zk.exists(VOUCHED, false);
+        return stat == null ? 0 : stat.getMzxid();
     }
 
     private boolean hasTombstone(long ledger) throws KeeperException, InterruptedException {

@@ -28,6 +28,7 @@ mod create;
 mod error;
 mod named;
 mod proto;
+mod provenance;
 mod read;
 mod recent;
 mod recover;
@@ -52,6 +53,7 @@ pub use named::{
 pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{Copies, LedgerId};
+pub use provenance::Registration;
 pub use recent::Recent;
 pub use repair::Repairs;
 pub use served::ServedBoots;

@@ -126,9 +126,15 @@ impl Controller {
             StdRng::from_rng(&mut self.config.rng),
         );
         self.stores.store.set_custody(false);
+        let look = async {
+            if !self.config.policy.trust_metadata {
+                custody::await_bookies(&self.stores).await?;
+            }
+            custody::look_for_original(&self.stores).await
+        };
         let began_in_doubt = tokio::select! {
             biased;
-            looked = custody::look_for_original(&self.stores) => looked?,
+            looked = look => looked?,
             never = hang_up_on_all(&mut *self.listener) => match never {},
         };
         loop {
@@ -144,6 +150,7 @@ impl Controller {
                 biased;
                 prepared = succession.prepare(&mut candidate, &level) => prepared?,
                 never = lobby.run(&mut *self.listener, &mut self.heartbeats, levels) => match never {},
+                never = custody::keep_own_disk_noted(&self.stores) => match never {},
             };
             let Some((Won { writer, predecessor }, follower)) = prepared else { continue };
             let (heard, callers) = lobby.open(&mut self.heartbeats);
@@ -161,6 +168,7 @@ impl Controller {
             self.leadership.send_replace(Leadership::Unknown);
             self.stores.store.set_custody(false);
             if let Deposed::SecondCluster(why) = why {
+                leader_term.fence_own_executors().await;
                 return Err(why.into());
             }
             tracing::warn!("no longer leading: {why}");

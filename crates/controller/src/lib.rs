@@ -36,8 +36,9 @@ pub mod view;
 
 pub use cluster::{Answer, Command, Policy};
 pub use controller::{Config, Controller, Stopped, Stores};
-pub use custody::{MetadataDisks, SecondCluster, confirmed_generation};
+pub use custody::{Bookie, MetadataDisks, SecondCluster, confirmed_generation};
 pub use handle::{Handle, Leadership};
+pub use leader_term::Failure;
 pub use leader_term::announce;
 pub use manifest::{Manifest, check_args, check_env, check_name, check_program_name};
 pub use metadata_writer::cluster_format;

@@ -293,3 +293,6 @@ const _: () = {
         "another controller's turn must come within one stall",
     );
 };
+
+/// How long a journal or store node stays registered with metadata nodes that do not hear from it.
+pub const BOOKIE_SESSION: Duration = Duration::from_secs(10);

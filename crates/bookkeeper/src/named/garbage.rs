@@ -3,7 +3,8 @@
 //! That the index does not mention a ledger proves little: the server that was asked may be damaged,
 //! or restored from a backup. So a file goes at once only if the index has its *tombstone*, which is
 //! made by the transaction that deletes it. A file with neither is an *orphan*: its writer died, or
-//! its tombstone has been dropped since. It goes after a long wait, if two servers lack it.
+//! its tombstone has been dropped since. It goes after a long wait, if two servers lack it
+//! and the index has not gone back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use super::index::{
     ID_BUCKETS, IDS, NODES_PER_REQUEST, ledger_path, parse_id, require_absent, reservation_path,
     tombstone_path,
 };
+use crate::provenance::GONE_BACK;
 use crate::zookeeper::{INSTANCE, applied, read_children};
 use crate::{Error, LedgerId, ZooKeeper};
 
@@ -141,6 +143,7 @@ async fn two_servers_lack(zk: &Client, cluster: &str, ids: &[LedgerId]) -> Resul
         return Ok(false);
     }
     let mut multi = zk.new_multi_writer();
+    require_absent(&mut multi, GONE_BACK)?;
     paths.iter().try_for_each(|path| require_absent(&mut multi, path))?;
     applied(multi.commit().await)
 }

@@ -457,6 +457,11 @@ impl Cluster {
         }
     }
 
+    /// The executor that has been admitted on `session`, if one has.
+    pub fn executor_on(&self, session: SessionId) -> Option<Boot> {
+        self.membership.admitted_boot(session).filter(|&boot| self.fleet.executor(boot).is_some())
+    }
+
     /// Whether what this leader does not know of is needed by nobody. A copy of the metadata, which has no
     /// custody, lacks all that the original has saved since.
     fn knows_all_that_is_named(&self) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::millis;
 
-use super::Look;
+use super::{Look, original};
 use crate::Stores;
 use crate::cluster::Follower;
 use crate::metadata_writer::{CALL_TIMEOUT, Deposed, MetadataWriter, retry};
@@ -22,9 +22,11 @@ pub async fn disown_anchors(
     follower: &mut Follower,
     now: Duration,
 ) -> Result<bool, Deposed> {
-    let Ok(Look { doubt: Some(_), record, .. }) = Look::take_promptly(stores).await else {
-        return Ok(false);
+    let found = match Look::take_promptly(stores).await {
+        Ok(Look { doubt, record, .. }) => doubt.map(|doubt| (doubt, record)),
+        Err(_) => original::doubt_without_store(stores).await,
     };
+    let Some((_, record)) = found else { return Ok(false) };
     let (format, floor) = (writer.format(), encode(writer.format(), &record.floor()));
     if retry(CALL_TIMEOUT, || stores.metadata.get(KEY)).await.is_some_and(|it| it.value == floor) {
         return Ok(false);

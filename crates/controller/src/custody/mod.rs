@@ -15,11 +15,13 @@
 //! Custody gates neither leading nor a failover. New layers are safe to write, since their names carry a tag.
 
 mod anchors;
+mod bookies;
 mod original;
 mod record;
 mod unmarked;
 mod watch;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
 pub use self::anchors::disown_anchors;
+pub use self::bookies::{Bookie, await_bookies};
 use self::record::Record;
 pub use self::watch::{SecondCluster, Step, Watch};
 use crate::Stores;
@@ -50,7 +53,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// While old ones cannot be deleted, no more than this pile up.
 const GENERATIONS_MAX: usize = 100;
 
-/// Knows which directories hold the metadata.
+/// Knows which directories hold the metadata, and which journal and store nodes use it.
 pub trait MetadataDisks: Send + Sync + 'static {
     /// For most of them, something that a copy of that directory would not have. It is `None` if too
     /// few have answered, and empty if they cannot tell.
@@ -69,6 +72,31 @@ pub trait MetadataDisks: Send + Sync + 'static {
     /// The ids of whichever metadata nodes answer at `addresses`, which need not be ours.
     fn ids_at<'a>(&'a self, _addresses: &'a [String]) -> BoxFuture<'a, Vec<String>> {
         std::future::ready(Vec::new()).boxed()
+    }
+
+    /// Whether the journal or the checkpoint store is on nodes of its own.
+    fn has_bookies(&self) -> bool {
+        false
+    }
+
+    /// Every such node that has ever been started.
+    fn bookies(&self) -> BoxFuture<'_, Result<Vec<Bookie>, Failure>> {
+        std::future::ready(Ok(Vec::new())).boxed()
+    }
+
+    /// Whether a store node has known a later state of the metadata than they hold.
+    fn have_gone_back(&self) -> BoxFuture<'_, Result<bool, Failure>> {
+        std::future::ready(Ok(false)).boxed()
+    }
+
+    /// Gives that state up, and lets store nodes delete what only it named.
+    fn accept_going_back(&self) -> BoxFuture<'_, Result<(), Failure>> {
+        std::future::ready(Ok(())).boxed()
+    }
+
+    /// Lets journal nodes delete what the metadata has long failed to name.
+    fn vouch(&self) -> BoxFuture<'_, Result<(), Failure>> {
+        std::future::ready(Ok(())).boxed()
     }
 }
 
@@ -133,6 +161,33 @@ async fn follow_disks(stores: &Stores) -> Result<(), Failure> {
     Ok(())
 }
 
+/// A controller that is given one metadata node of several may see a disk that the leader does not. If a
+/// leader with custody writes to what that disk holds, it is one of the cluster's own.
+pub async fn keep_own_disk_noted(stores: &Stores) -> Infallible {
+    if stores.metadata_disks.as_ref().is_none_or(|it| it.addresses().len() != 1) {
+        return std::future::pending().await;
+    }
+    let mut last = None;
+    loop {
+        let note = async {
+            let disks = disk_ids(stores.metadata_disks.as_ref()).await?;
+            let (mut record, expect) = load(&*stores.metadata).await?;
+            let before = last.replace((disks.clone(), record.highest()));
+            let is_led =
+                before.is_some_and(|(on, number)| on == disks && number < record.highest());
+            if is_led && record.is_elsewhere(&disks) {
+                record.add_disks(disks);
+                save(&*stores.metadata, &record, expect).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        if let Err(error) = note.await {
+            tracing::debug!(%error, "cannot note this controller's metadata node for now");
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
 async fn judge(stores: &Stores, look: &Look) -> Result<Custody, Failure> {
     let Look { doubt, sightings, record, expect, .. } = look;
     if let Some(doubt) = doubt {
@@ -164,7 +219,11 @@ async fn put_next(stores: &Stores, look: Look, tag: Tag) -> Result<Option<Genera
     let ours = ours.ok_or_else(|| format!("the store does not list `{next}`"))?;
     let addresses = stores.metadata_disks.as_ref().map(|it| it.addresses().to_vec());
     record.confirm(ours, disks, addresses.unwrap_or_default());
-    save(&*stores.metadata, &record, expect).await.map(|_| None)
+    save(&*stores.metadata, &record, expect).await?;
+    if let Some(nodes) = &stores.metadata_disks {
+        nodes.vouch().await?;
+    }
+    Ok(None)
 }
 
 /// Notes and puts a generation with no look at the store, which takes one request where a raise takes six.
@@ -184,9 +243,9 @@ pub async fn claim(stores: &Stores) -> Result<(), Failure> {
     // It also replaces a record that cannot be read.
     let found = within(CALL_TIMEOUT, stores.metadata.get(KEY)).await?;
     let old = found.as_ref().and_then(|it| decode::<Record>(&it.value).ok()).unwrap_or_default();
-    save(&*stores.metadata, &old.claiming(newest), found.map(|it| it.version).into())
-        .await
-        .map(drop)
+    save(&*stores.metadata, &old.claiming(newest), found.map(|it| it.version).into()).await?;
+    let Some(nodes) = &stores.metadata_disks else { return Ok(()) };
+    nodes.accept_going_back().await
 }
 
 /// Keeps a controller that has just started from leading a copy of a living cluster, whose programs would
@@ -197,8 +256,13 @@ pub async fn look_for_original(stores: &Stores) -> Result<bool, SecondCluster> {
         match Look::take_promptly(stores).await.map(|look| look.doubt) {
             Ok(Some(doubt)) => watch.handle_custody(Custody::InDoubt(doubt))?,
             Err(_) if looks > 0 => {}
-            Err(_) if original::is_found_without_store(stores).await => return Err(SecondCluster),
-            _ => return Ok(false),
+            Err(_) => {
+                return match original::doubt_without_store(stores).await {
+                    Some((Doubt::OriginalRuns, _)) => Err(SecondCluster),
+                    doubt => Ok(doubt.is_some()),
+                };
+            }
+            Ok(None) => return Ok(false),
         }
         if looks == 0 {
             tracing::warn!("this metadata may be a copy: watching the store for another cluster");
@@ -234,8 +298,13 @@ impl Look {
         let sightings = stores.store.generations().await?;
         let (record, expect) = load(&*stores.metadata).await?;
         let has_own_store = stores.metadata_disks.as_ref().is_some_and(|it| it.hold_the_store());
+        let has_gone_back = match &stores.metadata_disks {
+            Some(nodes) => nodes.have_gone_back().await?,
+            None => false,
+        };
         let doubt = match original::runs(stores, &record, &disks).await {
             true => Some(Doubt::OriginalRuns),
+            false if has_gone_back => Some(Doubt::Behind(record.rival(&sightings))),
             false => record.doubt(&sightings, if has_own_store { &[] } else { &disks }),
         };
         Ok(Self { doubt, sightings, disks, record, expect })

@@ -122,13 +122,13 @@ impl Record {
         has_news.then(|| self.add_disks(disks)).is_some()
     }
 
-    fn add_disks(&mut self, disks: Vec<String>) {
+    pub fn add_disks(&mut self, disks: Vec<String>) {
         self.disks.retain(|it| !disks.contains(it));
         self.disks.extend(disks);
         self.disks.drain(..self.disks.len().saturating_sub(DISKS_MAX));
     }
 
-    fn highest(&self) -> u64 {
+    pub fn highest(&self) -> u64 {
         self.noted.last().map_or(self.floor, |it| it.number)
     }
 }

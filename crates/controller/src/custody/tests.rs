@@ -253,3 +253,108 @@ async fn metadata_from_before_generations_is_behind_a_store_with_layers_that_it_
 fn the_record_is_as_in_its_fixture() {
     driftwood_protocol::fixtures::check_json::<Record>("generation");
 }
+
+/// Metadata nodes with a letter for each disk and address, in epoch 2, and their bookies' registrations.
+struct Nodes {
+    disks: Disks,
+    addresses: Vec<String>,
+    registered_in: Vec<Option<i64>>,
+    /// When those of epoch 1 end.
+    expiry: tokio::time::Instant,
+}
+
+impl Nodes {
+    fn new(disks: &'static str, addresses: &str, registered_in: &[Option<i64>]) -> Self {
+        Self {
+            disks: Disks(disks),
+            addresses: addresses.chars().map(String::from).collect(),
+            registered_in: registered_in.to_vec(),
+            expiry: tokio::time::Instant::now() + driftwood_protocol::timeouts::BOOKIE_SESSION,
+        }
+    }
+
+    fn serving(self, stores: &Stores) -> Stores {
+        Stores { metadata_disks: Some(Arc::new(self)), ..stores.clone() }
+    }
+}
+
+impl MetadataDisks for Nodes {
+    fn ids(&self) -> BoxFuture<'_, Option<Vec<String>>> {
+        self.disks.ids()
+    }
+
+    fn addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    fn ids_at<'a>(&'a self, addresses: &'a [String]) -> BoxFuture<'a, Vec<String>> {
+        let are_ours = addresses == self.addresses;
+        self.ids().map(move |ids| ids.filter(|_| are_ours).unwrap_or_default()).boxed()
+    }
+
+    fn has_bookies(&self) -> bool {
+        true
+    }
+
+    fn bookies(&self) -> BoxFuture<'_, Result<Vec<Bookie>, Failure>> {
+        let bookie = |(index, epoch): (usize, &Option<i64>)| Bookie {
+            address: index.to_string(),
+            registered_in: epoch.filter(|&it| it == 2 || tokio::time::Instant::now() < self.expiry),
+            seen_in: 2,
+        };
+        std::future::ready(Ok(self.registered_in.iter().enumerate().map(bookie).collect())).boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_waits_for_its_bookies_to_join_it_and_a_sound_cluster_does_not() {
+    let stores = Nodes::new("abc", "123", &[]).serving(&original().await.1);
+    doubt(&stores, 1).await;
+    let leads = async |nodes: Nodes| {
+        timeout(Duration::from_hours(1), await_bookies(&nodes.serving(&stores))).await.is_ok()
+    };
+    let (copied, joined) = (Some(1), Some(2));
+    for (disks, addresses, bookies, expected) in [
+        ("abc", "123", [None, None], true),
+        ("ayz", "123", [None, None], true),
+        ("abc", "456", [joined, None], true),
+        ("x", "4", [joined, None], true),
+        ("xyz", "123", [joined, joined], true),
+        ("xyz", "123", [joined, None], false),
+        ("xyz", "456", [joined, copied], false),
+        ("abc", "456", [copied, copied], false),
+        ("x", "4", [copied, copied], false),
+    ] {
+        let nodes = Nodes::new(disks, addresses, &bookies);
+        assert_eq!(leads(nodes).await, expected, "{disks} at {addresses} with {bookies:?}");
+    }
+    let mut kept_alive = Nodes::new("xyz", "123", &[copied]);
+    kept_alive.expiry += Duration::from_hours(2);
+    assert!(leads(kept_alive).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn controllers_with_one_metadata_node_each_share_custody_and_a_copy_with_one_gets_none() {
+    let (bucket, stores) = original().await;
+    let [first, second] =
+        [("a", "1"), ("d", "2")].map(|(disk, at)| Nodes::new(disk, at, &[]).serving(&stores));
+    let copy = Nodes::new("x", "3", &[]).serving(&copy(&stores, &bucket, "x").await);
+    let follow = |stores| timeout(3 * GENERATION_EVERY, keep_own_disk_noted(stores));
+    let lead = sleep(GENERATION_EVERY).then(|()| doubt(&first, 1));
+    _ = follow(&copy).await;
+    assert_eq!(doubt(&copy, 3).await, Some(Doubt::Copied));
+    _ = tokio::join!(follow(&second), lead);
+    assert_eq!(doubt(&second, 2).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_starts_while_the_store_is_down_is_in_doubt_and_the_original_is_not() {
+    let (bucket, original) = original().await;
+    let down = ThrottleConfig { wait_list_per_call: Duration::from_hours(1), ..<_>::default() };
+    for (disks, is_in_doubt) in [("abc", false), ("xyz", true)] {
+        let mut stores = copy(&original, &bucket, disks).await;
+        let bucket = Arc::new(ThrottledStore::new(bucket.clone(), down));
+        stores.store = Store::new(bucket, stores.keys.clone());
+        assert_eq!(look_for_original(&stores).await, Ok(is_in_doubt));
+    }
+}

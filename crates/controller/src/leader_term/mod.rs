@@ -34,6 +34,8 @@ use crate::{Answer, Leadership, Stores};
 
 const CALLS_MAX: usize = 256;
 const BATCH_MAX: usize = 256;
+/// A copy that has met its original exits even if the journal is down.
+const LAST_SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSIONS_MAX: usize = 8_192;
 
 /// The time since 1970, as tokio counts it.
@@ -120,9 +122,25 @@ impl LeaderTerm {
         });
     }
 
+    /// Seals the logs of the executors that have joined this leader, so that none of their programs outlives
+    /// it. The others that a copy of the metadata names are the original's.
+    pub async fn fence_own_executors(self) {
+        let mut seals = JoinSet::new();
+        for boot in self.sessions.keys().filter_map(|&it| self.cluster.executor_on(it)) {
+            let journal = self.stores.journal.clone();
+            seals.spawn(async move {
+                let sealed = tokio::time::timeout(LAST_SEAL_TIMEOUT, journal.seal(boot)).await;
+                if !matches!(sealed, Ok(Ok(_))) {
+                    tracing::error!(%boot, "cannot stop this executor's programs; stop it yourself");
+                }
+            });
+        }
+        seals.join_all().await;
+    }
+
     /// Leads for as long as it can.
     pub async fn run(
-        mut self,
+        &mut self,
         Callers { mut quotas, mut waiting }: Callers,
         listener: &mut dyn Listener,
         heartbeats: &mut HeartbeatPort,

@@ -30,6 +30,7 @@ const LOG_MISSES_MAX: usize = 20;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// Why a call to a store has failed.
 pub type Failure = Box<dyn Error + Send + Sync>;
 
 /// Tries for about half a second, and then says what stands in the way.

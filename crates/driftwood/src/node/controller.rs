@@ -84,7 +84,8 @@ pub struct Args {
     // It spares users those moves' short stalls, but a new executor fills only slowly. It is for those who
     // place programs by hand. See `journal/controller-parts-and-one-placer.md`.
     no_rebalance: bool,
-    /// Lead even if records are missing from the metadata; what only they named is then deleted
+    /// Lead even if the metadata lacks records, or is a copy that not all journal and store nodes
+    /// have joined; what it does not name is then deleted
     #[arg(long, env = "DRIFTWOOD_TRUST_METADATA")]
     // It gets a cluster going again once records are known to be lost for good, and is for that one start.
     // See `journal/bugs/data-was-deleted-on-one-servers-word.md`.

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use driftwood_controller::MetadataDisks;
+use driftwood_bookkeeper::{NamedLedgers, Registration, ZooKeeper};
+use driftwood_controller::{Bookie, Failure, MetadataDisks};
 use driftwood_metadata::directory_id;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -20,7 +21,9 @@ pub fn open(urls: &Stores, security: &Security) -> Option<Arc<dyn MetadataDisks>
     let index = urls.store.strip_prefix("bk://").and_then(|it| it.split('?').next());
     let hold_the_store =
         index.is_some_and(|it| it.split(',').any(|it| addresses.iter().any(|ours| ours == it)));
-    Some(Arc::new(Nodes { addresses, hold_the_store, security: security.clone() }))
+    let journal = driftwood_journal::journal_nodes(&urls.journal, security.tls()).map(|it| it.0);
+    let store = urls.store_nodes(security);
+    Some(Arc::new(Nodes { addresses, hold_the_store, journal, store, security: security.clone() }))
 }
 
 struct Embedded(PathBuf);
@@ -36,6 +39,8 @@ impl MetadataDisks for Embedded {
 struct Nodes {
     addresses: Vec<String>,
     hold_the_store: bool,
+    journal: Option<ZooKeeper>,
+    store: Option<NamedLedgers>,
     security: Security,
 }
 
@@ -59,6 +64,48 @@ impl MetadataDisks for Nodes {
 
     fn ids_at<'a>(&'a self, addresses: &'a [String]) -> BoxFuture<'a, Vec<String>> {
         self.ask(addresses).map(|answers| answers.into_iter().flatten().collect()).boxed()
+    }
+
+    fn has_bookies(&self) -> bool {
+        self.journal.is_some() || self.store.is_some()
+    }
+
+    fn bookies(&self) -> BoxFuture<'_, Result<Vec<Bookie>, Failure>> {
+        async {
+            let mut bookies = Vec::new();
+            let store = self.store.as_ref().map(NamedLedgers::catalog);
+            for catalog in self.journal.iter().chain(store) {
+                for Registration { address, made_in, seen_in } in catalog.registrations().await? {
+                    bookies.push(Bookie { address, registered_in: made_in, seen_in });
+                }
+            }
+            Ok(bookies)
+        }
+        .boxed()
+    }
+
+    fn have_gone_back(&self) -> BoxFuture<'_, Result<bool, Failure>> {
+        async {
+            let Some(store) = &self.store else { return Ok(false) };
+            Ok(store.catalog().has_gone_back().await?)
+        }
+        .boxed()
+    }
+
+    fn accept_going_back(&self) -> BoxFuture<'_, Result<(), Failure>> {
+        async {
+            let Some(store) = &self.store else { return Ok(()) };
+            Ok(store.catalog().accept_going_back().await?)
+        }
+        .boxed()
+    }
+
+    fn vouch(&self) -> BoxFuture<'_, Result<(), Failure>> {
+        async {
+            let Some(journal) = &self.journal else { return Ok(()) };
+            Ok(journal.vouch().await?)
+        }
+        .boxed()
     }
 
     /// Any two majorities share a node.

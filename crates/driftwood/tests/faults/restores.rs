@@ -107,6 +107,10 @@ impl Drill {
         self.cli(&format!("rm {name}")).map(drop)
     }
 
+    fn has_evicted_its_executor(&self) -> Result<bool> {
+        Ok(fs::read_to_string(self.dir.path().join("logs/executor-0.log"))?.contains("evicted"))
+    }
+
     fn has_given_way(&self) -> Result<bool> {
         let log = fs::read_to_string(self.dir.path().join("logs/controller-0.log"))?;
         Ok(log.contains("this one's metadata is a copy"))
@@ -147,6 +151,7 @@ fn a_drill_harms_nothing_of_an_original_that_is_paused_and_stops_when_that_goes_
 
     nodes(&cluster)?.iter().try_for_each(|node| cluster.resume(node))?;
     wait::until("the copy's controller to stop", || drill.has_given_way())?;
+    wait::until("the copy's executor to drop its programs", || drill.has_evicted_its_executor())?;
     assert_untouched(&files);
     cluster.kill("executor-0")?;
     cluster.wipe("executor-0")?;

@@ -553,13 +553,32 @@ async fn await_collection<T>(cluster: &Cluster, remove: impl Future<Output = T>)
 #[tokio::test]
 async fn a_collection_leaves_a_ledger_that_is_merely_missing_from_the_metadata() {
     let cluster = Cluster::new().await;
+    while_vouching(&cluster, assert_orphan_is_kept(&cluster)).await;
+}
+
+/// As a leader with custody does.
+async fn while_vouching(cluster: &Cluster, work: impl Future) {
+    let catalog = cluster.catalog();
+    let vouch = async {
+        loop {
+            _ = catalog.vouch().await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = work => {}
+        () = vouch => {}
+    }
+}
+
+async fn assert_orphan_is_kept(cluster: &Cluster) {
     let (client, orphan) = (cluster.client(&[]), LedgerId::new(7));
     let remove = async {
         confirm(&mut client.create(orphan, "orphan").await.unwrap(), 0..10).await;
         let metadata = cluster.lose_metadata(orphan).await;
         client.delete(LEDGER).await.map(|()| metadata).unwrap()
     };
-    let metadata = await_collection(&cluster, remove).await;
+    let metadata = await_collection(cluster, remove).await;
 
     cluster.catalog().put(orphan, metadata, None, &[]).await.unwrap();
     assert_eq!(client.recover(orphan).await, Ok(10));
@@ -569,7 +588,7 @@ async fn a_collection_leaves_a_ledger_that_is_merely_missing_from_the_metadata()
 #[tokio::test]
 async fn a_ledger_that_is_missing_from_the_metadata_goes_after_its_grace() {
     let cluster = Cluster::with_bookie_flags(&["--orphan-grace-ms=0"]).await;
-    await_collection(&cluster, cluster.lose_metadata(LEDGER)).await;
+    while_vouching(&cluster, await_collection(&cluster, cluster.lose_metadata(LEDGER))).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use driftwood_bookkeeper::ZooKeeper;
+use driftwood_protocol::timeouts::BOOKIE_SESSION;
 use driftwood_tls::{Credentials, MEMBER_ROLE};
 
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
@@ -28,7 +29,6 @@ enableStatistics=false
 extraServerComponents=driftwood.ExitUnlessServing
 
 allowLoopback=true
-zkTimeout=10000
 zkRetryBackoffStartMs=100
 zkRetryBackoffMaxMs=1000
 ";
@@ -101,6 +101,7 @@ pub(super) fn apply(
         format!("bookiePort={}", args.server.listen.port()),
         // This is also the default. Left unsaid, it looks up the machine's name to try other ids.
         format!("bookieId={host}:{}", args.server.listen.port()),
+        format!("zkTimeout={}", BOOKIE_SESSION.as_millis()),
         format!("driftwoodOrphanGraceMs={}", args.orphan_grace_ms),
         // Relative, so that the cookie stays true when the directory moves.
         format!("journalDirectories={JOURNAL}"),

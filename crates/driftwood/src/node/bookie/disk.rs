@@ -4,6 +4,7 @@
 //!   journal/current/   the write-ahead log, synced before an entry is acknowledged
 //!   ledgers/current/   entry logs and their index, synced before the write-ahead log is cut
 //!   ledgers/boots      on a journal node: the boots that this disk has served
+//!   ledgers/count      on a store node: a count that it keeps raising in the metadata
 //!   scratch/           native libraries that Java unpacks at every start
 //!   set-aside/N/       `journal` and `ledgers`, as they were found damaged; only an operator deletes them
 //! ```
@@ -125,6 +126,11 @@ impl Disk {
     /// Where a store node has a file for each ledger, named by its id.
     pub fn ledger_files(&self) -> PathBuf {
         self.0.join(LEDGERS).join("current/files")
+    }
+
+    /// Where a store node keeps the count that it has last raised in the metadata.
+    pub fn count_file(&self) -> PathBuf {
+        self.0.join(LEDGERS).join("count")
     }
 
     /// Deletes the write-ahead log's files, and resets the mark of how far they have been applied.

@@ -3,6 +3,7 @@
 //! `journal/a-replicated-checkpoint-store.md` has the measurements behind its settings.
 
 mod collector;
+mod count;
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -15,6 +16,7 @@ use driftwood_tls::Role;
 use tokio::time::sleep;
 
 use self::collector::keep_collected;
+use self::count::keep_counting;
 use super::bookie::{self, Disk, Tuning};
 use super::membership;
 use crate::commands::block_on;
@@ -125,13 +127,16 @@ pub struct Repairer {
 impl Repairer {
     pub(super) fn run(self, security: &Security) -> anyhow::Result<()> {
         self.companion.follow_server()?;
-        membership::stay_with(Disk::new(&self.dir).cluster()?.parse()?);
+        let disk = Disk::new(&self.dir);
+        let cluster = disk.cluster()?;
+        membership::stay_with(cluster.parse()?);
         let ledgers = store_nodes(&self.store, security.tls()).context("bad --store")?;
         let scrub_pause = Duration::from_millis(self.scrub.scrub_pause_ms);
         block_on(async {
             tokio::select! {
                 never = ledgers.keep_repaired(&self.address, scrub_pause) => match never {},
                 never = keep_collected(ledgers.catalog(), &self.dir, self.orphan_grace_ms) => match never {},
+                never = keep_counting(ledgers.catalog(), &cluster, &self.address, disk.count_file()) => match never {},
                 never = send_heartbeats() => match never {},
             }
         })
