@@ -57,12 +57,22 @@ enum Role {
     OfflineFork,
 }
 
+/// The part of the journal between the last wait's lineage and the next, which is gone.
+struct Gap<'a> {
+    /// The last moment before it, if the guest may have served users or made calls in it.
+    active_after: Option<usize>,
+    next: Arc<Past<'a>>,
+}
+
 struct Search<'a> {
     restorer: &'a Restorer,
     level: FormatLevel,
     /// Oldest first.
     moments: Vec<Moment<'a>>,
     earliest: Option<Arc<Past<'a>>>,
+    /// At the start of that.
+    intake: (u64, u64),
+    gap: Option<Gap<'a>>,
     /// By the guest's clock.
     failed_at: Duration,
     released_in: Option<u64>,
@@ -126,6 +136,8 @@ impl<'a> Search<'a> {
             level,
             moments,
             earliest: None,
+            intake: (0, 0),
+            gap: None,
             failed_at,
             released_in,
             has_served_since_upgrade,
@@ -152,8 +164,18 @@ impl<'a> Search<'a> {
         let new = survey.junctures.into_iter().filter(has_run).filter(is_new);
         let known = self.moments.len();
         self.moments.splice(..0, new.map(|at| Moment { past: past.clone(), at }));
-        self.earliest = Some(past);
-        Ok(self.moments.len() - known)
+        let count = self.moments.len() - known;
+        if let Some(next) = self.earliest.replace(past) {
+            let is_active =
+                survey.chunks < next.lineage.checkpoint.chunks && survey.intake[1] != self.intake;
+            let active_after = count.checked_sub(1).filter(|_| is_active);
+            active_after.into_iter().for_each(|it| self.moments[it].at.is_before_gap = true);
+            let goes_further =
+                next.tail.last().is_some_and(|(.., it)| it.sequence >= survey.chunks);
+            self.gap = (is_active || goes_further).then_some(Gap { active_after, next });
+        }
+        self.intake = survey.intake[0];
+        Ok(count)
     }
 
     /// The last of the first `count` moments that is before a turn, and at which the program was not about
@@ -197,9 +219,10 @@ impl<'a> Search<'a> {
         let Some(answered) = next(index, |it| it.is_answered || it.is_before_gap) else {
             return Ok(false);
         };
+        let gap = self.gap.as_ref().and_then(|it| it.active_after).filter(|it| *it >= index);
         // Nothing tells where a server's messages end, so its fatal one may have come with others.
         let first = next(index, |it| !matches!(it.cause, Cause::Time { .. })).unwrap_or(index);
-        if answered <= first && !self.is_turn(answered)
+        if answered <= first && !self.is_turn(answered) && Some(answered) != gap
             || self.rehearse(&self.moments[index], Role::Itself).await?.0 < Verdict::NeverRests
         {
             return Ok(true);
@@ -208,7 +231,7 @@ impl<'a> Search<'a> {
             true => next(index + 1, |it| it.is_between_turns || it.cause == Cause::Turn),
             false => Some(answered),
         };
-        let Some(after) = after else {
+        let Some(after) = after.into_iter().chain(gap).min() else {
             // It failed within that turn.
             return Ok(false);
         };
@@ -269,8 +292,10 @@ impl<'a> Search<'a> {
         let Moment { past, at: Juncture { chunks, cut, .. } } = moment.clone();
         let whole_chunks = chunks - u64::from(cut.is_some());
         let (effects, unlisted_effects) = self.effects_since(&past, whole_chunks).await?;
+        let may_have_called = !effects.is_empty()
+            || self.gap.as_ref().is_some_and(|it| it.active_after >= Some(index));
         let needs_hold = self.released_in.is_some_and(|chunk| chunk >= whole_chunks)
-            || !effects.is_empty() && self.would_call(&moment).await?;
+            || may_have_called && self.would_call(&moment).await?;
         let is_before_upgrade = false;
         let rescue = Rescue {
             is_before_upgrade,
@@ -309,8 +334,16 @@ impl<'a> Search<'a> {
         let mut replica = self.replay(past, chunks, None).await?;
         let (mut effects, open) = replica.effects().await?;
         self.restorer.replay_more(&past.spec, &mut replica, &past.tail, u64::MAX).await?;
-        let (later, more) = replica.effects().await?;
+        let (later, mut more) = replica.effects().await?;
         effects.extend(later);
+        if let Some(Gap { next, .. }) = &self.gap
+            && past.lineage.checkpoint.chunks < next.lineage.checkpoint.chunks
+        {
+            let (mut last, unlisted) = Box::pin(self.effects_since(next, chunks)).await?;
+            last.retain(|it| !effects.contains(it));
+            effects.extend(last);
+            more = more.saturating_add(unlisted);
+        }
         let surplus = effects.drain(effects.len().min(EFFECTS_LISTED_MAX)..).len() as u64;
         Ok((effects, open.saturating_add(more).saturating_add(surplus)))
     }

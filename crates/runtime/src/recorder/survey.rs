@@ -26,6 +26,10 @@ pub struct Survey {
     pub junctures: Vec<Juncture>,
     /// The guest's clock when it last ran.
     pub clock: Duration,
+    /// How many chunks it had behind it in the end.
+    pub chunks: u64,
+    /// At the start and at the end. It stays the same while the guest takes up no stream, and reads nothing.
+    pub intake: [(u64, u64); 2],
     /// The last chunk in which it was released.
     pub released_in: Option<u64>,
     /// Set if it has taken over from old code, before which there is no juncture: whether it has
@@ -117,6 +121,7 @@ pub(crate) struct Surveyor {
     clock: Duration,
     released_in: Option<u64>,
     copies: u64,
+    first_intake: (u64, u64),
     served_at_upgrade: Option<u64>,
 }
 
@@ -125,6 +130,7 @@ impl Surveyor {
     pub fn new(chunks: u64, state: &State) -> Self {
         let mut this = Self { next_chunk: chunks, clock: clock(state), ..Self::default() };
         this.handle_writes(state);
+        this.first_intake = state.host.net.streams.intake();
         this.start = Start { has_unread_turns: true, ..this.start_here(state) };
         for (key, bytes) in state.host.net.streams.with_unread_from_users() {
             this.handle_turns(key, bytes, [bytes]);
@@ -212,6 +218,8 @@ impl Surveyor {
         Survey {
             junctures: self.junctures.iter().copied().map(finish).collect(),
             clock: self.clock,
+            chunks: self.next_chunk,
+            intake: [self.first_intake, state.host.net.streams.intake()],
             released_in: self.released_in,
             has_served_since_upgrade: self.served_at_upgrade.map(|then| then != served),
         }

@@ -3,17 +3,21 @@
 use driftwood_protocol::copy::{Change, Request, Work};
 use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FileLimits, Spec};
-use driftwood_runtime::{Cause, Input, Juncture, Program};
+use driftwood_runtime::{Cause, Input, Juncture, Program, Survey};
 
 use crate::rig::{Disruption, spec};
 use crate::scripted::*;
 use crate::sockets::accept;
 
-fn turns(guest: &ScriptedGuest) -> Vec<Juncture> {
+fn survey(guest: &ScriptedGuest) -> Survey {
     let mut program = Program::new(&guest.code, &guest.spec).unwrap();
     program.begin_survey(0);
     guest.chunks.iter().for_each(|chunk| program.replay(chunk).unwrap());
-    program.end_survey().junctures.into_iter().filter(|it| it.cause == Cause::Turn).collect()
+    program.end_survey()
+}
+
+fn turns(guest: &ScriptedGuest) -> Vec<Juncture> {
+    survey(guest).junctures.into_iter().filter(|it| it.cause == Cause::Turn).collect()
 }
 
 #[test]
@@ -65,6 +69,19 @@ fn a_control_frame_answers_nobody() {
         guest.write(fd, frame).unwrap();
         assert_eq!(turns(guest)[1].is_answered, is_answered, "{frame:?}");
     }
+}
+
+#[test]
+fn the_intake_changes_with_what_the_guest_reads_and_not_with_what_only_arrives() {
+    let guest = &mut ScriptedGuest::new();
+    let (user, fd) = accept(guest);
+    let before = survey(guest).intake[1];
+    guest.connect_user();
+    guest.peer(user).sender.write(b"GET");
+    guest.run_until_idle();
+    assert_eq!(survey(guest).intake[1], before);
+    guest.read(fd).unwrap();
+    assert_ne!(survey(guest).intake[1], before);
 }
 
 #[test]

@@ -38,6 +38,15 @@ impl Streams {
         self.raw_writes
     }
 
+    /// How many streams the guest has accepted or opened, and how many bytes it has read of those that remain.
+    pub fn intake(&self) -> (u64, u64) {
+        let read = self.all.values().map(|it| &it.receiver).map(|it| {
+            let unread = it.unread().len() as u64 + u64::from(it.ending().is_some());
+            it.progress().offset.0.saturating_sub(unread)
+        });
+        (self.last_key.0.saturating_sub(self.backlog.len() as u64), read.fold(0, u64::wrapping_add))
+    }
+
     pub fn is_raw(&self, key: Key) -> bool {
         self.all.get(&key).is_some_and(|it| matches!(it.opening.as_deref(), Some(Opening::Raw(_))))
     }
