@@ -23,7 +23,7 @@ use crate::wire::Wire;
 
 /// How long a new user waits for a program that has not attached. Once the connection has been
 /// announced to the program, there is no timeout.
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
+pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a peer has to read the final error and close its side, if the stream was broken off.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A resuming user is absent after two or three such periods of silence. That is later than its client

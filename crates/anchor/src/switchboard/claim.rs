@@ -8,6 +8,8 @@ use std::time::Duration;
 use driftwood_protocol::stream::{Claim, Opening};
 use tokio::time::Instant;
 
+use crate::relay::ATTACH_TIMEOUT;
+
 /// What a user who can resume asks for.
 #[derive(Debug)]
 pub struct Resumption {
@@ -31,10 +33,31 @@ impl Age {
     }
 }
 
-/// Completes a claim that is about to go to a program with this window.
+/// Completes a claim that is about to go to a program with this window. A first request may wait for its
+/// program as long as any other, however short the window.
 pub(super) fn complete(claim: &mut Claim, age: Option<Age>, window_ms: u64) {
     claim.window_ms = window_ms;
-    let is_repeat = age.map_or(claim.attempt > 1, |age| !age.stated.is_zero());
-    let is_remembered = age.is_some_and(|age| age.read() < Duration::from_millis(window_ms));
-    claim.is_new &= !is_repeat || is_remembered;
+    let window = Duration::from_millis(window_ms);
+    claim.is_new &= match age {
+        Some(age) if age.stated.is_zero() => age.read() < window.max(ATTACH_TIMEOUT),
+        Some(age) => age.read() < window,
+        // A handover has lost it.
+        None => claim.attempt <= 1,
+    };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_request_that_a_paused_anchor_has_held_for_the_window_begins_nothing() {
+        let age = Age { stated: Duration::ZERO, at: Instant::now() };
+        tokio::time::advance(Duration::from_secs(200)).await;
+        for (window_ms, may_begin) in [(200_000, false), (200_001, true)] {
+            let mut claim = Claim { attempt: 1, is_new: true, ..Claim::default() };
+            complete(&mut claim, Some(age), window_ms);
+            assert_eq!(claim.is_new, may_begin);
+        }
+    }
 }
