@@ -26,6 +26,8 @@ const [MESSAGE_BYTES, AHEAD_BYTES, CONFIRM_BYTES] = [4 << 10, 256 << 10, 16 << 1
 const [PING_AFTER_MS, ANSWER_MS, RETRY_MS, FIRST_WINDOW_MS] = [2000, 3000, 250, 10_000];
 /** The most that those waits are multiplied by. Browsers hold back a page whose sockets keep failing. */
 const PATIENCE_MAX = 4;
+/** An anchor that withdraws no request does not say so. */
+const WITHDRAW_MS = 1000;
 /** No other anchor, and no later try, would answer otherwise. */
 const REFUSALS = [401, 403, 404];
 /** The close code that confirms a goodbye. */
@@ -44,6 +46,11 @@ for (const type of ["pagehide", "pageshow"]) {
     isPageLeaving = !isPageLeaving;
     living.forEach((connection) => connection.followPage());
   });
+}
+
+/** @returns {string} */
+function newSecret() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (it) => it.toString(16).padStart(2, "0")).join("");
 }
 
 /** @returns {() => number} The time since this call. One clock stops while a machine sleeps, and the other can be set back. */
@@ -90,7 +97,7 @@ export class Connection {
   #urls;
   #request;
   #events;
-  #secret = Array.from(crypto.getRandomValues(new Uint8Array(16)), (it) => it.toString(16).padStart(2, "0")).join("");
+  #secret = newSecret();
 
   /** @type {Socket | undefined} The one on which the last `open` went. */
   #socket;
@@ -110,6 +117,8 @@ export class Connection {
   #opens = 0;
   /** @type {(() => number) | undefined} */
   #sinceFirstOpen;
+  /** How long requests have waited that were then withdrawn. */
+  #withdrawnMs = 0;
   /** Sockets that have failed since the program was last heard from. */
   #failures = 0;
   /** @type {number | undefined} */
@@ -124,8 +133,9 @@ export class Connection {
   #received = 0;
   #confirmed = 0;
   #hasHead = false;
-  /** @type {ReturnType<typeof setTimeout> | undefined} Set once it is closing. */
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
   #goodbyeTimer;
+  #isClosing = false;
   #hasSaidBye = false;
   /** Whether nobody wants the rest of our bytes. */
   #isInputDropped = false;
@@ -147,7 +157,7 @@ export class Connection {
 
   /** @param {Uint8Array} bytes */
   write(bytes) {
-    if (this.#goodbyeTimer) return;
+    if (this.#isClosing) return;
     this.#kept.push(bytes);
     this.#flush();
   }
@@ -168,6 +178,7 @@ export class Connection {
     this.#events = { ...UNHEARD, bytes: () => this.confirm() };
     this.#isInputDropped ||= isAborted;
     if (this.#opens === 0) return this.#stop();
+    this.#isClosing = true;
     this.#awaitGoodbye();
     this.#flush();
   }
@@ -178,11 +189,17 @@ export class Connection {
     else if (!this.#isSeeking) this.#seek();
   }
 
-  /** With no input at stake, a lost goodbye costs the program only a wait, so it is not worth keeping a process for long. */
+  /**
+   * With no input at stake, a lost goodbye costs the program only a wait, so it is not worth keeping a process for long.
+   * Input that no anchor has is given up only with the connection.
+   */
   #awaitGoodbye() {
     clearTimeout(this.#goodbyeTimer);
-    const windowMs = this.#kept.length > 0 && !this.#isInputDropped ? (this.#windowMs ?? 0) : 0;
-    this.#goodbyeTimer = setTimeout(() => this.#stop(), Math.min(Math.max(windowMs, FIRST_WINDOW_MS), 2 ** 31 - 1));
+    const isAtStake = this.#hasInputAtStake;
+    const waitMs = Math.min(Math.max(isAtStake ? (this.#windowMs ?? 0) : 0, FIRST_WINDOW_MS), 2 ** 31 - 1);
+    this.#goodbyeTimer = setTimeout(() => {
+      if (!isAtStake || (this.#socket && this.#hasSaidBye)) this.#stop();
+    }, waitMs);
   }
 
   #stop() {
@@ -215,9 +232,10 @@ export class Connection {
       // On a slow line, a ping behind all the input would be answered too late.
       if (bytes.length === MESSAGE_BYTES) this.#say({ type: "ping" });
     }
-    if (this.#goodbyeTimer && (this.#isInputDropped || this.unsentBytes === 0)) {
+    if (this.#isClosing && (this.#isInputDropped || this.unsentBytes === 0)) {
       this.#hasSaidBye = true;
       this.#say({ type: "bye" });
+      if (this.#hasInputAtStake) this.#awaitGoodbye();
     } else if (isPageLeaving) {
       this.#say({ type: "leaving", sent: this.#sent + this.unsentBytes });
     }
@@ -226,6 +244,10 @@ export class Connection {
   /** Rises each time that all URLs have failed, so that a slow network comes to get the time that it needs. */
   get #patience() {
     return Math.min(1 + Math.floor(this.#failures / this.#urls.length), PATIENCE_MAX);
+  }
+
+  get #hasInputAtStake() {
+    return this.#kept.length > 0 && !this.#isInputDropped;
   }
 
   get #isSeeking() {
@@ -241,6 +263,25 @@ export class Connection {
     const others = handshakes.get(origin) ?? [];
     // One that has begun has a window to keep.
     setHandshakes(origin, this.#opens > 0 ? [this.#handshake, ...others] : [...others, this.#handshake], this.#dial.handshakesMax);
+  }
+
+  /** A repeat is refused after the window. So a request first asks for the anchor's word that the next will not be one. */
+  #move() {
+    if (this.#windowMs !== undefined || this.#opens > 1 || this.#isClosing) return this.#seek();
+    this.#say({ type: "withdraw" });
+    this.#dialTimer = setTimeout(() => this.#seek(), WITHDRAW_MS);
+  }
+
+  /** No program has heard of it. */
+  #beginAgain() {
+    if (this.#isClosing) return this.#stop();
+    const wasPaused = this.#lostAt !== undefined;
+    this.#withdrawnMs += this.#sinceFirstOpen();
+    this.#stop();
+    [this.#secret, this.#opens, this.#sinceFirstOpen, this.#lostAt] = [newSecret(), 0, undefined, undefined];
+    living.add(this);
+    this.#seek();
+    if (wasPaused) this.#events.paused?.(false);
   }
 
   /** @param {string} url */
@@ -290,7 +331,7 @@ export class Connection {
       type: "open",
       secret: this.#secret,
       attempt: ++this.#opens,
-      is_new: this.#windowMs === undefined && !this.#goodbyeTimer && ageMs < REPEAT_MS_MAX,
+      is_new: this.#windowMs === undefined && !this.#isClosing && ageMs < REPEAT_MS_MAX,
       age_ms: ageMs,
       sent: this.#sent,
       received: this.#received,
@@ -378,15 +419,17 @@ export class Connection {
         if (message.sent <= this.#acknowledged) return;
         this.#kept.drop(message.sent - this.#acknowledged);
         [this.#acknowledged, this.#sent, this.#failures] = [message.sent, Math.max(this.#sent, message.sent), 0];
-        if (this.#goodbyeTimer) this.#awaitGoodbye();
+        if (this.#isClosing) this.#awaitGoodbye();
         return this.#flush();
       case "pong":
         if (!this.#isSeeking) this.#failures = 0;
         return this.#watch();
       case "move":
         // Or it would go round for as long as all anchors are cut off.
-        if (this.#windowMs === undefined && this.#sinceFirstOpen() >= REPEAT_MS_MAX) return this.#fail({ message: "the program cannot be reached" });
-        return this.#isSeeking ? undefined : this.#seek();
+        if (this.#windowMs === undefined && this.#withdrawnMs + this.#sinceFirstOpen() >= REPEAT_MS_MAX) return this.#fail({ message: "the program cannot be reached" });
+        return this.#isSeeking ? undefined : this.#move();
+      case "withdrawn":
+        return this.#beginAgain();
       case "end": {
         const events = this.#events;
         this.close({ isAborted: !message.is_reading });

@@ -241,7 +241,10 @@ impl Connection {
                 self.outcome = Some(Err(Error::Refused { status, code, message }));
             }
             ToClient::Move => self.socket.is_draining = true,
-            ToClient::End { is_reading: true } | ToClient::Pong | ToClient::Unknown => {}
+            ToClient::End { is_reading: true }
+            | ToClient::Pong
+            | ToClient::Withdrawn
+            | ToClient::Unknown => {}
         }
         Ok(())
     }

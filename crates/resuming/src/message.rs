@@ -41,6 +41,8 @@ pub enum FromClient {
     Ping,
     /// Its bytes end here. A Close with [`NORMAL_CLOSURE`] confirms that.
     Bye,
+    /// It has been told to move, and asks to take back a request that no program has heard of.
+    Withdraw,
     /// Its page is being unloaded, so the end of this socket stands for `Bye`.
     Leaving {
         /// The offset after its last whole frame.
@@ -109,6 +111,8 @@ pub enum ToClient {
     Error { status: u16, code: u16, message: String },
     /// The anchor is draining.
     Move,
+    /// The `Open` on this socket has reached no program, and never will.
+    Withdrawn,
     /// The answer to `Ping`.
     Pong,
     /// From a later version.

@@ -134,14 +134,10 @@ impl Session {
         matches!(&self.stage, Stage::Tunnel(tunnel) if !tunnel.is_closed())
     }
 
-    /// See [`Tunnel::check_silence`]. An anchor that `is_cut_off` also advises its user to try another. It does so
-    /// only here, so that users go round slowly while all anchors are.
+    /// See [`Tunnel::check_silence`].
     pub fn check_silence(&mut self, is_cut_off: bool) -> bool {
         let Stage::Tunnel(tunnel) = &mut self.stage else { return false };
-        if is_cut_off {
-            tunnel::advise_move(&mut self.outbox);
-        }
-        tunnel.check_silence(&mut self.outbox)
+        tunnel.check_silence(is_cut_off, &mut self.outbox)
     }
 
     pub fn is_tunnel(&self) -> bool {

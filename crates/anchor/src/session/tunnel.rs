@@ -72,6 +72,9 @@ pub struct Tunnel {
     /// Whether it has said `end` with `is_reading`, which a successor may repeat.
     #[serde(skip)]
     has_said_early_end: bool,
+    /// Whether no executor reached this anchor at the last check for silence.
+    #[serde(skip)]
+    is_cut_off: bool,
 }
 
 impl Tunnel {
@@ -98,6 +101,7 @@ impl Tunnel {
             presence: Presence::Heard,
             leaving_at: None,
             has_said_early_end: false,
+            is_cut_off: false,
         }
     }
 
@@ -110,7 +114,13 @@ impl Tunnel {
     }
 
     /// Pings a user who has said nothing since the last call. Returns true if that has not helped.
-    pub fn check_silence(&mut self, outbox: &mut Vec<u8>) -> bool {
+    /// An anchor that `is_cut_off` also advises a move. It does so only here, so that users go round slowly
+    /// while all anchors are.
+    pub fn check_silence(&mut self, is_cut_off: bool, outbox: &mut Vec<u8>) -> bool {
+        self.is_cut_off = is_cut_off;
+        if is_cut_off {
+            advise_move(outbox);
+        }
         self.presence = match self.presence {
             Presence::Heard => Presence::Quiet,
             Presence::Quiet => {
@@ -289,7 +299,12 @@ impl Tunnel {
             }
             FromClient::Leaving { sent } => self.leaving_at = Some(sent),
             FromClient::Open(_) => return Err(Malformed("a socket takes only one `open`")),
-            FromClient::Unknown => {}
+            // An anchor that only drains can still serve it, and may be the user's only one.
+            FromClient::Withdraw if self.is_cut_off && stream.withdraw() => {
+                encode_json(&ToClient::Withdrawn, None, outbox);
+                self.close(SERVICE_RESTART, outbox);
+            }
+            FromClient::Withdraw | FromClient::Unknown => {}
         }
         Ok(())
     }
@@ -409,7 +424,7 @@ impl Tunnel {
 }
 
 /// The user keeps this socket until it has another.
-pub fn advise_move(outbox: &mut Vec<u8>) {
+fn advise_move(outbox: &mut Vec<u8>) {
     encode_json(&ToClient::Move, None, outbox);
 }
 

@@ -188,6 +188,18 @@ impl Stream {
         self.is_suspended()
     }
 
+    /// Sees to it that its claim begins no connection. Returns false if it is too late for that.
+    pub fn withdraw(&mut self) -> bool {
+        let (None, Some(Opening::Resumable { claim, .. })) =
+            (self.link, self.opening.as_deref_mut())
+        else {
+            return false;
+        };
+        claim.is_new = false;
+        self.cut(Failure::AnchorLost);
+        true
+    }
+
     /// The user will not come back.
     pub fn handle_goodbye(&mut self) {
         if !self.is_suspended() {

@@ -169,6 +169,31 @@ async fn a_new_user_is_advised_to_move_too_and_waits_as_long_as_a_standard_one()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_is_withdrawn_only_while_no_program_has_heard_of_it() {
+    let rig = Rig::on_pipes().await;
+    let mut user = Tunnel::open(&rig, "/CREDENTIAL", json!({})).await;
+    user.until("move").await;
+    user.say(json!({"type": "withdraw"})).await;
+    assert_eq!(user.next().await, json!({"type": "withdrawn"}));
+
+    let mut again = Tunnel::open(&rig, "/CREDENTIAL", json!({"attempt": 2})).await;
+    again.until("move").await;
+    let mut executor = rig.executor().await;
+    loop {
+        if let FromAnchor::Frame(_, _, Frame::Open(opening)) = executor.next().await
+            && let Opening::Resumable { claim, .. } = *opening
+            && claim.is_new
+        {
+            assert_eq!(claim.attempt, 2);
+            break;
+        }
+    }
+    again.say(json!({"type": "withdraw"})).await;
+    again.say(json!({"type": "ping"})).await;
+    assert_eq!(again.next().await, json!({"type": "pong"}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_was_first_sent_before_the_window_begins_nothing() {
     for (age_ms, wait_s, may_begin) in
         [(0, 100, true), (110_000, 0, true), (110_000, 20, false), (u64::MAX, 0, false)]

@@ -66,6 +66,36 @@ test("the last bytes and the goodbye go on each socket until one confirms them",
   assert.deepEqual(sockets.map((it) => it.isClosed), [true, true]);
 });
 
+test("an upload that has had its answer waits for as long as its socket lives", () => {
+  const { connection, next } = connect();
+  const socket = next();
+  socket.hear(ACCEPTED);
+  connection.write(new Uint8Array(300_000));
+  connection.close();
+  const passWindow = () => {
+    for (let second = 0; second < 130; second++, pass(1000)) socket.hear({ type: "pong" });
+  };
+  passWindow();
+  assert.ok(!socket.isClosed);
+  socket.hear({ type: "ack", sent: 100_000 });
+  assert.equal(socket.types().at(-1), "bye");
+  passWindow();
+  assert.ok(socket.isClosed);
+});
+
+test("a request that is told to move begins anew only if its anchor has withdrawn it", () => {
+  for (const isWithdrawn of [true, false]) {
+    const { next } = connect();
+    const first = next();
+    first.hear({ type: "move" });
+    assert.deepEqual(first.types(), ["open", "withdraw"]);
+    if (isWithdrawn) first.hear({ type: "withdrawn" });
+    pass(1000);
+    const [{ attempt, age_ms, secret }] = next().sent;
+    assert.deepEqual([attempt === 1, age_ms === 0, secret !== first.sent[0].secret], Array(3).fill(isWithdrawn));
+  }
+});
+
 test("a socket that is left for another stays until that is accepted", () => {
   const { sockets, next } = connect();
   [ACCEPTED, { type: "move" }].forEach(next().hear);
