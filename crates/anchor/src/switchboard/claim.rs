@@ -35,7 +35,10 @@ impl Age {
 
 /// Completes a claim that is about to go to a program with this window. A first request may wait for its
 /// program as long as any other, however short the window.
-pub(super) fn complete(claim: &mut Claim, age: Option<Age>, window_ms: u64) {
+///
+/// Returns false if the user must ask again, since only it can say whether its request may still begin.
+pub(super) fn complete(claim: &mut Claim, age: Option<Age>, window_ms: u64) -> bool {
+    let was_new = claim.is_new;
     claim.window_ms = window_ms;
     let window = Duration::from_millis(window_ms);
     claim.is_new &= match age {
@@ -44,6 +47,7 @@ pub(super) fn complete(claim: &mut Claim, age: Option<Age>, window_ms: u64) {
         // A handover has lost it.
         None => claim.attempt <= 1,
     };
+    age.is_some() || claim.is_new == was_new
 }
 
 #[cfg(test)]

@@ -547,8 +547,10 @@ impl Switchboard {
     /// Opens a user's stream towards a program that has admitted none of it.
     fn announce(&mut self, link: LinkId, slot: Slot) {
         let stream = &mut self.streams[slot.0];
-        if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut() {
-            claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms);
+        if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut()
+            && !claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms)
+        {
+            stream.suspend();
         }
         match stream.resume(link, Progress::default()) {
             Ok(()) => {
