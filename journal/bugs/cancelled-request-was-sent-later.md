@@ -15,4 +15,4 @@ So a request that is closed within 20 ms keeps its whole first dial. Driftwood's
 **Test.** `a_request_that_is_cancelled_while_its_server_is_down_is_never_sent`.
 
 **Cost, and what is left.** A request that nobody waits for no longer outlasts its server's restart. If an anchor stalls, it gets a request and its close together, and sends it:
-as on any network, a cancelled request may still be under way.
+as on any network, a cancelled request may still be under way. [A second fix](cancelled-request-overtaken.md) keeps later requests behind it.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use driftwood_http::{Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::stream::Opening;
-use driftwood_protocol::{ProgramId, egress};
+use driftwood_protocol::{ProgramId, Target, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
@@ -79,6 +79,7 @@ struct Start {
 /// `opening`, unless it is sent only once.
 pub async fn handle(
     port: &Port,
+    to: &Target,
     app: &str,
     key: &str,
     opening: Option<Opening>,
@@ -91,6 +92,7 @@ pub async fn handle(
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
+    port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
     let parent = port.with(|stream| stream.program());
     let endings = port.hub.switchboard().endings(port.slot());
     let secrets_version = port.hub.switchboard().secrets_version(port.slot());

@@ -31,6 +31,7 @@ use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{self, Break, Cursor, Events, Wait};
 use super::secrets::Secrets;
+use super::unsent::Turn;
 use super::upload::{SLICE_BYTES, Upload};
 use super::{dial_once, log_refusal, own_ticket, upstreams};
 use crate::handover::Task;
@@ -86,6 +87,12 @@ enum Stage {
     BackingOff,
 }
 
+impl Stage {
+    fn is_before_sending(&self) -> bool {
+        matches!(self, Self::Receiving { .. } | Self::Dialling { .. })
+    }
+}
+
 /// A request whose answer has not begun.
 #[derive(Clone, Serialize, Deserialize)]
 struct Question {
@@ -118,6 +125,9 @@ impl Effect {
 
 /// Carries the effect on from its present stage.
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
+    // Before the task starts, since tasks start in any order. A follow-up can undo nothing.
+    let is_unsent = effect.follow_up.is_none() && effect.stage.is_before_sending();
+    let turn = is_unsent.then(|| port.hub.upstreams.unsent.add(&port, effect.rule.to.clone()));
     port.hub.clone().scheduler.spawn(async move {
         let Effect { rule, attempt, interface, follow_up, stage } = &mut effect;
         let attempt = Attempt {
@@ -128,7 +138,11 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             follow_up: follow_up.as_ref(),
             server: Mutex::default(),
         };
-        if port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire))).await.is_none() {
+        let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
+        if stage.is_before_sending() {
+            port.hub.upstreams.unsent.remove(&port);
+        }
+        if ended.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
         }
     });
@@ -159,7 +173,12 @@ enum AttemptError {
 
 /// Each step returns the next stage, or nothing once the effect is over. All are cancel safe.
 impl Attempt<'_> {
-    async fn run(&self, stage: &mut Stage, wire: &mut Option<Wire>) -> Option<()> {
+    async fn run(
+        &self,
+        stage: &mut Stage,
+        wire: &mut Option<Wire>,
+        mut turn: Option<Turn>,
+    ) -> Option<()> {
         loop {
             *stage = match stage {
                 Stage::Receiving { key, outgoing } => self.receive(key, outgoing).await?,
@@ -174,6 +193,7 @@ impl Attempt<'_> {
                         }
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
+                    self.port.hub.upstreams.unsent.remove(self.port);
                     let upload = Upload::new(std::mem::take(request));
                     Stage::Asking(Question {
                         upload,
@@ -181,7 +201,11 @@ impl Attempt<'_> {
                         received: ResponseReader::default(),
                     })
                 }
-                Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
+                Stage::Asking(question) => {
+                    let next = self.unless_cut(self.ask(question, wire)).await?;
+                    drop(turn.take());
+                    next
+                }
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
                 Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
             };
@@ -251,7 +275,12 @@ impl Attempt<'_> {
         let (attempt, interface) = (self.number, self.interface);
         let opening = (self.rule.retry != Retry::Never || attempt > 1)
             .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
-        match children::handle(self.port, app, key, opening, request).await {
+        let handled = tokio::select! {
+            biased;
+            () = self.until_cancelled(attempt == 1) => return None,
+            handled = children::handle(self.port, &self.rule.to, app, key, opening, request) => handled,
+        };
+        match handled {
             Ok(Handled::Call(wire, rewritten)) => {
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
@@ -268,24 +297,30 @@ impl Attempt<'_> {
         }
     }
 
-    async fn dial(&self, info: RequestInfo, failures: &mut u8) -> Option<Wire> {
-        let (upstreams, to) = (&self.port.hub.upstreams, &self.rule.to);
+    async fn connect(&self, info: RequestInfo, is_first_dial: bool) -> io::Result<Wire> {
+        let upstreams = &self.port.hub.upstreams;
+        upstreams.unsent.wait_for_closed(self.port, &self.rule.to, None).await;
         // A server may close an idle connection just as we write. Only a request that can be
         // repeated takes that risk, and only once.
-        let may_risk = self.rule.retry != Retry::Never && self.number == 1;
+        let may_risk = self.rule.retry != Retry::Never && is_first_dial;
         if may_risk
             && !info.in_isolation
             && let Some(idle) =
                 upstreams.reuse(self.port.with(|stream| stream.program()), self.rule)
         {
-            return Some(idle);
+            return Ok(idle);
         }
+        dial_once(self.port, self.rule).await
+    }
+
+    async fn dial(&self, info: RequestInfo, failures: &mut u8) -> Option<Wire> {
+        let to = &self.rule.to;
         loop {
             let is_first = *failures == 0 && self.number == 1;
             let dialled = tokio::select! {
                 biased;
                 () = self.until_cancelled(is_first) => return None,
-                dialled = dial_once(self.port, self.rule) => dialled,
+                dialled = self.connect(info, is_first) => dialled,
             };
             let error = match dialled {
                 Ok(wire) => return Some(wire),

@@ -13,6 +13,7 @@ mod request;
 mod resuming;
 mod secrets;
 mod smuggling;
+mod unsent;
 mod upload;
 mod upstreams;
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::local_ports::LocalPorts;
 use super::pool::Pool;
 use super::public;
+use super::unsent::Unsent;
 use crate::fallback::dial_any;
 use crate::resolver::{Asker, Resolver};
 use crate::wire::Wire;
@@ -30,6 +31,7 @@ pub struct Upstreams {
     resolver: Resolver,
     ports: LocalPorts,
     idle: Mutex<Pool<Idle>>,
+    pub(super) unsent: Unsent,
 }
 
 struct Idle {
@@ -46,7 +48,14 @@ impl Upstreams {
         idle_max: usize,
     ) -> Self {
         let (ports, idle) = (LocalPorts::new(local_ports), Mutex::new(Pool::new(idle_max)));
-        Self { network, trust, resolver: Resolver::default(), ports, idle }
+        Self {
+            network,
+            trust,
+            resolver: Resolver::default(),
+            ports,
+            idle,
+            unsent: Unsent::default(),
+        }
     }
 
     /// Waits for as long as the asker has used up its share of the ports to that server.

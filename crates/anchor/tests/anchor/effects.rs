@@ -517,3 +517,22 @@ async fn a_request_that_is_cancelled_while_its_server_is_down_is_never_sent() {
         assert_eq!(server.gets_no_connection().await, is_cancelled);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_does_not_overtake_a_closed_one_that_has_no_connection_yet() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let (mut server, rule) = rig.server("https://127.0.0.1").await;
+    let (mut other_server, other_rule) = rig.server(HTTP).await;
+    let closed = post(&mut executor, &rule);
+    executor.close(closed);
+    // The dial lasts for as long as the server leaves the handshake unanswered.
+    let handshake = executor.during(server.accept()).await;
+    post(&mut executor, &rule);
+    post(&mut executor, &other_rule);
+    let limit = Duration::from_secs(3);
+    assert!(executor.during(timeout(limit, other_server.accept())).await.is_ok());
+    assert!(executor.during(timeout(limit, server.accept())).await.is_err());
+    drop(handshake);
+    assert!(executor.during(timeout(limit, server.accept())).await.is_ok());
+}
