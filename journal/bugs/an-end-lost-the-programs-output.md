@@ -16,7 +16,7 @@ leaves a corrupt one out.
 
 Three more of the kind were found by reading:
 
-- A program that failed, was retried and was then stopped already had a console, which would have passed for its last. From level 3 on a console ends with its epoch. Below that, the leader has it rebuilt first
+- A program that failed, was retried and was then stopped already had a console, which would have passed for its last. A console now ends with its epoch. If 0.4.0 wrote it, the leader has it rebuilt first
   if one of the last eight incarnations failed.
 - An executor answered `logs` with no output if the program had just stopped being live there. It now leaves the question open.
 - `logs` of a long sleeper gave up after 2 s and began again, so a large layer of 0.3.0 was never read. A repeat now joins the reading that is under way.
@@ -32,3 +32,8 @@ Three more of the kind were found by reading:
 **Cost.** One more read and one more commit for each end. The scrub reads up to 20 consoles a second. A program whose output cannot be stored keeps its layers and its part of the journal.
 `logs` of a long sleeper that 0.4.0 stopped before it had printed anything now fails, since that cannot be told from a loss. A leader of 0.4.0 that takes over while a console is owed deletes the
 layers as it always did, and then reports them as lost until `rm`.
+
+**An independent review of the fix** found two regressions, both before `raise-format`.
+- The epoch was written only at level 3, so a retried program that failed again in a store outage kept its first output. 0.4.0 ignores those bytes, so they are now written at every level.
+  The case remains if 0.4.0 wrote the first console.
+- No executor of 0.4.0 was asked for a console, so `stop` of a long sleeper kept `status` red in the middle of a roll. They are asked again where the checkpoint has all the output (`an_executor_of_the_last_release_stores_a_long_sleepers_output`).

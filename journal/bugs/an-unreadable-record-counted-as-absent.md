@@ -22,3 +22,6 @@ misses one whose release was not saved.
 `without_custody_a_put_succeeds_only_if_the_store_then_has_its_contents`.
 
 **Cost.** While a program's record is unreadable, none can be started or forked, and a new leader may wait 20 s for an executor's list of files before it can ask that one for repairs. While any is, caches are not cleaned. No format changes.
+
+**An independent review of the fix** found that `drain` called such a program's executor safe to kill, while the program ran there. It now waits, and says why
+(`the_owner_of_a_program_with_an_unreadable_record_is_not_called_drained`).

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_protocol::Offset;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{Assignment, Incarnation, Report};
-use driftwood_protocol::{FormatLevel, Offset};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use tokio::time::timeout;
@@ -48,18 +48,12 @@ impl Consoles {
     }
 
     /// Stores the last output of a program that has ended.
-    pub fn save(
-        &mut self,
-        past: Assignment,
-        level: FormatLevel,
-    ) -> impl Future<Output = Option<Report>> + use<> {
+    pub fn save(&mut self, past: Assignment) -> impl Future<Output = Option<Report>> + use<> {
         let (layers, spec, epoch) = (self.restorer.layers.clone(), past.spec.clone(), past.epoch);
         let rebuild = self.rebuild(past);
         async move {
             if let Some(excerpt) = timeout(REBUILD_TIMEOUT, rebuild?).await.ok()? {
-                timeout(WRITE_TIMEOUT, layers.save_console(&spec, epoch, excerpt, level))
-                    .await
-                    .ok()?;
+                timeout(WRITE_TIMEOUT, layers.save_console(&spec, epoch, excerpt)).await.ok()?;
             }
             Some(Report::ConsoleSaved(spec.id))
         }

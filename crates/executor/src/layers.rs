@@ -10,7 +10,7 @@ use driftwood_image::{self as image, Corrupt, Source, Spool};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::console::{Excerpt, StoredConsole};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Epoch, FormatLevel, Layer, ProgramId, Spec, Tag};
+use driftwood_protocol::{Checkpoint, Epoch, Layer, ProgramId, Spec, Tag};
 use driftwood_runtime::Sleeper;
 use futures::future::try_join_all;
 use tokio::sync::SemaphorePermit;
@@ -248,15 +248,8 @@ impl Layers {
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.
-    pub async fn save_console(
-        &self,
-        spec: &Spec,
-        epoch: Epoch,
-        excerpt: Excerpt,
-        level: FormatLevel,
-    ) {
-        let (key, epoch) =
-            (spec.id.console_key(&spec.uid), (level >= FormatLevel::V3).then_some(epoch));
+    pub async fn save_console(&self, spec: &Spec, epoch: Epoch, excerpt: Excerpt) {
+        let (key, epoch) = (spec.id.console_key(&spec.uid), Some(epoch));
         let object = Bytes::from(StoredConsole { excerpt, epoch }.encode());
         let put = retry(&self.meters, || self.cache.store().put(&key, object.clone()));
         if let Err(error) = put.await {

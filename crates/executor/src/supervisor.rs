@@ -149,7 +149,7 @@ impl Supervisor {
                 self.run_errand(read);
             }
             Order::SaveConsole(past) => {
-                let save = self.consoles.save(past, self.ports.clock.format_level());
+                let save = self.consoles.save(past);
                 self.run_errand(save);
             }
             Order::Upgrade { incarnation, spec, wait_ms, drop_files } => {

@@ -25,7 +25,7 @@ pub struct Excerpt {
 pub struct StoredConsole {
     /// All that it held.
     pub excerpt: Excerpt,
-    /// From level 3 on: the program's epoch at its end. One that is retried ends more than once.
+    /// The program's epoch at its end, since one that is retried ends more than once. 0.4.0 writes none, and ignores it.
     pub epoch: Option<Epoch>,
 }
 

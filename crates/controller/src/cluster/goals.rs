@@ -367,6 +367,9 @@ impl Cluster {
                 let why = why.map(|why| format!("; {why}")).unwrap_or_default();
                 format!("`{name}` still has {} programs{why}", executor.owned().len())
             })?;
+            require(!self.may_run_unreadable(boot), || {
+                format!("`{name}` has a program whose record is unreadable; see `driftwood status`")
+            })?;
             require(self.is_safe_to_remove(boot), || {
                 format!("`{name}` keeps copies until those in the checkpoint store are verified")
             })?;

@@ -54,8 +54,10 @@ impl Cluster {
         let program = self.fleet.program(id).filter(|it| it.has_ended() && !it.removed)?;
         let executor = self.place(&recovery::reader(program, avoid)).ok()?;
         let past = self.durable_past(program);
-        // An executor of 0.4.0 would store only what the checkpoint has, so its turn passes.
-        if self.membership.hello(executor)?.formats.newest >= FormatLevel::V3 {
+        // An executor of 0.4.0 would store only what the checkpoint has, which is all of a long sleeper's.
+        if past.history.latest.spans.is_empty()
+            || self.membership.hello(executor)?.formats.newest >= FormatLevel::V3
+        {
             self.order(executor, Order::SaveConsole(past));
         }
         self.consoles.handle_asked(id, executor, self.now);

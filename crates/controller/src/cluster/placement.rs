@@ -153,7 +153,14 @@ impl Cluster {
 
     /// Whether a retiring executor is empty, and its disk has nothing that the store may lack.
     pub(super) fn is_safe_to_remove(&self, boot: Boot) -> bool {
-        self.fleet.executor(boot).is_some_and(|it| it.is_empty()) && self.audit.can_do_without(boot)
+        self.fleet.executor(boot).is_some_and(|it| it.is_empty())
+            && !self.may_run_unreadable(boot)
+            && self.audit.can_do_without(boot)
+    }
+
+    pub(super) fn may_run_unreadable(&self, boot: Boot) -> bool {
+        !self.unreadable.is_empty()
+            && self.fleet.executor(boot).is_some_and(|it| it.vitals.programs > 0)
     }
 
     fn shed_load(&mut self, boot: Boot) {

@@ -470,10 +470,9 @@ impl Driver {
             }
             Action::SaveConsole(excerpt) => {
                 let (layers, log, spec) = (layers(), ports.log.clone(), self.spec.clone());
-                let level = ports.clock.format_level();
                 self.spawn(async move {
                     log.sync().await;
-                    let save = layers.save_console(&spec, id.epoch, excerpt, level);
+                    let save = layers.save_console(&spec, id.epoch, excerpt);
                     _ = tokio::time::timeout(CONSOLE_TIMEOUT, save).await;
                     Done::Input(Input::ConsoleSaved)
                 });

@@ -390,3 +390,17 @@ fn an_unreadable_record_is_reported_and_stops_all_deleting() {
     assert!(world.has_problem("`programs/1`") && world.jobs.is_empty());
     assert_eq!(world.load("e0"), 2);
 }
+
+#[test]
+fn the_owner_of_a_program_with_an_unreadable_record_is_not_called_drained() {
+    let mut world = World::with_programs(2, 2, 1);
+    let owner = world.owner("p0");
+    world.node(&owner).vitals.programs = 1;
+    world.metadata.insert("programs/1".into(), "{garbage".into());
+    world.elect();
+    world.pass(secs(5));
+    let drain = crate::view::Drain { force: true, ..Default::default() };
+    let refusal = world.command(Command::Drain(owner.clone(), drain)).unwrap_err();
+    assert!(refusal.error.contains("unreadable"), "{refusal:?}");
+    assert_ne!(world.node_state(&owner), crate::view::NodeState::Drained);
+}

@@ -223,7 +223,8 @@ impl World {
 
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
-        let (term, level) = (self.cluster.leader.term.next(), FormatLevel::NEWEST);
+        let (term, level) =
+            (self.cluster.leader.term.next(), FormatLevel::NEWEST.min(self.formats.newest));
         let next = self.follow(term.next());
         let (warm, cold) =
             (std::mem::replace(&mut self.following, next), self.follow(term).follower);
