@@ -28,6 +28,10 @@ This needs `stat` to give [the right inode](python-paths-were-text.md). The firs
 The first test of waiting had three threads in one connection natively too. That stalled in the real CPython until the timeout, probably as one thread waits for the connection while it holds the interpreter's lock.
 Natively it now has one.
 
+**The fix had a bug,** which an independent test of it found. `memdb` became the connection's VFS, which `ATTACH` and `VACUUM INTO` inherit, so from a shared database in memory they succeeded and touched no file.
+`hooks.wat` now marks such a connection in its open flags, and gives what it attaches the default VFS. Never passing `memdb` on would be simpler, but a program that chooses it inherits it natively too.
+The test below has a case for each. The cost is that `hooks.wat` knows where a connection keeps those flags.
+
 ## Tests and cost
 
 `archives_temporary_files_and_sqlites_files_and_locks_are_as_on_linux` compares with the real CPython. `a_database_that_is_written_throughout_stays_sound_and_agrees_with_the_heap` upgrades in a transaction.

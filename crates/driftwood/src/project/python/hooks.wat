@@ -119,6 +119,11 @@
     (if (i32.and (i32.ne (local.get $uri) (i32.const 0)) (i32.shr_u (i32.load (local.get $flags)) (i32.const 6)))  ;; SQLITE_OPEN_URI
       (then (local.set $other (call $sqlite_hook (i32.const 7) (local.get $uri)))))  ;; URI
     (if (i32.eq (local.get $other) (i32.const -1)) (then (return (i32.const 7))))  ;; SQLITE_NOMEM
+    ;; ATTACH and VACUUM INTO pass their connection's VFS and flags, and must not inherit a `memdb` that only the hook chose.
+    ;; So such a connection gets SQLITE_OPEN_SHAREDCACHE, which this SQLite ignores. A new one passes no VFS, and is parameter 3.
+    (if (i32.and (i32.ne (local.get $other) (i32.const 0)) (i32.eqz (local.get $vfs)))
+      (then (i32.store offset=60 (local.get 3) (i32.or (i32.load offset=60 (local.get 3)) (i32.const 0x2_0000)))))  ;; `openFlags`
+    (if (i32.and (i32.load (local.get $flags)) (i32.const 0x2_0000)) (then (local.set $vfs (i32.const 0))))
     (call $parse_uri (local.get $vfs) (select (local.get $other) (local.get $uri) (local.get $other)) (local.get $flags)
       (local.get 3) (local.get 4) (local.get 5)))
 

@@ -116,6 +116,23 @@ def case_a_database_in_memory_can_be_shared():
     return results
 
 
+def case_a_shared_database_in_memory_reads_and_writes_files():
+    database("old.db").close()
+    with contextlib.closing(sqlite3.connect("file:saved?mode=memory&cache=shared", uri=True)) as db:
+        db.executescript("""
+            create table notes(x); insert into notes values(0); vacuum; vacuum into 'saved.db';
+            attach 'old.db' as old; create table if not exists old.notes(x); insert into old.notes values(0);
+            attach 'file:beside?mode=memory&cache=shared' as beside; create table beside.notes(x);
+        """)
+        return count("saved.db"), count("old.db"), count("file:beside?mode=memory&cache=shared", uri=True)
+
+
+def case_a_vfs_that_the_program_chose_is_inherited():
+    with contextlib.closing(sqlite3.connect("file:/chosen?vfs=memdb", uri=True)) as db:
+        db.executescript("attach 'unsaved.db' as other; create table other.notes(x)")
+    return os.path.exists("unsaved.db")
+
+
 def in_wal_mode(name):
     database(name).close()
     with open(name, "r+b") as file:
