@@ -10,6 +10,9 @@ import { isDisturbed } from "./streams.js";
 
 const decoder = new TextDecoder();
 
+/** The bodies whose `Content-Encoding` no longer describes them. */
+export const decoded = new WeakSet();
+
 /** Each gives a Request's or a Response's content to another, which has none. */
 export let moveContent, shareContent;
 
@@ -29,8 +32,10 @@ export class Body {
     };
     shareContent = (from, to) => {
       check(from);
+      const isDecoded = decoded.has(from.#content);
       if (from.#content instanceof ReadableStream) [from.#content, to.#content] = split(from.#content);
       else to.#content = from.#content;
+      if (isDecoded) decoded.add(from.#content).add(to.#content);
     };
   }
 

@@ -1,10 +1,8 @@
 // Undoes an answer's `Content-Encoding`.
 
+import { decoded } from "./body.js";
 import { concat } from "./bytes.js";
 import { bodyDecoder } from "./compression.js";
-
-/** The bodies whose `Content-Encoding` no longer describes them. */
-export const decoded = new WeakSet();
 
 /** As the standard says, a body with an encoding that we do not know is passed on as it is. */
 export function decompress(body, encodings) {

@@ -1,15 +1,19 @@
 // The module `driftwood`: a server that takes one request on each connection.
 
 import { acceptUsers } from "./accept.js";
+import { decoded } from "./body.js";
 import { concat } from "./bytes.js";
-import { decoded } from "./decompress.js";
 import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readBody, readRequestHead, writeChunk, writeHead } from "./http.js";
+import { cancelTask, scheduleTask } from "./lifetime.js";
 import { callBack, report } from "./report.js";
 import { answerAboutState, isAboutState } from "./state.js";
 import { ACCEPTED, WebSocket } from "./websocket.js";
 
 const MAX_BODY_BYTES = 64 << 20;
+/** An answer in HTTP/1.0 is held back for its length, but a live stream must begin. */
+const HOLD_MS = 1000;
+const MAX_HELD_PIECES = 1 << 14;
 
 /** See driftwood.d.ts. */
 export function serve(handlers) {
@@ -27,10 +31,10 @@ async function handle(connection, handlers) {
   const key = handlers.websocket && request.headers.get("sec-websocket-key");
   const outcome = await (key ? agreeOnTerms(handlers, request) : respond(handlers, request)).catch((error) => {
     reportUnlessAborted(error, request);
-    return new Response("Internal Server Error\n", { status: 500 });
+    return serverError();
   });
   if (outcome instanceof Response) {
-    await writeResponse(connection, request, outcome, head.line[2] !== "HTTP/1.0").catch((error) => reportUnlessAborted(error, request));
+    await writeResponse(connection, request, outcome, head.line[2] === "HTTP/1.0").catch((error) => reportUnlessAborted(error, request));
     if (connection.isBroken) departure.abort();
     return connection.close();
   }
@@ -55,6 +59,10 @@ async function agreeOnTerms(handlers, request) {
   return { protocol, headers: new Headers(headers) };
 }
 
+function serverError() {
+  return new Response("Internal Server Error\n", { status: 500 });
+}
+
 function reportUnlessAborted(error, { signal }) {
   if (error !== signal.reason) report(error);
 }
@@ -77,27 +85,59 @@ async function readRequest(connection, { line: [method, target], headers }, sign
   return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body, signal });
 }
 
-async function writeResponse(connection, request, { status, statusText, headers, body }, isChunked) {
-  const isBodiless = request.method === "HEAD" || status === 204 || status === 304;
+/** Every body goes with its length or in chunks. If only the close ended it, a cut one would look whole. */
+async function writeResponse(connection, request, { status, statusText, headers, body }, wantsLength) {
   const untrue = ["connection", "content-length", "transfer-encoding", decoded.has(body) && "content-encoding"];
   const fields = [...headers].filter(([name]) => !untrue.includes(name));
-  fields.push(["connection", "close"]);
-  if (!isBodiless && isChunked) fields.push(["transfer-encoding", "chunked"]);
-  writeHead(connection, `HTTP/1.1 ${status} ${statusText}`, fields);
+  const begin = (...framing) => writeHead(connection, `HTTP/1.1 ${status} ${statusText}`, [...fields, ["connection", "close"], ...framing]);
   const reader = body?.getReader();
   const cancel = () => reader?.cancel(request.signal.reason).catch(() => {});
-  if (isBodiless || request.signal.aborted) return void cancel();
+  if (request.method === "HEAD" || status === 204 || status === 304 || request.signal.aborted) {
+    cancel();
+    return begin();
+  }
   request.signal.addEventListener("abort", cancel);
-  for (let next; reader && !(next = await reader.read()).done; ) {
-    if (!(next.value instanceof Uint8Array)) {
-      cancel();
-      throw new TypeError("the stream of a Response must give Uint8Arrays");
-    }
-    if (isChunked) writeChunk(connection, next.value);
-    else connection.write(new Uint8Array(next.value));
+  const read = async () => {
+    const { done, value } = (await reader?.read()) ?? { done: true };
+    if (done) return null;
+    if (value instanceof Uint8Array) return value;
+    cancel();
+    throw new TypeError("the stream of a Response must give Uint8Arrays");
+  };
+  const refuse = async (error) => {
+    await writeResponse(connection, request, serverError(), wantsLength);
+    throw error;
+  };
+  const { held, isWhole, next } = wantsLength ? await hold(read).catch(refuse) : { held: new Uint8Array() };
+  if (isWhole) {
+    begin(["content-length", held.length]);
+    return connection.write(held);
+  }
+  begin(["transfer-encoding", "chunked"]);
+  writeChunk(connection, held);
+  for (let piece = await (next ?? read()); piece; piece = await read()) {
+    writeChunk(connection, piece);
     await connection.flushed();
     // Reads that never wait would keep the connection's end from being seen.
     if (connection.isBroken) return void cancel();
   }
-  if (isChunked) connection.write(LAST_CHUNK);
+  connection.write(LAST_CHUNK);
+}
+
+/** Returns the start of a body and, unless that is all of it, the read that is under way. */
+async function hold(read) {
+  const pieces = [];
+  let timer;
+  const late = new Promise((resolve) => (timer = scheduleTask(() => resolve(), HOLD_MS)));
+  try {
+    for (let room = MAX_BODY_BYTES; ; ) {
+      const next = read();
+      const piece = await Promise.race([next, late]);
+      if (piece === null) return { held: concat(pieces), isWhole: true };
+      if (!piece || (room -= piece.length) < 0 || pieces.length === MAX_HELD_PIECES) return { held: concat(pieces), next };
+      pieces.push(new Uint8Array(piece));
+    }
+  } finally {
+    cancelTask(timer);
+  }
 }

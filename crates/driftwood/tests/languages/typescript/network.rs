@@ -96,10 +96,10 @@ fn connect_again_after_giving_up_an_upload(url: &str, at: &TcpListener) -> Resul
     Ok(())
 }
 
-fn pass_a_compressed_answer_to_an_old_client(url: &str, at: &TcpListener) -> Result<()> {
+fn pass_on_a_compressed_answer(url: &str, request: &str, at: &TcpListener) -> Result<String> {
     const HELLO: &[u8] = b"\x78\x9c\xcb\x48\xcd\xc9\xc9\x07\x00\x06\x2c\x02\x15";
     let (mut user, path) = connect(url)?;
-    write!(user, "GET /{path}relay HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
+    write!(user, "GET /{path}{request}\r\nHost: anchor\r\n\r\n")?;
     let mut socket = with_timeout(at.accept()?.0)?;
     BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
     write!(
@@ -109,7 +109,24 @@ fn pass_a_compressed_answer_to_an_old_client(url: &str, at: &TcpListener) -> Res
     socket.write_all(HELLO)?;
     let mut answer = String::new();
     user.read_to_string(&mut answer)?;
-    assert!(answer.ends_with("\r\n\r\nhello") && !answer.contains("-encoding"), "{answer}");
+    assert!(answer.contains("hello") && !answer.contains("content-encoding"), "{answer}");
+    Ok(answer)
+}
+
+fn show_an_old_client_that_an_answer_is_cut(url: &str) -> Result<()> {
+    let ask = |page| -> Result<TcpStream> {
+        let (mut user, path) = connect(url)?;
+        write!(user, "GET /{path}{page} HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
+        Ok(user)
+    };
+    let answer = std::io::read_to_string(ask("cut")?)?;
+    assert!(answer.starts_with("HTTP/1.1 500"), "{answer}");
+
+    let user = ask("cut?later")?;
+    user.peek(&mut [0])?;
+    get(&format!("{url}cut-now"))?;
+    let answer = std::io::read_to_string(user)?;
+    assert!(answer.contains("chunked") && answer.ends_with("\r\n4\r\nhalf\r\n"), "{answer}");
     Ok(())
 }
 
@@ -147,7 +164,11 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     assert!(refusal.to_text()?.contains("unlisted.example:443: no rule"), "{refusal}");
 
     connect_again_after_giving_up_an_upload(&url, &raw)?;
-    pass_a_compressed_answer_to_an_old_client(&url, &upstream)?;
+    show_an_old_client_that_an_answer_is_cut(&url)?;
+    pass_on_a_compressed_answer(&url, "relay HTTP/1.1", &upstream)?;
+    let old = pass_on_a_compressed_answer(&url, "clone HTTP/1.0", &upstream)?;
+    assert!(old.ends_with("\r\n\r\nhello") && !old.contains("-encoding"), "{old}");
+    assert!(old.contains("content-length: 5\r\n"), "{old}");
 
     let server = thread::spawn(move || -> Result<bool> {
         let socket = upstream.accept()?.0;

@@ -13,6 +13,7 @@ import NodeWebSocket from "ws";
 import { serveDepartures } from "./departures.ts";
 
 const upstreamUrl = process.env.UPSTREAM!;
+let cutNow;
 let departures = 0;
 
 /** What becomes of each way to ask for TLS, where the rules give none. */
@@ -76,6 +77,19 @@ start({
         return new Response(`${(await request.bytes()).length} bytes`);
       case "/relay":
         return fetch(process.env.PAGE!);
+      case "/clone": {
+        const answer = await fetch(process.env.PAGE!);
+        await answer.clone().text();
+        return answer;
+      }
+      case "/cut": {
+        const start = (output) => output.enqueue(new TextEncoder().encode("half"));
+        const cut = (output) => output.error(new Error("cut"));
+        const pull = request.url.endsWith("?later") ? (output) => void (cutNow = () => cut(output)) : cut;
+        return new Response(new ReadableStream({ start, pull }));
+      }
+      case "/cut-now":
+        return new Response(cutNow());
       case "/again": {
         const { hostname, port } = new URL(process.env.RAW!);
         const socket = net.connect(Number(port), hostname);
