@@ -20,7 +20,7 @@ So it seals, deletes and dials nothing. This holds on S3 too, where a copy in do
 | Waiting only for bookies that answer | An original that is cut off would be sealed as the network healed. |
 | `claim-store` as the operator's word | It needs a leader, and a leader seals. The word is `--trust-metadata`, for one start. |
 
-**Tests.** `a_copy_waits_for_its_bookies_to_join_it_and_a_sound_cluster_does_not`.
+**Tests.** `a_copy_that_reaches_only_the_originals_journal_and_store_nodes_does_not_lead`, `a_copy_waits_for_its_bookies_to_join_it_and_a_sound_cluster_does_not`.
 
 **Cost.** After all metadata disks are restored from copies, controllers wait for every bookie, and up to 20 s more. If one was ever retired, that takes `--trust-metadata`. Each start of a controller asks each metadata node one more question.
 

@@ -13,7 +13,8 @@
 **Not chosen.** Comparing zxids: a restored ensemble begins a new epoch, which may be above all that the bookie saw. One count for all nodes: the others could raise it past a node that starts late.
 A flag that a leader in doubt sets: there may be no leader for six hours.
 
-**Tests.** The two older tests of journal nodes' orphans have no controller, and now vouch in its place.
+**Tests.** `metadata_that_is_put_back_has_no_newer_file_deleted_until_the_store_is_claimed`, `a_ledger_outlasts_its_grace_while_no_leader_vouches_for_the_metadata`.
+The two older tests of journal nodes' orphans have no controller, and now vouch in its place.
 
 **Cost.** Every 3 s, two small writes to ZooKeeper and one sync for each store node, and a write and a read for each raise. Not measured. New journal nodes keep their orphans while 0.4.0 leads.
 

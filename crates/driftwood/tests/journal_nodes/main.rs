@@ -556,6 +556,13 @@ async fn a_collection_leaves_a_ledger_that_is_merely_missing_from_the_metadata()
     while_vouching(&cluster, assert_orphan_is_kept(&cluster)).await;
 }
 
+#[tokio::test]
+async fn a_ledger_outlasts_its_grace_while_no_leader_vouches_for_the_metadata() {
+    let cluster = Cluster::with_bookie_flags(&["--orphan-grace-ms=0"]).await;
+    cluster.catalog().vouch().await.unwrap();
+    assert_orphan_is_kept(&cluster).await;
+}
+
 /// As a leader with custody does.
 async fn while_vouching(cluster: &Cluster, work: impl Future) {
     let catalog = cluster.catalog();

@@ -1,6 +1,7 @@
 //! Real store nodes, with their disks lost, rolled back, corrupted and full.
 
 mod clients;
+mod copied_metadata;
 mod damage;
 mod full;
 mod orphans;
