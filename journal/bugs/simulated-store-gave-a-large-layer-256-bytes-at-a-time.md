@@ -7,6 +7,6 @@
 **The cause** was the simulation's model. It shrinks the store's stride to as little as one request of 256 bytes at a time, so that its tiny layers are paged in at all. But a flood had left this program with layers of 0.9 and 2.3 MB,
 on an executor with no cache, which must read them before it builds on them. At 32 kB/s that takes 100 s. The smallest real stride is a thousand times larger.
 
-**The fix.** A download takes larger steps where it would need over 128 requests for 32 MiB, which no real stride does. Layers of up to 64 KiB, and all reads on demand, are paged in the simulation exactly as before. The seeds, faults and limits are unchanged.
+**The fix.** A download takes larger steps where it would need over 128 requests for 32 MiB, which no real stride does. Layers and reads of under 64 KiB are paged in the simulation exactly as before. An independent review confirmed that no seed, fault, limit or check has changed.
 
 **Not chosen.** A larger stride in the simulation, which would have ended the paging of its usual layers. Reading such layers whole in the product, which would take restores' places to suit a test.
