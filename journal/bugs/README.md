@@ -239,3 +239,91 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [New code that answered early got only part of the state](new-code-got-part-of-the-state.md)
 - [A rescue silently made a fork without the state](rescue-went-back-too-far.md)
 - [An upgrade dropped messages that a slow user had not read](upgrade-dropped-a-slow-users-messages.md)
+
+## Since 0.4.0
+
+The independent reviews that found these were made by models.
+
+- [A cut-off anchor kept a withdrawn login and secret](a-cut-off-anchor-kept-a-withdrawn-login-and-secret.md)
+- [A new fork ignored its own drafts](a-fork-ignored-its-own-drafts.md)
+- [One large layer of 0.3.0 failed the whole backup](a-large-old-layer-failed-the-backup.md)
+- [A late try undid later commands](a-late-try-undid-later-commands.md)
+- [An executor that was shutting down took no program back](a-leaving-executor-took-no-program-back.md)
+- [A restored family contradicted itself](a-restored-family-contradicted-itself.md)
+- [A revoked token finished its call](a-revoked-token-finished-its-call.md)
+- [A rule for children came to mean another team's app](a-rule-for-children-came-to-mean-another-teams-app.md)
+- [A team got a secret under a name that it once had](a-team-got-a-secret-under-a-name-that-it-once-had.md)
+- [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)
+- [A program's end lost its output](an-end-lost-the-programs-output.md)
+- [An unreadable record counted as absent](an-unreadable-record-counted-as-absent.md)
+- [Answers showed more than a token may see](answers-showed-more-than-a-token-may-see.md)
+- [An answer's cancellation was lost with its anchor](cancellation-was-lost-with-its-anchor.md)
+- [A cancelled request could still undo a later one](cancelled-request-overtaken.md)
+- [A cancelled request was sent seconds later](cancelled-request-was-sent-later.md)
+- [A change of socket broke a large download](change-of-socket-broke-a-download.md)
+- [A user who left put the old code out of a rescue's reach](close-frame-counted-as-an-answer.md)
+- [`connect` lost input, output and anchors](connect-lost-input-output-and-anchors.md)
+- [A copy of a local cluster acted on the original](copy-of-a-local-cluster-acted-on-the-original.md)
+- [A copy of the metadata sealed the original's logs](copy-sealed-the-originals-logs.md)
+- [Corners of custody](corners-of-custody.md)
+- [`cp` wrote a file twice](cp-wrote-a-file-twice.md)
+- [Half an answer ended cleanly, though its rule said `resume`](cut-answer-ended-cleanly.md)
+- [`--dir` lost to a variable, and `rm` hit another cluster](dir-flag-lost-to-a-variable.md)
+- [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
+- [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
+- [A program's exit cut its resuming user's output](exit-cut-a-resuming-users-output.md)
+- [A credential's expiry closed a resuming connection](expiry-closed-a-resuming-connection.md)
+- [A failed program's state was out of reach](failed-programs-state-was-out-of-reach.md)
+- [Files had no permissions, or no time of change](files-had-no-permissions-or-time-of-change.md)
+- [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
+- [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
+- [A state handler waited for a clock that stood still](handler-waited-for-a-stopped-clock.md)
+- [An anchor's replacement got a waiting request refused](handover-refused-a-waiting-request.md)
+- [Effects that an operator had held back were sent after all](held-effects-were-sent-after-all.md)
+- [A time that overflowed panicked whoever read it](huge-duration-panicked.md)
+- [`key retire` deleted the key to a last good copy](key-retire-ignored-known-damage.md)
+- [A lifetime counted the time without a leader](lifetime-counted-the-time-without-a-leader.md)
+- [A lifetime deleted a program that `cp` had just written to](lifetime-deleted-a-program-that-cp-had-written-to.md)
+- [A lifetime deleted a restored program that had been in use](lifetime-deleted-a-restored-program.md)
+- [A lifetime deleted programs whose users waited for a paused leader](lifetime-deleted-programs-whose-users-waited.md)
+- [Metadata nodes believed an anchor on their peer's machine](metadata-nodes-believed-an-anchor-on-their-peers-machine.md)
+- [A new request was refused after an outage that was longer than its window](move-refused-a-new-request.md)
+- [Moves and upgrades kept an idle program for ever](moves-kept-an-idle-program-for-ever.md)
+- [A new rule changed an effect that was under way](new-rule-changed-an-effect-under-way.md)
+- [Streams of `node:fs` dropped data, and common packages did not load](node-fs-streams-dropped-data.md)
+- [A `node:http` server dropped an upload that it had accepted](node-server-dropped-an-accepted-upload.md)
+- [Nodes used two copies of the store, under a green status](nodes-used-two-copies-of-the-store.md)
+- [Metadata that was put back had all newer data deleted](old-metadata-had-newer-data-deleted.md)
+- [A call that 512 others had overtaken never reached its child](overtaken-call-never-reached-a-child.md)
+- [Python died of a reset that it catches natively](python-died-of-a-reset.md)
+- [Python's and Go's paths were text](python-paths-were-text.md)
+- [The new rescue still lacked inputs that had been answered](rescue-lacked-answered-inputs.md)
+- [A rescue from the last wait lacked the turns in the journal that was gone](rescue-skipped-the-journal-that-was-gone.md)
+- [Rescues were refused, or lacked answered turns](rescue-took-chunks-for-turns.md)
+- [A restore erased the new cluster's quotas](restore-erased-quotas.md)
+- [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
+- [A resumed answer repeated events](resumed-answer-repeated-events.md)
+- [The resuming client differed silently from the standard classes](resuming-client-differed-from-the-standard.md)
+- [The resuming client took slowness for loss](resuming-client-took-slowness-for-loss.md)
+- [A resuming request was carried out twice, or refused for no reason](resuming-request-was-repeated-or-refused.md)
+- [A resuming user was spliced onto a restored history](resuming-user-was-spliced-onto-a-restored-history.md)
+- [An anchor that no executor reached kept its resuming users, or gave them up](resuming-user-was-stuck-or-given-up-at-an-anchor.md)
+- [A resuming user's last input was lost](resuming-users-last-input-was-lost.md)
+- [A retried parent reached the child that its rescue had taken over](retried-parent-reached-its-rescues-child.md)
+- [A roll missed a first call that began after a second](roll-missed-a-late-first-call.md)
+- [A bad release took down every program of its app](roll-outran-its-failures.md)
+- [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
+- [A server's silent address hid its others](silent-address-hid-the-others.md)
+- [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
+- [A metadata node could save a tree that it was still loading](snapshot-of-a-tree-that-was-being-loaded.md)
+- [SQLite was locked by a directory](sqlite-was-locked-by-a-directory.md)
+- [An anchor that stopped in good order failed calls to children](stopping-anchor-failed-calls-to-children.md)
+- [The audit log missed changes, readings and refusals](the-audit-log-missed-changes-and-refusals.md)
+- [A move, a full disk or a long sleep dropped a program's last good copy](the-last-good-copy-was-dropped.md)
+- [The tickets of a name with no program could not be revoked](tickets-of-a-name-with-no-program-could-not-be-revoked.md)
+- [A connection under TLS 1.2 went silent after 2^24 records](tls-1-2-connection-went-silent.md)
+- [A socket never connected again, and `serve` mislabelled answers](typescript-socket-never-connected-again.md)
+- [One upgrade crashed every executor, and others were tried without end](upgrade-crashed-every-executor.md)
+- [An upgrade dropped the files of a TypeScript program of 0.3.0](upgrade-dropped-old-typescript-files.md)
+- [An upgrade left the files ahead of the state](upgrade-left-files-ahead-of-the-state.md)
+- [An upgrade outlived its command](upgrade-outlived-its-command.md)
