@@ -7,4 +7,8 @@
 
 **The fix.** `retry` is refused while every checkpoint is known to be damaged and all holders have looked in vain. The program stays failed.
 
-**Not fixed.** A `retry` that comes before the holders have answered still ends in that wait. Only that seed shows the refusal, so it needs a test of its own.
+**The rest of it.** An independent review of the leaders showed on real processes that a `retry` which comes before the holders have answered still ended in that wait.
+Such a retry is now taken back: once the search is over, a program that has written nothing since it failed is `failed` again, with its history. That is read from its record, so it outlasts a change of leader.
+Making `retry` wait for the search was rejected, since each sound retry would then read the whole checkpoint twice. The price is that the first failure's text is then only in `events`.
+
+**Test.** `a_retry_is_taken_back_once_no_copy_is_found_unless_the_program_has_run_since`.

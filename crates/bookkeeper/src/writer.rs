@@ -122,6 +122,12 @@ impl Writer {
         }
     }
 
+    /// Whether to wait for a silent bookie whose connection is open, as a writer must that has no other
+    /// ledger to go to. Call [`poll_event`](Self::poll_event) afterwards.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.quorum.set_patient(is_patient);
+    }
+
     /// The bookies that were chosen for the ledger, whether or not they still answer.
     pub fn ensemble(&self) -> &[Address] {
         self.ledger.last_ensemble().1

@@ -61,6 +61,8 @@ pub enum Mail {
     /// Hand over to this code, if the program is between turns within so long. The driver takes the
     /// bequest.
     Upgrade(Arc<Spec>, Terms, Option<Bequest>),
+    /// No leader would save the upgrade, unless it is ordered again.
+    WithdrawUpgrade,
     Release,
     /// Get ready to be a long sleeper, and say when that is so.
     Offer,

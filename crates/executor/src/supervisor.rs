@@ -172,7 +172,10 @@ impl Supervisor {
             Order::Check(check) => self.check(check),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
             Order::Prepare(assignment) => self.prepare(assignment),
-            Order::Abandon(program) => _ = self.preparations.remove(&program),
+            Order::Abandon(program) => {
+                self.preparations.remove(&program);
+                self.post(program, Mail::WithdrawUpgrade);
+            }
             Order::ReadConsole { request, program, from } => {
                 self.post(program, Mail::Query(request, Query::Console(from)));
             }
@@ -205,6 +208,9 @@ impl Supervisor {
 
     pub fn set_has_leader(&self, has_leader: bool) {
         self.ports.links.set_has_leader(has_leader);
+        if !has_leader {
+            self.preparations.keys().for_each(|&it| self.post(it, Mail::WithdrawUpgrade));
+        }
     }
 
     pub fn handle_news(&mut self, news: News) {

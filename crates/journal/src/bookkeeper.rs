@@ -114,6 +114,10 @@ impl LedgerWriter for Writer {
         self.ensemble().into()
     }
 
+    fn set_has_spare(&mut self, has_spare: bool) {
+        self.set_patient(!has_spare);
+    }
+
     fn close(self: Box<Self>) {
         tokio::spawn(async move {
             if let Err(error) = Writer::close(*self).await {

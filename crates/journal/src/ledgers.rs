@@ -110,6 +110,9 @@ pub trait LedgerWriter: Send + 'static {
         Arc::default()
     }
 
+    /// Says whether there is a ledger to go on in. If not, a server that is only silent is waited for.
+    fn set_has_spare(&mut self, _has_spare: bool) {}
+
     /// Tidies up in the background. Entries not yet reported durable may be dropped.
     fn close(self: Box<Self>) {}
 }

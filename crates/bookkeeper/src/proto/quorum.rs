@@ -50,6 +50,7 @@ pub struct Quorum {
     /// The ledger's length at each count of entries from the least that still matters up to `sent`.
     lengths: VecDeque<u64>,
     is_fenced: bool,
+    is_patient: bool,
 }
 
 impl Quorum {
@@ -62,6 +63,7 @@ impl Quorum {
             reported: 0,
             lengths: VecDeque::from([0]),
             is_fenced: false,
+            is_patient: false,
         }
     }
 
@@ -92,7 +94,19 @@ impl Quorum {
     pub fn handle_tick(&mut self) {
         for member in self.members.iter_mut().filter(|member| member.is_live) {
             member.silent_ticks += u32::from(member.acked < self.sent);
-            member.is_live = member.silent_ticks < TIMEOUT_TICKS;
+        }
+        self.give_up_the_silent();
+    }
+
+    /// While it is patient, no bookie is given up for silence alone.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        self.is_patient = is_patient;
+        self.give_up_the_silent();
+    }
+
+    fn give_up_the_silent(&mut self) {
+        for member in &mut self.members {
+            member.is_live &= self.is_patient || member.silent_ticks < TIMEOUT_TICKS;
         }
     }
 
@@ -248,6 +262,24 @@ mod tests {
         assert_eq!(quorum.poll_event(), None);
         quorum.append(Bytes::new());
         (0..TIMEOUT_TICKS).for_each(|_| quorum.handle_tick());
+        assert_eq!(quorum.poll_event(), Some(Event::Broken));
+    }
+
+    #[test]
+    fn a_patient_writer_outlasts_any_number_of_pauses_and_gives_up_once_it_has_a_choice() {
+        let mut quorum = with_entries(0);
+        quorum.set_patient(true);
+        for (id, paused) in (0..6).zip((0..3).cycle()) {
+            quorum.append(Bytes::new());
+            (1..3).for_each(|it| answer(&mut quorum, (paused + it) % 3, Status::Ok, id));
+            (0..2 * TIMEOUT_TICKS).for_each(|_| quorum.handle_tick());
+            assert_eq!(quorum.poll_event(), Some(Event::Confirmed(id + 1)));
+            answer(&mut quorum, paused, Status::Ok, id);
+        }
+        quorum.append(Bytes::new());
+        (0..TIMEOUT_TICKS).for_each(|_| quorum.handle_tick());
+        assert_eq!((quorum.poll_event(), quorum.is_under_replicated()), (None, false));
+        quorum.set_patient(false);
         assert_eq!(quorum.poll_event(), Some(Event::Broken));
     }
 }

@@ -3,17 +3,19 @@
 //! ```text
 //!   silent ──▶ suspect: standbys build replicas ──▶ responds again: they drop them
 //!                 │
-//!   dropped ──▶ evicted ──▶ log sealed ──▶ spans closed, new ones opened ──▶ commit ──▶ Assign
+//!   dropped ──▶ a commit lands ──▶ evicted ──▶ log sealed ──▶ spans closed and opened ──▶ commit ──▶ Assign
 //! ```
 //!
 //! Every arrow is taken the moment that it can be, and executors do not wait for one another.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{Boot, Position, ProgramId};
 
+use super::accusations::Charge;
 use super::anchor_states::Finding;
 use super::controllers::Standing;
 use super::fleet::{Activity, Executor, Fitness, Purpose};
@@ -47,9 +49,11 @@ impl Cluster {
         match self.anchors.handle_dropped(boot) {
             Some(address) => self.outputs.push_back(Output::Probe(boot, address)),
             None => {
+                self.detector.handle_dropped(boot);
+                let charge = Charge::Eviction(Ending::Lost(Cause::Dropped));
+                self.accusations.accuse(boot, charge, &mut self.unsaved);
                 // The standbys can restore while the log is being sealed.
                 self.suspect(boot);
-                self.evict(boot, Cause::Dropped);
             }
         }
     }
@@ -97,44 +101,52 @@ impl Cluster {
             Fitness::Draining => self.detector.verdict(it.boot) == Verdict::Alive,
             _ => it.is_eligible(),
         });
-        let (mut failed, mut suspects) = (Vec::new(), Vec::new());
-        for executor in self.fleet.executors_mut() {
-            let boot = executor.boot;
-            match self.detector.verdict(boot) {
-                Verdict::Alive => {}
-                // With nowhere to go, its programs' best hope is that it comes back.
-                Verdict::Failed(cause) if has_successor || executor.owned().is_empty() => {
-                    failed.push((boot, cause));
-                }
-                _ if std::mem::replace(&mut executor.is_suspect, true) => {}
-                _ => suspects.push(boot),
+        let charge = |executor: &Executor| match self.detector.verdict(executor.boot) {
+            Verdict::Alive => None,
+            // With nowhere to go, its programs' best hope is that it comes back.
+            Verdict::Failed(cause)
+                if has_successor || executor.owned().is_empty() || cause == Cause::Dropped =>
+            {
+                Some((executor.boot, Charge::Eviction(Ending::Lost(cause))))
             }
+            _ => Some((executor.boot, Charge::Suspicion)),
+        };
+        let mut charges = BTreeMap::from_iter(self.fleet.executors().values().filter_map(charge));
+        let suspects = Vec::from_iter(charges.keys().copied());
+        if let Some(slow) = self.slow_executor() {
+            charges.insert(slow, Charge::Eviction(Ending::Shed));
         }
-        failed.into_iter().for_each(|(boot, cause)| self.evict(boot, cause));
+        self.accusations.handle_charges(charges, &mut self.unsaved);
+        self.evict_the_accused();
         suspects.into_iter().for_each(|boot| self.suspect(boot));
-        self.evict_a_slow_executor();
     }
 
-    fn evict_a_slow_executor(&mut self) {
-        let mut slow = self.fleet.executors().values().filter(|it| self.detector.is_slow(it.boot));
-        if let Some(executor) =
-            slow.find(|it| slowness::is_worth_a_failover(it, &self.fleet, self.now))
-        {
-            // Without a commit its programs could go nowhere, and slow is better than stopped.
-            if self.since(self.unsaved.committed_at()) >= slowness::COMMIT_COUNTS_FOR {
-                self.unsaved.confirm_leadership();
-                return;
+    /// One that has not failed, but whose programs would be better off if it had.
+    fn slow_executor(&self) -> Option<Boot> {
+        let mut slow = self.fleet.executors().values().filter(|it| {
+            self.detector.is_slow(it.boot)
+                && !matches!(self.detector.verdict(it.boot), Verdict::Failed(_))
+        });
+        Some(slow.find(|it| slowness::is_worth_a_failover(it, &self.fleet, self.now))?.boot)
+    }
+
+    pub(super) fn evict_the_accused(&mut self) {
+        while let Some((boot, ending)) = self.accusations.poll_eviction(&self.unsaved) {
+            if ending == Ending::Shed {
+                self.policies.slow_machines.handle_eviction(&self.name_of(boot), self.now);
+                self.suspect(boot);
             }
-            let boot = executor.boot;
-            self.policies.slow_machines.handle_eviction(&executor.name, self.now);
-            self.suspect(boot);
-            self.evict_as(boot, Ending::Shed);
+            self.evict_as(boot, ending);
         }
     }
 }
 
 impl Cluster {
     fn suspect(&mut self, boot: Boot) {
+        match self.fleet.executor_mut(boot) {
+            Some(it) if !it.is_suspect && it.eviction.is_none() => it.is_suspect = true,
+            _ => return,
+        }
         let Some(executor) = self.fleet.executor(boot) else { return };
         tracing::warn!(executor = executor.name, "suspected; preparing its programs elsewhere");
         for wish in recovery::on_suspicion(executor, &self.fleet) {
@@ -148,6 +160,9 @@ impl Cluster {
     }
 
     fn clear_suspicion(&mut self, boot: Boot) {
+        if !self.detector.is_slow(boot) {
+            self.accusations.forget(boot);
+        }
         self.record_event(self.name_of(boot), "was silent or stalled for a moment");
         for id in self.fleet.duties(boot, Executor::owned) {
             let replica = self.fleet.program(id).and_then(|program| program.replica.as_ref());
@@ -157,6 +172,7 @@ impl Cluster {
         }
     }
 
+    /// For a boot that is known to be over, so that there is nothing to wait for.
     pub(super) fn evict(&mut self, boot: Boot, cause: Cause) {
         self.evict_as(boot, Ending::Lost(cause));
     }
@@ -179,6 +195,7 @@ impl Cluster {
             }
         }
         self.policies.victims.handle_seal_ordered(executor.owned(), self.now);
+        self.accusations.forget(boot);
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);
         self.fleet.handle_eviction(boot, ending, event);
@@ -210,6 +227,7 @@ impl Cluster {
             }
         }
         self.fleet.remove_executor(boot);
+        self.reject_sessions_of(boot);
     }
 
     /// Peers wait for this program, so it must not wait for its turn in a failover.

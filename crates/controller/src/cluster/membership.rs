@@ -227,6 +227,15 @@ impl Membership {
         self.sessions.entry(session).and_modify(|session| session.state = SessionState::Admitted);
     }
 
+    pub fn keep_waiting(&mut self, session: SessionId) {
+        self.sessions.entry(session).and_modify(|session| session.state = SessionState::Waiting);
+    }
+
+    pub fn waiting_sessions(&self, boot: Boot) -> Vec<SessionId> {
+        let all = self.sessions.iter().filter(|(_, it)| it.hello.boot == boot);
+        all.filter(|(_, it)| it.state == SessionState::Waiting).map(|(&id, _)| id).collect()
+    }
+
     /// Nothing that comes through it counts any more. Returns who it was.
     pub fn close(&mut self, session: SessionId) -> Option<&Hello> {
         let session = self.sessions.get_mut(&session)?;

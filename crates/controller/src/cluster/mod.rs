@@ -12,6 +12,7 @@
 
 mod access;
 mod accesses;
+mod accusations;
 mod anchor_states;
 mod anchors;
 mod apps;
@@ -78,7 +79,7 @@ mod usage;
 mod views;
 mod witnesses;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -275,6 +276,8 @@ pub struct Cluster {
     outputs: VecDeque<Output>,
 
     pending_releases: BTreeMap<ProgramId, PendingRelease>,
+    /// The programs whose owners may hand them over to new code at any moment.
+    handing_over: BTreeSet<ProgramId>,
     unreadable: UnreadableRecords,
     unsaved: Unsaved,
     events: Events,
@@ -293,6 +296,7 @@ pub struct Cluster {
 
     membership: Membership,
     detector: Detector,
+    accusations: accusations::Accusations,
     controllers: Controllers,
     anchors: AnchorStates,
     askers: Askers,
@@ -331,6 +335,7 @@ impl Cluster {
             secrets: secrets::ClusterSecrets::new(secrets),
             accesses: accesses::Accesses::default(),
             membership: Membership::default(),
+            accusations: Default::default(),
             carriers: Default::default(),
             apps: Apps::default(),
             teams: Default::default(),
@@ -338,6 +343,7 @@ impl Cluster {
             askers: Askers::default(),
             witnesses: Witnesses::default(),
             pending_releases: BTreeMap::new(),
+            handing_over: BTreeSet::new(),
             unreadable: UnreadableRecords::default(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),
@@ -425,6 +431,7 @@ impl Cluster {
         self.release_forgotten_ports();
         self.forget_silent_backups();
         self.run_policies();
+        self.withdraw_upgrades_in_an_outage();
         if self.knows_all_that_is_named() && self.settings.pinned().is_none() {
             let Self { now, ref apps, ref mut settings, ref mut unsaved, .. } = *self;
             let unused = self.unused_modules.handle_tick(now, apps, settings, unsaved);

@@ -25,6 +25,8 @@ const GIVE_UP_BYTES_PER_S: u64 = 4 << 20;
 
 pub struct PendingRelease {
     pub epoch: Epoch,
+    /// One that must land first, to show that the next owner could be saved.
+    pub commit: u64,
     /// What the saved history began with when the search did.
     start: Start,
     unasked: VecDeque<(Boot, Place)>,
@@ -71,7 +73,7 @@ impl Start {
 }
 
 impl PendingRelease {
-    pub fn new(program: &Program, fleet: &Fleet, now: Duration) -> Self {
+    pub fn new(program: &Program, fleet: &Fleet, commit: u64, now: Duration) -> Self {
         let start = Start::saved(program);
         let destination = program.replica.as_ref().map(|it| it.host);
         let standbys =
@@ -89,6 +91,7 @@ impl PendingRelease {
         unasked.extend(hosts.iter().map(|it| (it.boot, Place::Store)));
         Self {
             epoch: program.record.epoch,
+            commit,
             unasked,
             unanswered: BTreeMap::new(),
             // The journal has the whole life of a program that has no checkpoint.
@@ -123,7 +126,8 @@ impl PendingRelease {
             record.history.lineages().any(|it| Start::of(program.id(), it) == self.start)
         });
         if !is_named && Start::saved(program) != self.start {
-            *self = Self { give_up_at: self.give_up_at, ..Self::new(program, fleet, now) };
+            *self =
+                Self { give_up_at: self.give_up_at, ..Self::new(program, fleet, self.commit, now) };
             return self.poll(program, fleet, audit, now);
         }
         let is_damaged = audit.is_damaged(self.start.0, &self.start.1);

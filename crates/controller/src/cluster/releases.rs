@@ -18,7 +18,10 @@ impl Cluster {
         let Some(program) = self.fleet.program(id).filter(|it| it.releasing.is_none()) else {
             return;
         };
-        self.pending_releases.insert(id, PendingRelease::new(program, &self.fleet, self.now));
+        // One that must free its memory goes even if it has nowhere to go.
+        let commit = program.shed_bytes.map_or_else(|| self.unsaved.confirm_leadership(), |_| 0);
+        self.pending_releases
+            .insert(id, PendingRelease::new(program, &self.fleet, commit, self.now));
         self.fleet.change(id, |program| program.releasing = Some(why));
         self.advance_release(id);
     }
@@ -51,6 +54,11 @@ impl Cluster {
             return;
         };
         let step = match program.activity {
+            // The search begins afterwards, so that its proof is fresh.
+            _ if !self.unsaved.has_committed(pending.commit) => {
+                pending = PendingRelease::new(program, &self.fleet, pending.commit, self.now);
+                Step::Wait
+            }
             // It has no memory to lose.
             Activity::Sleeping | Activity::NotLive => Step::Release,
             Activity::Running | Activity::Unknown => {

@@ -1,7 +1,7 @@
 //! Tells the [audit](super::audit) what executors report of their copies, and carries out what it decides.
 
 use driftwood_protocol::audit::{Findings, Object, Subject};
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, Outcome};
 use driftwood_protocol::{Boot, Layer, Position, ProgramId};
 
 use super::audit::{Audit, Decision, Facts, Wait};
@@ -76,12 +76,26 @@ impl Cluster {
         }
         self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
         self.handle_findings_for_release(findings);
+        if let Subject::Program(id) = findings.subject {
+            self.take_back_hopeless_retry(id);
+        }
         if let Subject::Module(module) = &findings.subject
             && self.apps.is_only_kept(module)
             && self.audit.has_searched_in_vain(&findings.subject, &self.audit_facts())
         {
             self.forget_revisions_of(module);
             self.audit.reconsider(findings.subject.clone(), self.now);
+        }
+    }
+
+    /// `retry` would have been refused if this had been known. Its users are turned away again, and nothing is lost.
+    fn take_back_hopeless_retry(&mut self, id: ProgramId) {
+        let waiting = self.fleet.programs().get(&id).filter(|it| it.awaits_repair());
+        if waiting
+            .is_some_and(|it| it.is_only_retried() && self.audit.has_lost(it, &self.audit_facts()))
+        {
+            let why = "it was retried, and no good copy can be found of any of its checkpoints";
+            self.end_program(id, Outcome::Failed(why.into()));
         }
     }
 

@@ -16,8 +16,9 @@ use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
 use super::fleet::{
-    Executor, NextStep, PlacementFailure, Program, Purpose, ROUND_TIMEOUT, Replica,
+    Executor, Fitness, NextStep, PlacementFailure, Program, Purpose, ROUND_TIMEOUT, Replica,
 };
+use crate::view::Ending;
 
 impl Cluster {
     /// Takes away an executor's replicas of others' programs.
@@ -91,6 +92,26 @@ impl Cluster {
         for (id, host) in Vec::from_iter(overdue) {
             self.fail_replica(id, host, &format!("it was not ready after {ROUND_TIMEOUT:?}"));
         }
+        let stalled = self.fleet.each(self.fleet.preparing());
+        let stalled = stalled.filter_map(|it| Some((it.id(), self.hopeless_destination(it)?)));
+        for (id, host) in Vec::from_iter(stalled) {
+            self.fail_replica(id, host, "it made no progress");
+        }
+    }
+
+    /// The destination of a move that has stalled there, if another is likely to do better. A step may only
+    /// be long, so a move that an operator asked for, or that has failed before, leaves only an unfit one.
+    fn hopeless_destination(&self, program: &Program) -> Option<Boot> {
+        let replica = program.replica.as_ref().filter(|it| it.is_move() && it.has_stalled)?;
+        let is_patient =
+            replica.purpose == Purpose::Move(Ending::Migrated) || program.failed_on().is_some();
+        let is_unfit = self.fleet.executor(replica.host)?.fitness() >= Fitness::LacksMetadata;
+        let is_other = |it: &Executor| {
+            it.fitness() <= Fitness::Overloaded
+                && ![Some(replica.host), program.record.owner()].contains(&Some(it.boot))
+        };
+        ((is_unfit || !is_patient) && self.fleet.executors().values().any(is_other))
+            .then_some(replica.host)
     }
 
     fn fail_replica(&mut self, id: ProgramId, host: Boot, why: &str) {

@@ -32,7 +32,7 @@ impl Cluster {
     }
 
     pub(super) fn check_metadata(&self) -> Result<(), Refusal> {
-        self.metadata_outage().map_or(Ok(()), |_| {
+        self.metadata_outage().filter(|&it| self.unsaved.is_unusual(it)).map_or(Ok(()), |_| {
             Err(Unavailable
                 .because(
                     "the metadata store does not answer, so nothing can be changed or looked up",
@@ -47,7 +47,8 @@ impl Cluster {
     }
 
     /// Renewals are all that a controller out of contact sees of us. They also show whether an
-    /// executor that has lost the metadata store is alone in that, and whether we may judge an anchor.
+    /// executor that has lost the metadata store is alone in that, whether we may judge an anchor, and whether
+    /// an upgrade could be saved.
     pub(super) fn lease_period(&self) -> Duration {
         let known = &self.settings.record().controllers;
         let is_absent = |name: &String| {
@@ -55,6 +56,7 @@ impl Cluster {
         };
         let mut vitals = self.fleet.executors().values().map(|it| &it.vitals);
         let is_watched = known.keys().any(is_absent)
+            || !self.handing_over.is_empty()
             || self.anchors.all().values().any(|it| !it.presence.is_responsive())
             || vitals.any(|it| it.controllers > known.len() || it.metadata_down);
         if is_watched { LEASE_RENEW_EVERY } else { LEASE_CONFIRM_EVERY }
@@ -133,7 +135,7 @@ impl Cluster {
         let mut ended = Vec::new();
         let mut membership_changed = false;
         self.progressed = true;
-        for copy in self.unsaved.handle_committed() {
+        for copy in self.unsaved.handle_committed(self.now) {
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
                 Copy::Program(id) => match self.fleet.change(id, |it| it.saving.take()).flatten() {
@@ -152,6 +154,8 @@ impl Cluster {
         }
         self.announce_ends(ended);
         self.advance_lookups();
+        self.evict_the_accused();
+        self.advance_releases();
     }
 
     /// Returns whether the boot has begun or ended.

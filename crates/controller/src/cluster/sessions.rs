@@ -118,10 +118,18 @@ impl Cluster {
         self.outputs.push_back(Output::HangUp(session));
     }
 
+    pub(super) fn reject_sessions_of(&mut self, boot: Boot) {
+        self.membership.waiting_sessions(boot).into_iter().for_each(|it| self.reject_session(it));
+    }
+
     fn reject_session(&mut self, session: SessionId) {
         let Some(Hello { boot, role, .. }) = self.membership.close(session).cloned() else {
             return;
         };
+        // It would drop its programs, which can go nowhere else until its log is sealed.
+        if self.fleet.executor(boot).is_some() && !self.membership.is_live(boot) {
+            return self.membership.keep_waiting(session);
+        }
         self.outputs.push_back(match role {
             Role::Executor => Output::Order(session, Order::Evicted),
             // It would reset its users for a verdict that may never count. It is told when it calls again.

@@ -1,7 +1,7 @@
 //! Which records have changed, and the commits in which they are saved.
 //!
 //! One commit is in flight at a time. Checkpoints' pointers travel only in small commits, behind
-//! all that is urgent, so a failover waits for at most one of those.
+//! all that is urgent, so each step of a failover waits for at most one of those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,6 +24,8 @@ const ROUTINE_EVERY: Duration = Duration::from_millis(500);
 /// Outdated records are queued only up to this length, so that checkpoints do not wait behind them.
 const OUTDATED_QUEUE_MAX: usize = 2_048;
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
+/// No command waits for a commit that has taken longer, however slow the one before was.
+const SLOW_COMMIT_MAX: Duration = Duration::from_secs(9);
 
 pub struct Unsaved {
     urgent: BTreeSet<Key>,
@@ -40,6 +42,8 @@ pub struct Unsaved {
     in_flight: Option<BTreeMap<Key, Copy>>,
     last_begun_at: Duration,
     committed_at: Duration,
+    /// How long the slowest of the last few commits took.
+    slowest_commit: Duration,
     /// How many commits have begun, and how many a command is waiting for.
     begun: u64,
     awaited: u64,
@@ -94,6 +98,7 @@ impl Unsaved {
             in_flight: None,
             last_begun_at: now,
             committed_at: now,
+            slowest_commit: Duration::ZERO,
             begun: 0,
             awaited: 0,
         }
@@ -221,9 +226,10 @@ impl Unsaved {
         batch.writes
     }
 
-    pub fn handle_committed(&mut self) -> Vec<Copy> {
+    pub fn handle_committed(&mut self, now: Duration) -> Vec<Copy> {
         let copies = self.in_flight.take().expect("a commit ended that had not begun");
         self.committed_at = self.last_begun_at;
+        self.slowest_commit = now.saturating_sub(self.last_begun_at).max(self.slowest_commit / 2);
         copies.keys().for_each(|key| self.outdated.remove(key));
         copies.into_values().collect()
     }
@@ -236,6 +242,11 @@ impl Unsaved {
     /// For how long the metadata store has failed to answer, if that is long enough to be an outage.
     pub fn outage(&self, now: Duration) -> Option<Duration> {
         self.in_flight_for(now).filter(|waited| *waited > UNAVAILABLE_AFTER)
+    }
+
+    /// Whether a wait is too long for a store that is only slow, by its last commits.
+    pub fn is_unusual(&self, wait: Duration) -> bool {
+        wait > (self.slowest_commit * 3).min(SLOW_COMMIT_MAX)
     }
 
     /// Whether followers had better look at the lease for themselves.

@@ -57,6 +57,8 @@ impl Cluster {
                 self.order_release(id, Ending::Upgraded);
             }
             Way::HandOver(owner) => {
+                self.check_metadata()?;
+                self.handing_over.insert(id);
                 // Effect keys are made from it, and the new code counts its own from one.
                 spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
                 self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files));
@@ -65,6 +67,19 @@ impl Cluster {
             }
         }
         Err(Pending.because("the upgrade has begun"))
+    }
+
+    /// Once the old code has handed over, neither code runs until a commit has landed.
+    pub(super) fn withdraw_upgrades_in_an_outage(&mut self) {
+        let is_out = self.check_metadata().is_err();
+        for id in std::mem::take(&mut self.handing_over) {
+            let ordered = self.fleet.program(id).filter(|it| it.upgrade_order().is_some());
+            match ordered.and_then(|it| it.record.owner()) {
+                Some(owner) if is_out => self.order(owner, Order::Abandon(id)),
+                Some(_) => _ = self.handing_over.insert(id),
+                None => {}
+            }
+        }
     }
 
     /// Called as an incarnation ends, however it does. New limits and rules need only a new incarnation,

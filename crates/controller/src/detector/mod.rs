@@ -103,6 +103,11 @@ impl Detector {
         self.update(boot, |node, _| node.handle_disconnected());
     }
 
+    /// A connection that was [trusted](Self::trusts_connection) has dropped.
+    pub fn handle_dropped(&mut self, boot: Boot) {
+        self.update(boot, |node, _| node.handle_dropped());
+    }
+
     /// The node has said something on its control connection.
     pub fn handle_report(&mut self, boot: Boot) {
         self.update(boot, Node::handle_report);

@@ -17,6 +17,8 @@ use crate::view::Cause;
 pub struct Node {
     kind: Kind,
     is_connected: bool,
+    /// Whether its process seems to be gone. Only a new connection shows that it is not.
+    is_dropped: bool,
     /// Whether it is yet to connect to this leader, which heard from most nodes before it led.
     is_expected: bool,
     heard_at: Duration,
@@ -42,6 +44,7 @@ impl Node {
         Self {
             kind,
             is_connected: false,
+            is_dropped: false,
             is_expected: false,
             heard_at: now,
             silence: Duration::ZERO,
@@ -78,12 +81,16 @@ impl Node {
 
     /// A new connection shows that the way to the node is open, whatever happened before.
     pub fn handle_connected(&mut self, now: Duration) {
-        (self.is_connected, self.doubted_until) = (true, now);
+        (self.is_connected, self.is_dropped, self.doubted_until) = (true, false, now);
         self.handle_report(now);
     }
 
     pub fn handle_disconnected(&mut self) {
         (self.is_connected, self.is_expected) = (false, false);
+    }
+
+    pub fn handle_dropped(&mut self) {
+        self.is_dropped = true;
     }
 
     pub fn handle_report(&mut self, now: Duration) {
@@ -143,7 +150,9 @@ impl Node {
         let cut_off_for = self.contact_wait.min(self.watched);
         let stalled_for = self.commit_wait.min(LOG_SLOW_AFTER + self.stall);
         // An operator who allows a long silence means it for every case.
-        if self.silence > silence.fail.max(evict_after) {
+        if self.is_dropped {
+            Verdict::Failed(Cause::Dropped)
+        } else if self.silence > silence.fail.max(evict_after) {
             Verdict::Failed(Cause::Silent)
         } else if cut_off_for > LOG_EVICT_AFTER.max(evict_after) {
             Verdict::Failed(Cause::CutOff)

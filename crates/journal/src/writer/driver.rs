@@ -128,6 +128,7 @@ impl Driver {
                 Action::PrepareSpare => self.linker.prepare_spare(),
             }
         }
+        self.ledgers.values_mut().for_each(|it| it.set_has_spare(self.pipeline.has_spare()));
         if let Some(index) = self.pipeline.oldest_ledger().filter(|&it| Some(it) != self.servers.0)
         {
             self.servers = (Some(index), self.ledgers[&index].servers());

@@ -106,6 +106,10 @@ impl Pipeline {
         !self.pending.is_empty()
     }
 
+    pub fn has_spare(&self) -> bool {
+        self.spare.is_some()
+    }
+
     /// The ledger that the next commit must come from.
     pub fn oldest_ledger(&self) -> Option<u64> {
         self.runs.front().map(|run| run.index)

@@ -187,6 +187,15 @@ impl Program {
             && self.needs_owner_at.is_none()
     }
 
+    /// Whether an operator has retried it, and it has written nothing since.
+    pub fn is_only_retried(&self) -> bool {
+        let ProgramRecord { past, history, .. } = &self.record;
+        let last = past.iter().rfind(|it| matches!(it.ending, Ending::Failed | Ending::Diverged));
+        let layers = history.latest.checkpoint.layers.iter().map(|it| it.epoch);
+        let mut epochs = history.spans().map(|it| it.epoch).chain(layers);
+        last.is_some_and(|failure| epochs.all(|epoch| epoch <= failure.epoch))
+    }
+
     pub fn is_movable(&self) -> bool {
         self.is_live()
             && self.replica.is_none()

@@ -11,8 +11,6 @@ use super::shedding::SHED_FOR_CPU_AT_MOST_EVERY;
 use crate::cluster::fleet::{Activity, Executor, FULL_PERCENT, Fitness, Fleet, Program};
 use crate::view::Ending;
 
-/// For this long, a commit shows that the metadata store would take a failover's.
-pub const COMMIT_COUNTS_FOR: Duration = Duration::from_secs(1);
 const AVOIDED_FOR_MIN: Duration = Duration::from_mins(10);
 const AVOIDED_FOR_MAX: Duration = Duration::from_hours(24);
 

@@ -264,8 +264,10 @@ fn an_outage_of_the_journal_is_reported_and_evicts_nobody() {
 #[test]
 fn nothing_is_assigned_before_the_seal_and_the_commit() {
     let mut world = World::with_programs(2, 2, 1);
-    (world.is_journal_down, world.is_metadata_down) = (true, true);
+    world.is_journal_down = true;
     world.kill(&["e0"]);
+    world.is_metadata_down = true;
+    world.cluster.confirm_leadership();
     world.pass(secs(3));
     assert!(world.has_problem("metadata store") && world.has_problem("to seal e0's log"));
     world.is_journal_down = false;
@@ -287,8 +289,9 @@ fn a_failover_overtakes_a_backlog_of_checkpoints() {
     world.is_metadata_down = false;
     world.run_until_idle();
 
-    assert!(world.commits[0].len() < 100, "the batch that was in flight is small");
-    assert_eq!(world.commits[1].len(), 1 + 200, "the eviction and the new owners");
+    // The one that was in flight, the one that shows the store to be up, and the eviction.
+    assert!(world.commits[..3].iter().all(|it| it.len() < 100));
+    assert_eq!(world.commits[3].len(), 200, "the new owners");
 }
 
 #[test]

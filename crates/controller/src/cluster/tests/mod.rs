@@ -27,6 +27,7 @@ mod machines;
 mod memory;
 mod moves;
 mod node;
+mod outages;
 mod placer;
 mod releases;
 mod revisions;

@@ -127,3 +127,16 @@ fn an_executor_that_follows_no_orders_loses_its_programs_once_another_can_take_t
     world.pass(secs(5));
     assert_eq!((world.state("p0"), &*world.owner("p0")), (ProgramState::Running, "fresh"));
 }
+
+#[test]
+fn a_move_off_a_leaving_executor_goes_elsewhere_once_it_has_stalled() {
+    let mut world = World::with_programs(4, 4, 1);
+    let (owner, standby) = (world.owner("p0"), world.inspect("p0").standby.unwrap());
+    world.node(&standby).never_finishes_replicas = true;
+    world.report(&owner, Report::Leaving);
+    world.pass(secs(8));
+    assert_eq!(world.owner("p0"), owner);
+    world.report(&standby, Report::ReplicaStalled(world.incarnation("p0")));
+    world.pass(secs(10));
+    assert!(![owner, standby].contains(&world.owner("p0")) && world.evictions().is_empty());
+}

@@ -71,8 +71,11 @@ fn a_zombie_is_turned_away_by_a_leader_that_never_knew_it() {
 #[test]
 fn a_program_released_for_a_leader_that_died_is_placed_by_the_next() {
     let mut world = World::with_programs(2, 2, 1);
-    world.is_metadata_down = true;
+    world.node("e0").defers_orders = true;
     world.ask(migrate("p0", "e1"));
+    world.is_metadata_down = true;
+    world.handle_deferred_orders("e0");
+    world.node("e0").defers_orders = false;
     assert_eq!(world.load("e0") + world.load("e1"), 0);
     world.is_metadata_down = false;
     world.elect();

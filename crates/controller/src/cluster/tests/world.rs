@@ -211,6 +211,7 @@ impl World {
     pub fn kill(&mut self, names: &[&str]) {
         for name in names {
             self.disconnect(name, DisconnectReason::Dropped);
+            self.session_names.retain(|_, it| it != name);
             self.nodes.remove(*name);
         }
         self.run_until_idle();

@@ -334,6 +334,7 @@ impl Incarnation {
                 self.keeping(|it, _| it.handle_loss(layer));
             }
             Mail::Upgrade(spec, terms, _) => self.handle_upgrade(spec, terms),
+            Mail::WithdrawUpgrade => self.withdraw_upgrade(),
             Mail::Release => self.end(now, End::Released),
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),

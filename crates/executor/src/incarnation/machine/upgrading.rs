@@ -43,6 +43,8 @@ pub struct Upgrade {
     early_start_took: Duration,
     /// Whether the old code has handed over, and so no longer runs.
     is_frozen: bool,
+    /// Whether it is to end with the step that is under way. Only a leader's commit could start either code again.
+    is_withdrawn: bool,
     /// What it has said of its files since the last start, and has handed over.
     has_paged_files: bool,
     exported_files: Vec<Bytes>,
@@ -95,7 +97,9 @@ impl Upgrade {
 
 impl Incarnation {
     pub(super) fn handle_upgrade(&mut self, spec: Arc<Spec>, terms: Terms) {
-        if self.upgrade.is_none() {
+        if let Some(upgrade) = &mut self.upgrade {
+            upgrade.is_withdrawn = upgrade.spec.uid != spec.uid;
+        } else {
             self.upgrade = Some(Box::new(Upgrade {
                 spec,
                 terms,
@@ -103,6 +107,7 @@ impl Incarnation {
                 clock: ClockReading::default(),
                 early_start_took: Duration::ZERO,
                 is_frozen: false,
+                is_withdrawn: false,
                 has_paged_files: false,
                 exported_files: Vec::new(),
                 legacy: Vec::new(),
@@ -112,6 +117,10 @@ impl Incarnation {
             self.wake();
             self.begin_upgrade();
         }
+    }
+
+    pub(super) fn withdraw_upgrade(&mut self) {
+        self.upgrade.iter_mut().for_each(|it| it.is_withdrawn = true);
     }
 
     pub(super) fn begin_upgrade(&mut self) {
@@ -156,6 +165,9 @@ impl Incarnation {
             }
             _ => return,
         }
+        if upgrade.is_withdrawn {
+            return self.call_off_upgrade(withdrawn());
+        }
         if !std::mem::take(&mut upgrade.has_paged_files) {
             return self.actions.push_back(upgrade.start(now, Vec::new()));
         }
@@ -192,6 +204,7 @@ impl Incarnation {
             _ => return,
         };
         match (upgrade.step, upgrade.is_frozen, outcome) {
+            _ if upgrade.is_withdrawn => self.call_off_upgrade(withdrawn()),
             (Step::TakingOver, _, Ok(from)) => {
                 let (uid, files) = (upgrade.spec.uid.clone(), upgrade.layers.clone());
                 let end = End::Upgraded(Successor { uid, from, files });
@@ -233,7 +246,69 @@ impl Incarnation {
     }
 }
 
+fn withdrawn() -> NotUpgraded {
+    NotUpgraded::Interrupted("no controller could have saved it".into())
+}
+
 /// A sound worker refuses the upgrade sooner than hand over more, and has fewer files to export.
 fn has_room(pieces: &[Bytes]) -> bool {
     pieces.iter().map(Bytes::len).sum::<usize>() <= LEGACY_BYTES_MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::control::Assignment;
+    use driftwood_protocol::{Epoch, FormatLevel};
+    use driftwood_worker::Activity;
+
+    use super::super::Live;
+    use super::*;
+    use crate::mail::Mail;
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn order(uid: &str) -> Mail {
+        let spec = Arc::new(Spec { uid: uid.into(), ..Spec::default() });
+        Mail::Upgrade(spec, Terms { wait: Duration::from_secs(120), drop_files: false }, None)
+    }
+
+    /// One whose upgrade waits for the end of a turn.
+    fn waiting() -> Incarnation {
+        let (holders, witnesses, spec, history, permit) = Default::default();
+        let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
+        let mut it =
+            Incarnation::new(assignment, Default::default(), Default::default(), FormatLevel::V2);
+        let (cpu, recovery, linger, starvation) = Default::default();
+        it.state =
+            State::Live(Live { activity: Activity::Busy, cpu, recovery, linger, starvation });
+        it.handle_mail(NOW, order("new"));
+        it.handle_upgrade_event(NOW, Event::Clock(ClockReading::default()));
+        it.handle_successor(NOW, Ok(Position(0)));
+        it
+    }
+
+    #[test]
+    fn the_old_code_goes_on_if_the_upgrade_was_withdrawn_and_has_not_been_ordered_again() {
+        for (again, is_late) in
+            [None, Some("other"), Some("new")].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut it = waiting();
+            let withdraw = |it: &mut Incarnation| {
+                it.handle_mail(NOW, Mail::WithdrawUpgrade);
+                again.into_iter().for_each(|uid| it.handle_mail(NOW, order(uid)));
+            };
+            if !is_late {
+                withdraw(&mut it);
+            }
+            it.handle_upgrade_event(NOW, Event::HandedOver(Ok(())));
+            it.handle_successor(NOW, Ok(Position(0)));
+            if is_late {
+                withdraw(&mut it);
+            }
+            it.handle_successor(NOW, Ok(Position(1)));
+
+            let goes_on = it.actions.iter().any(|it| matches!(it, Action::Command(Command::GoOn)));
+            assert_eq!([goes_on, matches!(it.state, State::Live(_))], [again != Some("new"); 2]);
+        }
+    }
 }

@@ -1,0 +1,15 @@
+# Pauses of single journal nodes added up in a metadata outage
+
+**Found by** an independent review of the leaders.
+
+**How it showed.** With the metadata down, journal nodes were paused for 5 s each, one at a time. After the fourth pause every program stopped until the outage ended, with all three nodes well.
+
+**Cause.** A writer gives up a node that is silent for 4 s, and never takes it back. Two pauses use up a ledger. There is one spare, and no other can be made without the metadata.
+
+**Fix.** A writer that has no spare gives up no node for silence. What it has queued for the node is still bounded, at 32 MiB. The moment that a spare comes, the silent are given up as before.
+
+**What was rejected.** Taking a node back. Each holds a prefix of the ledger, and seals rest on that, so it would have to be sent all that it had missed. More spares would only allow more pauses.
+
+**Test.** `a_patient_writer_outlasts_any_number_of_pauses_and_gives_up_once_it_has_a_choice`.
+
+**What is left.** A connection that is reset, or falls 32 MiB behind, still costs its node. Four of those in one outage of the metadata stop an executor's programs until it ends.
