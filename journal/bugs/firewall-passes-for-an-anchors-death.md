@@ -16,5 +16,8 @@ of one that is silent. Executors hold them, and not the leader, so that a firewa
 **The cost.** A second connection for each pair of executor and anchor, a new message, and a new field in vitals. An anchor that is killed while some executor is cut off from it, or whose machine
 comes back from a power cut without it, is waited for like a silent one.
 
-**What cannot be told apart.** Something that forges a close on every executor's idle connection, and then refuses new ones, sends just the packets that a dead process's kernel does. Nor is
-there a lifeline if every executor has restarted since the firewall began.
+**What cannot be told apart.** Something that forges a close on every executor's idle connection, and then refuses new ones, sends just the packets that a dead process's kernel does.
+
+**Executors that have restarted since.** They have no lifeline, and an independent review of the leaders showed that the anchor was then declared dead after 5 s all the same. The lack of a lifeline now counts only
+if some executor had joined before the anchor left the leader. A new leader cannot know that, and takes all whom it inherits for such: otherwise an anchor that dies with the leader's rack would be waited
+for during 31 s. `refusals_prove_no_death_if_every_executor_has_joined_since_they_began` is the test. The cost is that an anchor which is killed with all executors, and does not come back with them, gets those 31 s.

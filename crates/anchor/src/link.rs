@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pre_auth};
+use driftwood_protocol::errand::{Errand, ErrandDone};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::round::Round;
 use driftwood_protocol::timeouts::{KEEPALIVE, LIFELINE_AGE_MAX, LINK_SILENCE_MAX};
@@ -111,6 +112,15 @@ async fn read_loop(
                     ToAnchor::Ping { .. } => *pinged_at.lock() = Instant::now(),
                     ToAnchor::Named(name, it) => hub.directory.handle_executors_answer(name, *it),
                     ToAnchor::LookedUp(answer) => hub.directory.handle_leaders_answer(answer),
+                    ToAnchor::ErrandDone(done) => match &**done {
+                        ErrandDone::Child(request, it) => {
+                            hub.children.handle_relayed_answer(request, it)
+                        }
+                        ErrandDone::Ticket(number, program, terms, it) => {
+                            let asked = Errand::Ticket(*number, *program, terms.clone());
+                            hub.directory.handle_relayed_ticket(*number, &asked, it);
+                        }
+                    },
                     ToAnchor::Credentials(credentials) => hub.adopt_credentials(credentials),
                     _ => {}
                 }

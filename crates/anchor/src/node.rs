@@ -284,7 +284,6 @@ impl Anchor {
             AnchorReport::Vitals { connections: switchboard.connections() as u64, draining }
         };
         let (reports, reported) = mpsc::unbounded_channel();
-        self.hub.children.report_to(reports.clone());
         self.hub.directory.report_to(reports.clone());
         let (ordered, orders) = mpsc::channel(16);
         let hub = self.hub.clone();

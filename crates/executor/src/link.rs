@@ -239,6 +239,9 @@ impl Dialler {
                 }
                 return;
             }
+            FromAnchor::Errand(errand) => {
+                return self.outbox.report(Report::Errand(anchor, errand));
+            }
             FromAnchor::LookUp(number, lookup) => {
                 return self.outbox.report(Report::LookUp(anchor, number, lookup));
             }

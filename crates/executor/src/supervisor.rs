@@ -133,6 +133,7 @@ impl Supervisor {
             }
             Order::Relay(anchor, fates) => self.relay(anchor, ToAnchor::Fates(fates)),
             Order::LookedUp(anchor, it) => self.relay(anchor, ToAnchor::LookedUp(it)),
+            Order::ErrandDone(anchor, it) => self.relay(anchor, ToAnchor::ErrandDone(it)),
             Order::Sought(anchor, programs) => {
                 programs.into_iter().for_each(|program| self.post(program, Mail::Sought(anchor)));
             }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::{Check, Findings, Object};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::credentials::{CredentialsVersion, EncryptedCredentials};
+use crate::errand::{Errand, ErrandDone};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
@@ -271,6 +272,8 @@ pub enum Order {
     WasIdle(Incarnation, u64),
     /// From level 3 on: pass these on to every anchor, now and on each new link. Answered by `CredentialsPassed`.
     Credentials(EncryptedCredentials),
+    /// The answer to `Errand`, for that anchor.
+    ErrandDone(Boot, Box<ErrandDone>),
 }
 
 /// One life of a program on one executor.
@@ -434,6 +437,8 @@ pub enum Report {
     Leaving,
     /// The answer to `Credentials`. Whatever it sends an anchor from now on comes after them.
     CredentialsPassed(CredentialsVersion),
+    /// From level 3 on: this anchor has no leader, and asks through us. Answered by `ErrandDone`.
+    Errand(Boot, Box<Errand>),
 }
 
 /// An executor's health.

@@ -16,6 +16,7 @@ pub mod duration;
 pub mod edition;
 pub mod egress;
 pub mod envelope;
+pub mod errand;
 pub mod feed;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

@@ -21,6 +21,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::EncryptedCredentials;
+use crate::errand::{Errand, ErrandDone};
 use crate::inquiry::{Fate, Inquiry};
 use crate::naming::{Holder, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess};
@@ -91,6 +92,8 @@ pub enum ToAnchor {
     LookedUp(Box<LookedUp>),
     /// From level 3 on: the leader's secrets and logins, first on each link and whenever they change.
     Credentials(EncryptedCredentials),
+    /// The leader's answer to `Errand`.
+    ErrandDone(Box<ErrandDone>),
 }
 
 /// When an anchor sends events from the middle of an answer.
@@ -157,6 +160,8 @@ pub enum FromAnchor {
     SeekName(String),
     /// Passed on like `Inquire`, with a number for the answer to carry.
     LookUp(u64, Lookup),
+    /// Likewise, on a link that has brought `Credentials`, and so is at level 3.
+    Errand(Box<Errand>),
 }
 
 /// A program's side of the attach handshake.

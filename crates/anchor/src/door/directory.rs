@@ -10,6 +10,7 @@ use std::time::Duration;
 use driftwood_http::{Notice, StatusCode};
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{AnchorReport, UrlId};
+use driftwood_protocol::errand::Errand;
 use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match};
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
 use driftwood_protocol::timeouts::INQUIRY_PERIOD;
@@ -36,7 +37,7 @@ struct State {
     last_number: u64,
     lookups: BTreeMap<u64, (Lookup, oneshot::Sender<Result<Holder, Denial>>)>,
     lookups_by_name: BTreeSet<(String, u64)>,
-    tickets: BTreeMap<u64, oneshot::Sender<Result<IssuedTicket, Denial>>>,
+    tickets: BTreeMap<u64, (Errand, oneshot::Sender<Result<IssuedTicket, Denial>>)>,
     holders: BTreeMap<String, Holder>,
     names: BTreeMap<ProgramId, String>,
 }
@@ -99,14 +100,29 @@ impl Directory {
     }
 
     /// Waits for as long as there is no leader. Cancel safe.
-    pub async fn ticket(&self, program: ProgramId, terms: Terms) -> Result<IssuedTicket, Notice> {
+    pub async fn ticket(
+        &self,
+        hub: &Hub,
+        program: ProgramId,
+        terms: Terms,
+    ) -> Result<IssuedTicket, Notice> {
         let (question, (sender, mut answer)) = (self.new_question()?, oneshot::channel());
-        self.0.lock().tickets.insert(question.1, sender);
+        let errand = Errand::Ticket(question.1, program, terms);
+        self.0.lock().tickets.insert(question.1, (errand.clone(), sender));
         loop {
-            self.0.lock().report(AnchorReport::Ticket(question.1, program, terms.clone()));
+            self.send_errand(hub, &errand);
             if let Ok(answer) = timeout(INQUIRY_PERIOD, &mut answer).await {
                 return answer.expect("only this withdraws the question").map_err(explain);
             }
+        }
+    }
+
+    /// Sends it once to the leader, through executors if there is no other way.
+    pub fn send_errand(&self, hub: &Hub, errand: &Errand) {
+        let has_leader = self.0.lock().has_leader;
+        match has_leader {
+            true => self.0.lock().report(errand.clone().into()),
+            false => hub.switchboard().relay_errand(errand),
         }
     }
 
@@ -125,6 +141,10 @@ impl Directory {
 impl Directory {
     pub fn report_to(&self, reports: mpsc::UnboundedSender<AnchorReport>) {
         self.0.lock().reports = Some(reports);
+    }
+
+    pub fn is_in_cluster(&self) -> bool {
+        self.0.lock().reports.is_some()
     }
 
     /// The last leader may have taken questions with it.
@@ -151,8 +171,19 @@ impl Directory {
     }
 
     pub fn handle_ticket(&self, number: u64, answer: Result<IssuedTicket, Denial>) {
-        if let Some(sender) = self.0.lock().tickets.remove(&number) {
+        if let Some((_, sender)) = self.0.lock().tickets.remove(&number) {
             _ = sender.send(answer);
+        }
+    }
+
+    pub fn handle_relayed_ticket(
+        &self,
+        number: u64,
+        asked: &Errand,
+        answer: &Result<IssuedTicket, Denial>,
+    ) {
+        if self.0.lock().tickets.get(&number).is_some_and(|(ours, _)| ours == asked) {
+            self.handle_ticket(number, answer.clone());
         }
     }
 

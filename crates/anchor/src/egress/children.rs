@@ -14,16 +14,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_http::{Malformed, Notice, Request, StatusCode};
-use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::errand::Errand;
 use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, Target, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::handover::Stage;
-use crate::hub::Port;
+use crate::hub::{Hub, Port};
 use crate::session::Session;
 use crate::switchboard::Refusal;
 use crate::wire::Wire;
@@ -53,9 +54,8 @@ pub struct Children(Mutex<Directory>);
 
 #[derive(Default)]
 struct Directory {
-    reports: Option<mpsc::UnboundedSender<AnchorReport>>,
     last_id: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<ChildAnswer>>,
+    waiting: BTreeMap<u64, (ChildRequest, oneshot::Sender<ChildAnswer>)>,
     /// With the key of the effect that found each. An earlier effect may mean an earlier child.
     known: BTreeMap<FullName, (ProgramId, String)>,
 }
@@ -115,7 +115,7 @@ pub async fn handle(
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }
     };
-    port.hub.children.ask(&full_name, key, action).await?;
+    port.hub.children.ask(&port.hub, &full_name, key, action).await?;
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
 }
 
@@ -142,7 +142,7 @@ async fn connect(
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
     let slot = loop {
-        let find = hub.children.ask(full_name, key, ChildAction::Find);
+        let find = hub.children.ask(hub, full_name, key, ChildAction::Find);
         let child = match remembered {
             Some(child) if hub.switchboard().is_attached(child) => Some(child),
             // It may have been removed unheard of, but calls must go on while there is no controller.
@@ -169,13 +169,15 @@ async fn connect(
 }
 
 impl Children {
-    pub fn report_to(&self, reports: mpsc::UnboundedSender<AnchorReport>) {
-        self.0.lock().reports = Some(reports);
+    pub fn handle_answer(&self, id: u64, answer: ChildAnswer) {
+        if let Some((_, waiter)) = self.0.lock().waiting.remove(&id) {
+            _ = waiter.send(answer);
+        }
     }
 
-    pub fn handle_answer(&self, id: u64, answer: ChildAnswer) {
-        if let Some(waiter) = self.0.lock().waiting.remove(&id) {
-            _ = waiter.send(answer);
+    pub fn handle_relayed_answer(&self, asked: &ChildRequest, answer: &ChildAnswer) {
+        if self.0.lock().waiting.get(&asked.id).is_some_and(|(ours, _)| ours == asked) {
+            self.handle_answer(asked.id, answer.clone());
         }
     }
 
@@ -197,27 +199,29 @@ impl Children {
     /// child, unless it has been removed.
     async fn ask(
         &self,
+        hub: &Hub,
         full_name: &FullName,
         key: &str,
         action: ChildAction,
     ) -> Result<Option<ProgramId>, Notice> {
         let FullName { parent, app, name, .. } = full_name.clone();
         let (waiter, mut answer) = oneshot::channel();
-        let (id, reports) = {
+        if !hub.directory.is_in_cluster() {
+            let message = "only in a cluster can programs have children";
+            return Err(Notice::new(StatusCode::NOT_IMPLEMENTED, message));
+        }
+        let errand = {
             let mut directory = self.0.lock();
-            directory.waiting.retain(|_, waiter| !waiter.is_closed());
+            directory.waiting.retain(|_, (_, waiter)| !waiter.is_closed());
             directory.last_id += 1;
             let id = directory.last_id;
-            directory.waiting.insert(id, waiter);
-            (id, directory.reports.clone())
+            let request = ChildRequest { id, parent, app, name, key: key.to_owned(), action };
+            directory.waiting.insert(id, (request.clone(), waiter));
+            Errand::Child(request)
         };
-        let reports = reports.ok_or_else(|| {
-            Notice::new(StatusCode::NOT_IMPLEMENTED, "only in a cluster can programs have children")
-        })?;
-        let (request, mut pause) =
-            (ChildRequest { id, parent, app, name, key: key.to_owned(), action }, FIRST_PAUSE);
+        let mut pause = FIRST_PAUSE;
         let answer = loop {
-            _ = reports.send(AnchorReport::Child(request.clone()));
+            hub.directory.send_errand(hub, &errand);
             match timeout(pause, &mut answer).await {
                 Ok(answer) => break answer.expect("only a closed waiter is dropped unanswered"),
                 Err(_) => pause = PAUSE_MAX.min(2 * pause),

@@ -5,6 +5,7 @@
 use std::task::Waker;
 
 use driftwood_protocol::control::LIST_ITEMS_MAX;
+use driftwood_protocol::errand::Errand;
 use driftwood_protocol::inquiry::{Fate, Inquiry};
 use driftwood_protocol::link::FromAnchor;
 use driftwood_protocol::naming::Lookup;
@@ -106,6 +107,15 @@ impl Switchboard {
     pub fn relay_lookup(&mut self, number: u64, lookup: &Lookup) {
         for link in self.links.relays() {
             self.links.notify(link, FromAnchor::LookUp(number, lookup.clone()));
+        }
+    }
+
+    /// Likewise.
+    pub fn relay_errand(&mut self, errand: &Errand) {
+        for link in self.links.relays() {
+            if self.links.get(link).is_some_and(|it| it.takes_errands) {
+                self.links.notify(link, FromAnchor::Errand(errand.clone().into()));
+            }
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Link {
     echo: Round,
     is_doubted: bool,
     has_leader: bool,
+    /// Whether its executor has shown that the cluster is at level 3.
+    pub takes_errands: bool,
     pub pace: Pace,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
@@ -192,9 +194,13 @@ impl Links {
         self.allow_unlisted();
     }
 
-    /// Whether no executor has a link, unless the controller says that there is none.
+    /// Whether no executor has a link, unless the controller says that there is none. One that has lost
+    /// the leader with us, and the journal too, does not count.
     pub fn are_all_missing(&self) -> bool {
-        self.open.is_empty() && (self.allows_unlisted || !self.executors.is_empty())
+        match self.allows_unlisted {
+            true => self.open.values().all(|link| link.is_doubted && !link.has_leader),
+            false => self.open.is_empty() && !self.executors.is_empty(),
+        }
     }
 
     /// Whether it is open, and its executor has lately shown that it is no zombie.

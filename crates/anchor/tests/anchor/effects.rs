@@ -20,7 +20,7 @@ pub fn open(executor: &mut Executor, rule: &EgressRule, attempt: u8) -> Serial {
     executor.open(opening(rule, attempt, false, FormatLevel::V2))
 }
 
-fn opening(
+pub fn opening(
     rule: &EgressRule,
     attempt: u8,
     is_only_attempt: bool,

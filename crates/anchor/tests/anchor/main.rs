@@ -2,6 +2,7 @@
 
 mod alpn;
 mod effects;
+mod errands;
 mod executor;
 mod lifecycle;
 mod logins;

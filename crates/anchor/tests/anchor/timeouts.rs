@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_net::{Encoding, Network, Pipes, handshake};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::round::Round;
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, LIFELINE_AGE_MAX, STALL_MAX};
 use driftwood_protocol::{FormatRange, Frame};
@@ -216,4 +217,21 @@ async fn a_resuming_user_is_kept_while_it_answers_pings_and_is_absent_soon_after
     let news = executor.next().await;
     assert!(matches!(news, FromAnchor::Frame(_, _, Frame::Reset(Failure::AnchorLost))), "{news:?}");
     assert!((8..=12).contains(&silent_since.elapsed().as_secs()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_executor_that_is_cut_off_with_an_anchor_does_not_keep_it_healthy() {
+    for (has_leader, has_journal) in [(false, false), (false, true), (true, false)] {
+        let rig = Rig::on_pipes().await;
+        let link = rig.link().await;
+        rig.controller.abort();
+        for _ in 0..2 * STALL_MAX.as_secs() {
+            let echo = Round(if has_journal { u64::MAX } else { 0 });
+            let ping = ToAnchor::Ping { echo, has_leader, pace: Default::default() };
+            link.to_anchor.send(ping).unwrap();
+            sleep(KEEPALIVE / 2).await;
+        }
+        let head = rig.user("GET /healthz HTTP/1.1\r\n\r\n").await.read_head().await;
+        assert_eq!(head.starts_with("HTTP/1.1 200"), has_leader || has_journal);
+    }
 }

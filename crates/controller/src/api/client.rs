@@ -22,7 +22,7 @@ use futures::stream::BoxStream;
 use http::header::AUTHORIZATION;
 use http::{Method, Request, Response};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
@@ -30,8 +30,8 @@ use super::{CALL_HEADER, END_HEADER, ENDED_HEADER, OFFSET_HEADER, STAMP_HEADER, 
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{
-    AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProgramQuery,
-    ProgramView, SecretView,
+    AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProblemKind,
+    ProgramQuery, ProgramView, SecretView,
 };
 use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
 use crate::{check_name, check_program_name};
@@ -43,8 +43,6 @@ const PENDING_FOR_MAX: Duration = Duration::from_secs(300);
 /// Longer than a controller waits for an election. So a call that lasted this long had a leader.
 const HELD_FOR_MIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-const HEALTH_CHECK_EVERY: Duration = Duration::from_millis(500);
-const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const MAY_BE_DONE: &str = "an earlier try, whose answer was lost, may have removed it";
 
 /// A client of one cluster's controllers.
@@ -132,7 +130,21 @@ impl Client {
 
     /// The cluster in brief.
     pub async fn status(&self) -> Result<StatusView, Refusal> {
-        self.get("/v1/status").await
+        let status: StatusView = self.get("/v1/status").await?;
+        let is_leaderless =
+            |it: &StatusView| it.problem_details.iter().any(|it| it.kind == ProblemKind::NoLeader);
+        if self.apis.len() == 1 || !is_leaderless(&status) {
+            return Ok(status);
+        }
+        // The one that answered may only be cut off from the leader.
+        let answers = self.apis.iter().map(|api| {
+            Box::pin(async move {
+                let request = self.request(&Method::GET, api, "/v1/status", Bytes::new());
+                let answer = self.transport.exchange_while_alive(api, request.map_err(drop)?).await;
+                answer.ok().and_then(|it| parse(&it).ok()).filter(|it| !is_leaderless(it)).ok_or(())
+            })
+        });
+        Ok(select_ok(answers).await.map_or(status, |(better, _)| better))
     }
 
     /// Every node.
@@ -480,7 +492,7 @@ impl Client {
             request.headers_mut().insert(CALL_HEADER, id.into());
             request.headers_mut().insert(STAMP_HEADER, stamp.into());
             let sent_at = Instant::now();
-            let answer = self.exchange_while_alive(api, request).await;
+            let answer = self.transport.exchange_while_alive(api, request).await;
             let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);
             answer.iter().for_each(|response| self.note_stamp(response));
             let refusal = match answer {
@@ -576,39 +588,14 @@ impl Client {
         })
     }
 
-    /// A call may take minutes and so has no timeout. A paused controller is detected by polling
-    /// `/healthz` meanwhile.
-    async fn exchange_while_alive(
-        &self,
-        api: &str,
-        request: Request<Bytes>,
-    ) -> Result<Response<Bytes>, Broken> {
-        let silence = async {
-            sleep(HEALTH_CHECK_EVERY).await;
-            while self.answers_health_check(api).await {
-                sleep(HEALTH_CHECK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            answer = self.transport.exchange(request) => answer,
-            () = silence => Err(Broken { is_in_doubt: true, why: "it does not answer".into() }),
-        }
-    }
-
-    async fn answers_health_check(&self, api: &str) -> bool {
-        let Ok(request) = self.request(&Method::GET, api, "/healthz", Bytes::new()) else {
-            return false;
-        };
-        matches!(timeout(HEALTH_CHECK_TIMEOUT, self.transport.exchange(request)).await, Ok(Ok(_)))
-    }
-
     async fn first_to_answer(&self) -> usize {
         if self.apis.len() == 1 {
             return 0;
         }
         let checks = self.apis.iter().enumerate().map(|(index, api)| {
-            Box::pin(async move { self.answers_health_check(api).await.then_some(index).ok_or(()) })
+            Box::pin(async move {
+                self.transport.answers_health_check(api).await.then_some(index).ok_or(())
+            })
         });
         select_ok(checks).await.map_or(0, |(index, _)| index)
     }

@@ -47,7 +47,7 @@ pub(super) async fn to_leader(
                 // A leader that is paused never answers, but it is soon replaced.
                 let broken = tokio::select! {
                     biased;
-                    answer = api.transport.exchange(copy(&head, &body, &api_url)?) => match answer {
+                    answer = api.transport.exchange_while_alive(&api_url, copy(&head, &body, &api_url)?) => match answer {
                         Ok(response) => return Ok(response.map(Body::from)),
                         Err(broken) => broken,
                     },

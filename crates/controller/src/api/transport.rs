@@ -18,11 +18,13 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::proof::{CHALLENGE_HEADER, PROOF_HEADER, proof};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HEALTH_CHECK_EVERY: Duration = Duration::from_millis(500);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone, Debug)]
@@ -77,7 +79,34 @@ impl Transport {
         (config, Client::builder(TokioExecutor::new()).build(connector))
     }
 
-    pub async fn exchange(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Broken> {
+    /// A call may take minutes and so has no timeout. A controller that is paused or out of reach is
+    /// detected by polling `/healthz` meanwhile.
+    pub async fn exchange_while_alive(
+        &self,
+        api: &str,
+        request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, Broken> {
+        let silence = async {
+            sleep(HEALTH_CHECK_EVERY).await;
+            while self.answers_health_check(api).await {
+                sleep(HEALTH_CHECK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.exchange(request) => answer,
+            () = silence => Err(Broken { is_in_doubt: true, why: "it does not answer".into() }),
+        }
+    }
+
+    pub async fn answers_health_check(&self, api: &str) -> bool {
+        let Ok(request) = Request::get(format!("{api}/healthz")).body(Bytes::new()) else {
+            return false;
+        };
+        matches!(timeout(HEALTH_CHECK_TIMEOUT, self.exchange(request)).await, Ok(Ok(_)))
+    }
+
+    async fn exchange(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Broken> {
         let request = request.map(Full::new);
         let response = match &self.node_key {
             Some(key) if request.uri().scheme_str() == Some("http") => {

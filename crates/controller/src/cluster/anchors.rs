@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::control::{AnchorContact, AnchorOrder, AnchorReport, AnchorSettings};
+use driftwood_protocol::control::{
+    AnchorContact, AnchorOrder, AnchorReport, AnchorSettings, Order,
+};
+use driftwood_protocol::errand::{Errand, ErrandDone};
 
 use super::anchor_states::Anchor;
 use super::door::Asker;
@@ -28,7 +31,12 @@ impl Cluster {
                 self.outputs.push_back(Output::AnchorOrder(session, fates));
             }
             AnchorReport::Witness(programs) => self.handle_witness(boot, programs),
-            AnchorReport::Child(request) => self.handle_child_request(session, request),
+            AnchorReport::Child(request) => {
+                let order = self
+                    .answer_child_request(&request)
+                    .map(|it| AnchorOrder::Child(request.id, it));
+                self.outputs.extend(order.map(|order| Output::AnchorOrder(session, order)));
+            }
             AnchorReport::LookUp(number, lookup) => {
                 self.handle_lookup(Asker::Anchor(session), number, lookup)
             }
@@ -37,6 +45,20 @@ impl Cluster {
                 self.outputs.push_back(Output::AnchorOrder(session, order));
             }
         }
+    }
+
+    pub(super) fn handle_errand(&mut self, executor: Boot, anchor: Boot, errand: Errand) {
+        let done = match errand {
+            _ if !self.membership.is_live(anchor) => None,
+            Errand::Child(it) => {
+                self.answer_child_request(&it).map(|answer| ErrandDone::Child(it, answer))
+            }
+            Errand::Ticket(number, program, terms) => {
+                let ticket = self.make_own_ticket(program, terms.clone());
+                Some(ErrandDone::Ticket(number, program, terms, ticket))
+            }
+        };
+        done.into_iter().for_each(|it| self.order(executor, Order::ErrandDone(anchor, it.into())));
     }
 
     /// The anchor and the executors are told once the end of its boot is saved.

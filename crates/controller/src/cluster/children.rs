@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::{AnchorOrder, ChildAction, ChildAnswer, ChildRequest};
+use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest};
 
+use super::Cluster;
 use super::child_requests::{Request, Standing, Step};
 use super::fleet::Program;
-use super::{Cluster, Output, SessionId};
 use crate::manifest::check_name;
 use crate::records::{ChildName, ChildOf, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, Overloaded, Pending, Unavailable};
@@ -22,17 +22,15 @@ const KEY_BYTES_MAX: usize = 128;
 
 impl Cluster {
     /// Gives no answer until there is a final one. The anchor asks again.
-    pub(super) fn handle_child_request(&mut self, session: SessionId, request: ChildRequest) {
-        let answer = match self.advance_child(&request) {
+    pub(super) fn answer_child_request(&mut self, request: &ChildRequest) -> Option<ChildAnswer> {
+        Some(match self.advance_child(request) {
             Ok(answer) => answer,
-            Err(refusal) if matches!(refusal.kind, Pending | Unavailable) => return,
+            Err(refusal) if matches!(refusal.kind, Pending | Unavailable) => return None,
             Err(refusal) => ChildAnswer::Refused {
                 status: refusal.kind.status().into(),
                 message: refusal.error,
             },
-        };
-        let order = AnchorOrder::Child(request.id, answer);
-        self.outputs.push_back(Output::AnchorOrder(session, order));
+        })
     }
 
     fn advance_child(&mut self, asked: &ChildRequest) -> Result<ChildAnswer, Refusal> {

@@ -76,7 +76,7 @@ impl Cluster {
             return self.handle_newcomers_report(session, report);
         };
         // A relayed list may have waited for so long that its executor has died since.
-        if !matches!(report, Report::Inquire(..) | Report::LookUp(..)) {
+        if !matches!(report, Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..)) {
             self.detector.handle_report(boot);
             self.handle_sign_of_life(boot);
         }
@@ -123,6 +123,7 @@ impl Cluster {
             Report::Inquire(anchor, inquiries) => {
                 self.handle_relayed_inquiries(boot, anchor, inquiries)
             }
+            Report::Errand(anchor, errand) => self.handle_errand(boot, anchor, *errand),
             Report::CredentialsPassed(version) => self.handle_credentials_passed(session, version),
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),

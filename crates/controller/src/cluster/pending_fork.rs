@@ -16,8 +16,8 @@ use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId, Spec};
 
 use super::fleet::{Fleet, Program};
-use super::placer;
 use super::policies::recovery;
+use super::{SessionId, placer};
 use crate::records::ProgramRecord;
 use crate::view::RefusalKind::{Conflict, Unavailable};
 use crate::view::{Fork, Refusal};
@@ -33,6 +33,8 @@ pub struct PendingFork {
     pub question: u64,
     parent: Incarnation,
     source: Source,
+    /// The connection on which that was asked. The question, or its answer, may be lost with it.
+    session: Option<SessionId>,
 }
 
 /// What will tell where the parent's past ends.
@@ -46,6 +48,13 @@ pub enum Source {
     Rescuer(Boot),
     /// Nothing, until it has an owner and a checkpoint of its own.
     NotYet,
+}
+
+impl Source {
+    fn session(&self, fleet: &Fleet) -> Option<SessionId> {
+        let (Self::Owner(asked) | Self::Rescuer(asked)) = self else { return None };
+        fleet.executor(*asked)?.presence.session
+    }
 }
 
 pub fn cannot_fork(parent: &Program, why: &str) -> Refusal {
@@ -83,7 +92,13 @@ impl PendingFork {
             (_, None) if latest.parent.is_some() => Source::NotYet,
             (_, None) => parent.record.owner().map_or(Source::NotYet, Source::Owner),
         };
-        Ok(Self { fork, question, parent: parent.incarnation(), source })
+        Ok(Self {
+            fork,
+            question,
+            parent: parent.incarnation(),
+            session: source.session(fleet),
+            source,
+        })
     }
 
     pub fn parent(&self) -> ProgramId {
@@ -101,8 +116,8 @@ impl PendingFork {
     /// If not, the caller must ask again.
     pub fn is_worth_waiting_for(&self, parent: &Program, fleet: &Fleet) -> bool {
         let may_be_answered = match self.source {
-            Source::Owner(asked) | Source::Rescuer(asked) => {
-                fleet.executor(asked).is_some_and(|it| it.presence.session.is_some())
+            Source::Owner(_) | Source::Rescuer(_) => {
+                self.session.is_some() && self.session == self.source.session(fleet)
             }
             Source::Record(_) | Source::NotYet => {
                 parent.record.owner().is_none() || parent.record.history.latest.parent.is_some()

@@ -38,7 +38,12 @@ impl Inbox {
     /// the executor's own reports must not wait behind it.
     pub async fn send(&self, message: Incoming) {
         match message {
-            Incoming::Input(list @ Input::Report(_, Report::Inquire(..) | Report::LookUp(..))) => {
+            Incoming::Input(
+                list @ Input::Report(
+                    _,
+                    Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..),
+                ),
+            ) => {
                 _ = self.lists.try_send(list);
             }
             Incoming::Input(

@@ -16,7 +16,7 @@ use driftwood_controller::view::{
     Start, Upgrade,
 };
 use driftwood_metadata::Metadata;
-use driftwood_net::{Network, Tcp};
+use driftwood_net::{Listener, Network, Tcp};
 use driftwood_protocol::control::{Binding, Secret};
 use driftwood_protocol::{ModuleHash, Offset};
 use driftwood_tls::Connector;
@@ -74,6 +74,17 @@ pub async fn serve_with(
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
     let running = rig.controller(name, &url).await;
+    answer_calls(rig, &running, listener, compiler, problem);
+    (running, url)
+}
+
+fn answer_calls(
+    rig: &Rig,
+    running: &Running,
+    listener: Box<dyn Listener>,
+    compiler: Arc<Counting>,
+    problem: Option<&'static str>,
+) {
     let access = Access::token(Secret("token".into()));
     let router = router(
         running.handle.clone(),
@@ -85,7 +96,6 @@ pub async fn serve_with(
         None,
     );
     tokio::spawn(api::serve(listener, router, access));
-    (running, url)
 }
 
 pub fn client(urls: &[&String]) -> Client {
@@ -382,4 +392,28 @@ async fn a_drain_is_waited_for_until_its_deadline() {
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
     client(&[&url]).drain("a", &Drain { deadline_ms: Some(600_000), force: false }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_that_reaches_a_follower_which_is_cut_off_from_the_leader_goes_on_to_that() {
+    let rig = Rig::new();
+    let url_of = |port: u16| format!("http://127.0.0.1:{port}");
+    let dead_link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let leader = rig.controller("c0", &url_of(dead_link.local_addr().unwrap().port())).await;
+    until("it leads", async || leader.leads()).await;
+    let (_follower, follower_url) = serve(&rig, "c1", Arc::default()).await;
+    let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
+    let client = client(&[&follower_url, &url_of(listener.port())]);
+
+    // The leader answers the client only once both calls have gone the wrong way.
+    let open_leader = async {
+        let stuck = [dead_link.accept().await.unwrap(), dead_link.accept().await.unwrap()];
+        answer_calls(&rig, &leader, listener, Arc::default(), None);
+        stuck
+    };
+    let calls = async { tokio::join!(client.status(), client.nodes(), open_leader) };
+    let (status, nodes, _stuck) =
+        tokio::time::timeout(Duration::from_secs(120), calls).await.unwrap();
+    assert_eq!(status.unwrap().leader.as_deref(), Some("c0"));
+    nodes.unwrap();
 }

@@ -106,7 +106,10 @@ impl AnchorStates {
             let is_silent = detector.verdict(boot) == Verdict::Failed(Cause::Silent);
             let is_refusing = refused_for > ANCHOR_REFUSED_MAX && since_refusal == Some(TICK);
             let has_lifeline = || heard.iter().any(|it| it.vitals.lifelines.contains(&boot));
-            if counts && is_refusing && !has_lifeline() {
+            // One that has joined since never had a lifeline to lose.
+            let left_at = now.saturating_sub(TICK * anchor.absent_ticks);
+            let has_witness = heard.first().is_some_and(|it| it.joined_at <= left_at + TICK);
+            if counts && is_refusing && has_witness && !has_lifeline() {
                 findings.push((boot, Finding::Dead(Cause::Dropped)));
             } else if counts && missed_for > ANCHOR_SILENCE_MAX && is_silent {
                 findings.push((boot, Finding::Dead(Cause::Silent)));

@@ -1,8 +1,8 @@
 //! Finds executors that lack the checkpoint store, the metadata store or an anchor, while others have
 //! it, or whose own disk hangs. They have not failed, so their programs leave by planned moves.
 //!
-//! If most executors lack an anchor, the fault is more likely that anchor's, and the few that reach it
-//! could not hold every program. Then only the programs that it is waiting for move.
+//! If most executors lack some anchor, the few that reach all could not hold every program. Then only
+//! the programs that an anchor is waiting for move.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -77,15 +77,13 @@ impl Fleet {
         let committed_at = self.is_minority(|it| it.metadata_down).then_some(committed_at);
         // Only the anchors that some executor complains of are looked at.
         let all_vitals = self.executors.values().map(|it| &it.vitals);
-        let flapping =
-            BTreeSet::from_iter(all_vitals.clone().flat_map(|it| it.flapping.keys().copied()));
-        let mut badly_connected = flapping.clone();
-        badly_connected.extend(all_vitals.flat_map(|it| it.unreachable.keys()));
-        // Each of these says which programs it waits for, if need be through the executors that reach it.
-        badly_connected.retain(|anchor| {
-            let lacking = self.executors.values().filter(|it| it.lacks(*anchor));
-            reached.contains_key(anchor) && lacking.count() * 2 > self.executors.len()
+        let flapping = BTreeSet::from_iter(all_vitals.flat_map(|it| it.flapping.keys().copied()));
+        let lacking = self.executors.values().filter(|it| {
+            let mut lacked = it.vitals.unreachable.keys().chain(it.vitals.flapping.keys());
+            // One that nobody reaches draws no program anywhere.
+            lacked.any(|anchor| reached.get(anchor).is_some_and(|time| !time.is_zero()))
         });
+        let most_lack_an_anchor = lacking.count() * 2 > self.executors.len();
         let responsive = self.executors.values().filter(|it| it.presence.is_responsive());
         let is_steady = |anchor: &Boot| {
             responsive.clone().flat_map(|it| &it.vitals.unsteady).any(|it| !it.contains(anchor))
@@ -102,7 +100,7 @@ impl Fleet {
             });
             let flapping = executor.vitals.flapping.iter().filter(|(it, _)| steady.contains(it));
             executor.lacked_anchors = unreachable.chain(flapping).map(|(&it, _)| it).collect();
-            executor.is_cut_off |= !executor.lacked_anchors.is_subset(&badly_connected);
+            executor.is_cut_off |= !executor.lacked_anchors.is_empty() && !most_lack_an_anchor;
         }
     }
 }

@@ -39,9 +39,10 @@ impl Case<'_> {
         })
     }
 
-    /// It must also lack none that the owner has, or the program might have to move straight back.
     fn lacks_anchor(&self, it: &Executor) -> bool {
-        let lacks_another = |owner: &Executor| !it.lacked_anchors.is_subset(&owner.lacked_anchors);
+        let lacks_another = |owner: &Executor| {
+            self.needs.owners_anchors && !it.lacked_anchors.is_subset(&owner.lacked_anchors)
+        };
         let lacks = |anchor| !it.reaches(anchor) || self.owner.is_some_and(lacks_another);
         self.needs.anchor.is_some_and(lacks)
     }

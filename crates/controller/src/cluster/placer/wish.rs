@@ -46,6 +46,8 @@ pub struct Needs {
     pub avoid: Option<Boot>,
     /// An anchor that it must reach.
     pub anchor: Option<Boot>,
+    /// Whether it must then also reach all that the owner does.
+    pub owners_anchors: bool,
     pub room: Option<Room>,
     pub spare_cpu: bool,
     pub price_max: Option<u64>,
@@ -69,6 +71,7 @@ impl Needs {
             not: BTreeSet::new(),
             avoid: None,
             anchor: None,
+            owners_anchors: false,
             room: None,
             spare_cpu: false,
             price_max: None,

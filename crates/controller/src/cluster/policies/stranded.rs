@@ -7,9 +7,12 @@ use std::time::Duration;
 use driftwood_protocol::timeouts::INQUIRIES_SPAN;
 use driftwood_protocol::{Boot, ProgramId};
 
-use crate::cluster::fleet::{Fitness, Fleet, SHED_PERCENT};
+use crate::cluster::fleet::{Fitness, Fleet, Program, SHED_PERCENT};
 use crate::cluster::placer::{Needs, Room, Wish};
 use crate::view::Ending;
+
+/// A program whose peers no one executor reaches goes to and fro, and stays on each side for this long.
+const TURN: Duration = Duration::from_secs(10);
 
 /// When each anchor first and last asked about each such program.
 #[derive(Default)]
@@ -33,14 +36,23 @@ impl Stranded {
     pub fn poll(&mut self, fleet: &Fleet, now: Duration) -> Vec<Wish> {
         self.0.retain(|_, asked| now <= asked.end + INQUIRIES_SPAN);
         let due = self.0.iter().filter(|(_, asked)| asked.end >= asked.start + INQUIRIES_SPAN);
-        due.filter_map(|(&(id, anchor), _)| wish(id, anchor, fleet, now)).collect()
+        let wishes = |(&(id, anchor), _)| [true, false].map(|it| wish(id, anchor, it, fleet, now));
+        due.flat_map(wishes).flatten().collect()
     }
 }
 
-fn wish(id: ProgramId, anchor: Boot, fleet: &Fleet, now: Duration) -> Option<Wish> {
-    let program = fleet.program(id).filter(|it| it.may_move(now))?;
+/// The first choice loses none of the `owners_anchors`. After the second, the program may have to move back.
+fn wish(
+    id: ProgramId,
+    anchor: Boot,
+    owners_anchors: bool,
+    fleet: &Fleet,
+    now: Duration,
+) -> Option<Wish> {
+    let has_had_turn = |it: &&Program| owners_anchors || now >= it.assigned_at + TURN;
+    let program = fleet.program(id).filter(|it| it.may_move(now)).filter(has_had_turn)?;
     fleet.owner_of(program).filter(|it| it.lacked_anchors.contains(&anchor) && it.is_healthy())?;
-    let room = Some(Room { bytes: 0, percent: SHED_PERCENT });
-    let needs = Needs { anchor: Some(anchor), room, ..Needs::at_worst(Fitness::Cordoned) };
+    let (anchor, room) = (Some(anchor), Some(Room { bytes: 0, percent: SHED_PERCENT }));
+    let needs = Needs { anchor, owners_anchors, room, ..Needs::at_worst(Fitness::Cordoned) };
     Some(Wish::to_move(program, Ending::Evacuated, needs))
 }

@@ -7,7 +7,7 @@ use driftwood_protocol::{Checkpoint, Epoch};
 
 use super::world::*;
 use crate::cluster::{Command, Job, Layers};
-use crate::view::{Fork, Upgrade};
+use crate::view::{Fork, RefusalKind, Upgrade};
 
 fn upgrade() -> Command {
     Command::Upgrade("p0".into(), Upgrade::default())
@@ -221,4 +221,17 @@ fn a_fresh_forks_files_stay_and_it_is_tried_where_they_are_once_its_parents_laye
     world.report("e3", Report::Leftovers(vec![fork]));
     world.pass(secs(1));
     assert_eq!(world.owner("f"), "e3");
+}
+
+#[test]
+fn a_rescue_whose_order_may_be_lost_with_a_connection_is_asked_for_again_at_once() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.end("p0", Outcome::Failed("trap".into()));
+    let fork = Fork { name: "rescue".into(), ..Fork::default() };
+    let request = world.ask(Command::Fork("p0".into(), fork));
+    world.pass(secs(5));
+    assert!(!world.replies.contains_key(&request));
+    world.connect("e0");
+    world.pass(secs(1));
+    assert!(matches!(&world.replies[&request], Err(it) if it.kind == RefusalKind::Unavailable));
 }

@@ -1,5 +1,8 @@
-use driftwood_protocol::control::{AnchorReport, ChildAction, ChildAnswer, ChildRequest};
-use driftwood_protocol::{ModuleHash, ProgramId};
+use driftwood_protocol::control::{
+    AnchorReport, ChildAction, ChildAnswer, ChildRequest, Order, Report,
+};
+use driftwood_protocol::errand::{Errand, ErrandDone};
+use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::world::*;
 use crate::cluster::{Command, Input, RestoreStep};
@@ -171,4 +174,20 @@ fn a_page_of_a_backup_brings_the_children_that_later_pages_would_have() {
     world.back_up();
     let page = world.cluster.backup_page("b", ProgramId(0)).unwrap();
     assert_eq!(Vec::from_iter(page.relatives.iter().map(|it| &it.spec.name)), ["p0.k"]);
+}
+
+#[test]
+fn a_living_anchor_may_ask_through_an_executor() {
+    let mut world = with_parent();
+    let (app, name, key) = ("chat".into(), "k".into(), key(&world, 1));
+    let request = ChildRequest { id: 1, parent: ProgramId(1), app, name, key, action: start() };
+    for (anchor, is_living) in [(Boot(999), false), (world.node("a0").hello.boot, true)] {
+        for _ in 0..10 {
+            world.report("e0", Report::Errand(anchor, Errand::Child(request.clone()).into()));
+            world.pass(ms(100));
+        }
+        let done = ErrandDone::Child(request.clone(), ChildAnswer::Is(ProgramId(2)));
+        let answer = Order::ErrandDone(anchor, done.into());
+        assert_eq!(world.node("e0").received.contains(&answer), is_living);
+    }
 }
