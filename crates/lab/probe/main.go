@@ -31,6 +31,7 @@ func main() {
 	http.HandleFunc("/show", show)
 	http.HandleFunc("/mirror", mirror)
 	http.HandleFunc("/accept", acceptEarly)
+	http.HandleFunc("/large", large)
 	http.HandleFunc("/obey", obeyParent)
 	http.HandleFunc("/.driftwood/state", serveState)
 	http.HandleFunc("/alias", serveState)

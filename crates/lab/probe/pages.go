@@ -47,3 +47,15 @@ func acceptEarly(w http.ResponseWriter, r *http.Request) {
 	count, _ := io.CopyN(io.Discard, buffered, r.ContentLength)
 	acceptedBytes <- count
 }
+
+// large answers with 2.5 MB, and prints a line once it has closed the connection.
+func large(w http.ResponseWriter, _ *http.Request) {
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+	conn.Write(make([]byte, 2_500_000))
+	conn.Close()
+	fmt.Println("written")
+}

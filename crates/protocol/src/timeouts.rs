@@ -64,6 +64,9 @@ pub const LOG_EVICT_AFTER: Duration = ms(1_000);
 /// How long one executor may lack what others have: a commit, an anchor, or a store. This is how far
 /// apart they may be in getting over trouble that they shared.
 pub const LAG_MAX: Duration = ms(5_000);
+/// How long a program that is stopped or has trapped waits for a link, to send its last output. One that
+/// is still running is moved to another executor after as long.
+pub const PARTING_MAX: Duration = LAG_MAX;
 
 // Restores, wakes and orders.
 

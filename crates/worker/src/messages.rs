@@ -109,6 +109,8 @@ pub enum Command {
     HandOver(Duration),
     /// The upgrade is off.
     GoOn,
+    /// Run the guest no more, and send what it has written.
+    Part,
     /// Run new code with no anchors. It begins with what it inherits.
     Try(Inheritance),
     /// Give it the pieces of what old code has handed over.
@@ -195,6 +197,8 @@ pub enum Event {
     },
     /// That capture, compressed.
     Layer(#[serde(with = "sent")] Source),
+    /// The answer to `Part`, after the last frame.
+    Parted,
     /// The answer to `ReadConsole`.
     Console(Excerpt),
     /// The answer to `ListStreams`.

@@ -6,7 +6,7 @@
 use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
 use driftwood_http::{Malformed, Response, ResponseReader, StatusCode};
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use driftwood_protocol::upgrade::STATE_HEADER;
 use driftwood_resuming::frames::{Decoder, encode, encode_json};
 use driftwood_resuming::message::{
@@ -163,7 +163,7 @@ impl Tunnel {
             self.confirm(self.received, stream);
         }
         match stream.output_after(self.passed_bytes) {
-            Output::Bytes(_) => return true,
+            Output::Bytes(_) => return self.passed_bytes < WINDOW_BYTES,
             Output::Pending => {}
             Output::Ended(ending) => self.finish(ending, stream, outbox),
         }
@@ -188,7 +188,7 @@ impl Tunnel {
 
     /// Ends the input behind the frames that wait for the answer's head. Returns whether that end is on its way.
     fn pass_goodbye_on(&mut self, stream: &mut Stream) -> bool {
-        while self.held_bytes() > 0 && self.answer.is_some() {
+        while self.held_bytes() > 0 && self.answer.is_some() && self.passed_bytes < WINDOW_BYTES {
             match stream.output_after(self.passed_bytes) {
                 Output::Bytes(_) => _ = self.pass_output(stream, &mut Vec::new()),
                 Output::Pending => return false,
@@ -218,7 +218,7 @@ impl Tunnel {
     /// Takes one slice at most, and cuts the stream if that is malformed.
     fn pass_output(&mut self, stream: &mut Stream, outbox: &mut Vec<u8>) -> Result<(), Malformed> {
         let Output::Bytes(bytes) = stream.output_after(self.passed_bytes) else { return Ok(()) };
-        let bytes = &bytes[..bytes.len().min(PULL_BYTES)];
+        let bytes = &bytes[..bytes.len().min(PULL_BYTES).min(WINDOW_BYTES - self.passed_bytes)];
         self.passed_bytes += bytes.len();
         let handled = self.handle_output(bytes, outbox);
         let early_frames = handled.inspect_err(|_| stream.cut(Failure::PeerLost))?;

@@ -7,8 +7,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use driftwood_protocol::stream::{
-    ACK_BYTES, Ending, Failure, Opening, Progress, Receiver, Sender, Violation, WINDOW_BYTES,
-    WINDOW_BYTES_MIN,
+    ACK_BYTES, Ending, Failure, LAST_WINDOW_BYTES, Opening, Progress, Receiver, Sender, Violation,
+    WINDOW_BYTES, WINDOW_BYTES_MIN,
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
@@ -344,7 +344,11 @@ impl Stream {
         self.is_admitted |= !matches!(frame, Frame::Reset(_) | Frame::Release);
         match frame {
             Frame::Data { offset, bytes } => {
-                self.output.handle_data(offset, &bytes)?;
+                let window_bytes = match self.opening.as_deref() {
+                    Some(Opening::Resumable { .. }) => LAST_WINDOW_BYTES,
+                    _ => WINDOW_BYTES,
+                };
+                self.output.handle_data_within(window_bytes, offset, &bytes)?;
                 self.gathering.handle_question();
             }
             Frame::End { offset, ending } => {

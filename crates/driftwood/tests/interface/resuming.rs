@@ -332,3 +332,33 @@ fn connect_sends_any_bytes_while_nobody_reads_its_output_and_finds_an_anchor_tha
     assert!(!connect.wait()?.success());
     Ok(())
 }
+
+#[test]
+fn an_answer_that_was_written_whole_outlives_a_stop() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut socket = Socket::open(&format!("{}large", program.urls["anchor-0"]), json!({}))?;
+    socket.head()?;
+    std::thread::scope(|scope| {
+        let operator = scope.spawn(|| {
+            wait::until("the answer", || Ok(cluster.cli(&["logs", "a"])?.contains("written")))?;
+            cluster.cli(&["stop", "a"])
+        });
+        // The user is heard all along, and confirms nothing.
+        wait::until("the stop", || {
+            socket.say(&json!({"type": "idle"})).map(|()| operator.is_finished())
+        })?;
+        operator.join().unwrap()
+    })?;
+    let mut received = 0;
+    let last = loop {
+        match socket.0.0.read()? {
+            Message::Binary(bytes) => received += bytes.len(),
+            Message::Text(text) => break text,
+            _ => {}
+        }
+        socket.say(&json!({"type": "confirm", "received": received}))?;
+    };
+    assert_eq!((received, last.as_str()), (2_500_000, r#"{"type":"end"}"#));
+    Ok(())
+}

@@ -25,6 +25,43 @@ async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_was_written_during_a_blip_outlives_a_stop() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'a').await;
+    rig.during(sleep(Duration::from_millis(100))).await;
+    rig.cables.set_cut(true);
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    rig.during(sleep(Duration::from_millis(100))).await;
+    rig.order(Order::Stop(rig.program.incarnation()));
+    rig.during(sleep(Duration::from_secs(2))).await;
+    rig.cables.set_cut(false);
+    assert_eq!(rig.during(user.hear()).await, b'a');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_that_waits_for_a_link_holds_though_the_program_was_about_to_sleep() {
+    let with_a_slow_store = async || {
+        let (rig, mut user) = Rig::with_user().await;
+        assert_eq!(user.ask(b'a').await, b'a');
+        rig.objects.config_mut(|it| it.wait_put_per_call = Duration::from_secs(3));
+        (rig, user, tokio::time::Instant::now())
+    };
+    let (mut rig, _user, began) = with_a_slow_store().await;
+    rig.until_status(|it| *it == Status::Sleeping).await;
+    let asleep_after = began.elapsed();
+
+    let (mut rig, _user, _) = with_a_slow_store().await;
+    rig.during(sleep(asleep_after - Duration::from_millis(200))).await;
+    rig.cables.set_cut(true);
+    rig.during(sleep(Duration::from_millis(100))).await;
+    rig.order(Order::Stop(rig.program.incarnation()));
+    let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
+    timeout(MINUTE, stopped).await.expect("the stop was forgotten");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_program_that_exits_while_its_anchor_is_out_of_reach_has_its_last_word() {
     let (mut rig, mut user) = Rig::with_user().await;
     let bookies = rig.bookies.clone();

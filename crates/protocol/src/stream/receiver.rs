@@ -56,6 +56,15 @@ impl Receiver {
 
     /// The part of `bytes`, which start at `offset`, that has not arrived before.
     pub fn unseen<'a>(&self, offset: Offset, bytes: &'a [u8]) -> Result<&'a [u8], Violation> {
+        self.unseen_within(WINDOW_BYTES, offset, bytes)
+    }
+
+    fn unseen_within<'a>(
+        &self,
+        window_bytes: usize,
+        offset: Offset,
+        bytes: &'a [u8],
+    ) -> Result<&'a [u8], Violation> {
         if self.stopped {
             return Ok(&[]);
         }
@@ -68,7 +77,7 @@ impl Receiver {
             self.received.offset.since(offset)
         };
         let unseen = bytes.get(seen..).unwrap_or_default();
-        let fits = self.ending.is_none() && self.unread.len() + unseen.len() <= WINDOW_BYTES;
+        let fits = self.ending.is_none() && self.unread.len() + unseen.len() <= window_bytes;
         if !unseen.is_empty() && !fits {
             return Err(Violation::Overrun { offset: offset.after(bytes.len()) });
         }
@@ -77,7 +86,17 @@ impl Receiver {
 
     /// Takes in a `Data` frame.
     pub fn handle_data(&mut self, offset: Offset, bytes: &[u8]) -> Result<(), Violation> {
-        let unseen = self.unseen(offset, bytes)?;
+        self.handle_data_within(WINDOW_BYTES, offset, bytes)
+    }
+
+    /// The same with another window.
+    pub fn handle_data_within(
+        &mut self,
+        window_bytes: usize,
+        offset: Offset,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let unseen = self.unseen_within(window_bytes, offset, bytes)?;
         self.unread.extend_from_slice(unseen);
         self.received.offset = self.received.offset.after(unseen.len());
         self.received.digest = self.received.digest.extended(unseen);

@@ -132,12 +132,17 @@ impl Sender {
 
     /// The next `Data` or `End` that the window allows.
     pub fn poll_frame(&mut self) -> Option<Frame> {
+        self.poll_frame_within(WINDOW_BYTES)
+    }
+
+    /// The same with another window.
+    pub fn poll_frame_within(&mut self, window_bytes: usize) -> Option<Frame> {
         if self.stopped {
             return None;
         }
         let offset = self.sent.max(self.acknowledged.offset);
         let start = offset.since(self.acknowledged.offset);
-        let stop = self.kept.len().min(WINDOW_BYTES).min(start + FRAME_BYTES);
+        let stop = self.kept.len().min(window_bytes).min(start + FRAME_BYTES);
         if start < stop {
             self.sent = offset.after(stop - start);
             return Some(Frame::Data {

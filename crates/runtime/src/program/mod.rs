@@ -169,6 +169,16 @@ impl Program {
         if recorder.is_covered() { recorder.state.host.net.streams.poll_output() } else { None }
     }
 
+    /// The same for a program that is ending, whose anchors are also given all that resuming users are owed.
+    pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
+        self.poll_output().or_else(|| {
+            let mut recorder = self.recorder.lock();
+            let may_send = recorder.is_covered()
+                && recorder.format_level() >= driftwood_protocol::FormatLevel::V3;
+            may_send.then(|| recorder.state.host.net.streams.poll_last_output())?
+        })
+    }
+
     /// This program's side of the attach handshake. Like output, it must wait for the journal.
     pub fn attach(&self, anchor: Boot) -> Holdings {
         self.recorder.lock().state.host.net.streams.holdings(anchor)

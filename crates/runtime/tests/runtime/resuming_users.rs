@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Claim, Failure, Opening};
-use driftwood_protocol::{Frame, StreamId};
+use driftwood_protocol::{FormatLevel, Frame, StreamId};
 use driftwood_runtime::{Input, Step};
 
 use crate::rig::ANCHOR;
@@ -82,5 +82,18 @@ fn no_connection_of_the_original_is_taken_up_at_a_program_from_a_backup() {
             guest.run_until_idle();
             assert_eq!(guest.peer(user).final_frame, Some(Frame::Reset(Failure::Aborted)));
         });
+    }
+}
+
+#[test]
+fn a_program_that_is_ending_sends_all_that_a_user_is_owed_once_anchors_take_that() {
+    for (level, expected) in [(FormatLevel::V2, 0), (FormatLevel::V3, 2 << 20)] {
+        let (mut guest, _) = blocked_on_a_slow_reader();
+        guest.world.set_format_level(level);
+        let bytes = std::iter::from_fn(|| guest.program.poll_last_output()).map(|it| match it {
+            (_, Frame::Data { bytes, .. }) => bytes.len(),
+            _ => 0,
+        });
+        assert_eq!(bytes.sum::<usize>(), expected);
     }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::timeouts::PARTING_MAX;
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
@@ -32,6 +33,15 @@ pub struct Live {
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
     /// call anyway. Or users' input that waits for an upgrade. The streams' windows bound it.
     withheld: Vec<(StreamId, Frame)>,
+    parting: Option<Parting>,
+}
+
+/// The guest will never run again, whatever the phase. Its host has the only copy of what anchors lack.
+struct Parting {
+    /// How long it waits for links, unless that wait is over.
+    until: Option<Duration>,
+    /// With none, it has been stopped.
+    trap: Option<Fault>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +70,7 @@ impl Live {
             capture: None,
             handover: None,
             withheld: Vec::new(),
+            parting: None,
         }
     }
 
@@ -116,6 +127,7 @@ impl Live {
                 self.phase = Phase::Runnable;
                 self.release_input(program);
             }
+            Command::Part => self.begin_parting(None, &*world),
             Command::Run => {}
             _ => unreachable!("{command:?} came out of turn"),
         }
@@ -126,12 +138,14 @@ impl Live {
     }
 
     pub fn is_runnable(&self) -> bool {
-        self.phase == Phase::Runnable
+        self.phase == Phase::Runnable && self.parting.is_none()
     }
 
     /// Whether a record may be made now, between two slices.
     pub fn may_record(&self) -> bool {
-        matches!(self.phase, Phase::Runnable | Phase::Resting(_)) && !self.is_withholding()
+        matches!(self.phase, Phase::Runnable | Phase::Resting(_))
+            && !self.is_withholding()
+            && self.parting.is_none()
     }
 
     pub fn handle_precopied(&mut self) {
@@ -139,6 +153,43 @@ impl Live {
     }
 
     pub fn run(
+        &mut self,
+        program: &mut Program,
+        world: &dyn World,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        if self.parting.is_none() {
+            match self.advance(program, world, outbox) {
+                Err(trap @ Fault::Trap { .. }) => self.begin_parting(Some(trap), world),
+                advanced => return advanced,
+            }
+        }
+        self.part(program, world, outbox)
+    }
+
+    fn begin_parting(&mut self, trap: Option<Fault>, world: &dyn World) {
+        self.parting.get_or_insert(Parting { until: Some(world.uptime() + PARTING_MAX), trap });
+    }
+
+    fn part(
+        &mut self,
+        program: &mut Program,
+        world: &dyn World,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        self.pass_on(program, Program::poll_last_output, outbox);
+        let is_over = |until: &mut Duration| *until <= world.uptime();
+        let is_attached = self.is_attached_to_all(program);
+        if let Some(parting) = &mut self.parting
+            && parting.until.take_if(|until| is_attached || is_over(until)).is_some()
+        {
+            parting.trap.take().map_or(Ok(()), Err)?;
+            outbox.events.push_back(Event::Parted);
+        }
+        Ok(())
+    }
+
+    fn advance(
         &mut self,
         program: &mut Program,
         world: &dyn World,
@@ -159,6 +210,9 @@ impl Live {
     }
 
     pub fn activity(&self, program: &Program) -> Activity {
+        if let Some(Parting { until, .. }) = self.parting {
+            return Activity::Blocked { until };
+        }
         match self.phase {
             Phase::Replayed | Phase::Agreeing | Phase::Agreed | Phase::Frozen => {
                 Activity::default()
@@ -182,10 +236,13 @@ impl Live {
     }
 
     fn has_heard_from_all(&self, program: &Program) -> bool {
-        let Self { attachments, .. } = self;
         // An anchor may also have served streams of which the replay knows nothing.
-        !attachments.awaits_answer()
-            && program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
+        !self.attachments.awaits_answer() && self.is_attached_to_all(program)
+    }
+
+    fn is_attached_to_all(&self, program: &Program) -> bool {
+        let Self { attachments, .. } = self;
+        program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
     }
 
     /// What the program has opened since its replay must not pass for what the anchor saw before.
@@ -325,16 +382,10 @@ impl Live {
         }
         // After any other fault the guest may have run on damaged memory, so the slice must not count.
         if matches!(step, Ok(_) | Err(Fault::Trap { .. })) {
-            outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
-            let mut is_attached = true;
-            while let Some((StreamId { anchor, serial }, frame)) = program.poll_output() {
-                let link = self.attachments.link(anchor);
-                is_attached &= link.is_some();
-                outbox.events.extend(link.map(|link| Event::Frame(anchor, link, serial, frame)));
-            }
-            if !is_attached {
-                self.attach(program, outbox);
-            }
+            // A program that has failed waits for no user.
+            let has_failed = program.exit_code().is_some_and(|code| code != 0);
+            let poll = if has_failed { Program::poll_last_output } else { Program::poll_output };
+            self.pass_on(program, poll, outbox);
         }
         self.phase = match step? {
             Step::Yielded => Phase::Runnable,
@@ -344,6 +395,25 @@ impl Live {
             outbox.events.push_back(Event::AwaitingSync);
         }
         Ok(())
+    }
+
+    /// Passes on the program's records, and then its output.
+    fn pass_on(
+        &mut self,
+        program: &mut Program,
+        poll: fn(&mut Program) -> Option<(StreamId, Frame)>,
+        outbox: &mut Outbox,
+    ) {
+        outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
+        let mut is_attached = true;
+        while let Some((StreamId { anchor, serial }, frame)) = poll(program) {
+            let link = self.attachments.link(anchor);
+            is_attached &= link.is_some();
+            outbox.events.extend(link.map(|link| Event::Frame(anchor, link, serial, frame)));
+        }
+        if !is_attached {
+            self.attach(program, outbox);
+        }
     }
 
     /// Tells the program whether and where to open streams, and which of their anchors it should not wait for.

@@ -6,11 +6,13 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stop_point::StopPoint;
+use driftwood_protocol::timeouts::PARTING_MAX;
 use driftwood_protocol::{Offset, Position};
 use driftwood_worker::Command;
 
 use super::{Incarnation, State};
 use crate::incarnation::action::{Action, Awaiting, End};
+use crate::incarnation::linger::Linger;
 use crate::mail::{News, Query};
 
 /// A guest can keep its worker in one host call for longer than a stop may take.
@@ -30,6 +32,31 @@ pub enum Step {
 }
 
 impl Incarnation {
+    /// The guest stops at once, and its worker first sends what anchors lack.
+    pub(super) fn handle_stop(&mut self, now: Duration) {
+        let State::Live(live) = &mut self.state else { return self.end_stopped(now) };
+        let lacks_link = self.anchors.values().any(|anchor| anchor.link.is_none());
+        live.stop_at.get_or_insert(now + if lacks_link { PARTING_MAX } else { CONSOLE_TIMEOUT });
+        self.command(Command::Part);
+    }
+
+    /// Whether it has been stopped, and is live only for its last output. All that it may do next is end.
+    pub(super) fn is_parting(&self) -> bool {
+        matches!(&self.state, State::Live(live) if live.stop_at.is_some())
+    }
+
+    pub(super) fn handle_parted(&mut self, now: Duration) {
+        if self.is_parting() {
+            self.end_stopped(now);
+        }
+    }
+
+    pub(super) fn end_stopped(&mut self, now: Duration) {
+        // A stop would delete the state that a failure keeps.
+        let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };
+        self.end(now, End::Ended(linger.as_ref().map_or(Outcome::Stopped, Linger::outcome)));
+    }
+
     pub(super) fn end(&mut self, now: Duration, end: End) {
         if !matches!(self.state, State::Ending(..) | State::Ended) {
             self.begin_end(now, end);

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{self, Assignment, Memory, Outcome, Recovery, Report};
+use driftwood_protocol::control::{self, Assignment, Memory, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::permit::Permit;
 use driftwood_protocol::{
@@ -83,6 +83,8 @@ struct Live {
     /// Taken when the worker has gone live, and that has been reported.
     recovery: Option<Box<Recovery>>,
     linger: Option<Linger>,
+    /// When a stop ends it, if its worker has not sent its last output by then.
+    stop_at: Option<Duration>,
     starvation: Starvation,
 }
 
@@ -228,6 +230,7 @@ impl Incarnation {
                 let guest = live.guest(self.upgrade.is_some());
                 let deadlines = [
                     live.timer(),
+                    live.stop_at,
                     live.linger.as_ref().and_then(Linger::deadline),
                     checkpointer.and_then(|it| it.deadline(&self.around, guest)),
                     self.limiter.deadline(),
@@ -251,6 +254,9 @@ impl Incarnation {
     pub fn handle_timeout(&mut self, now: Duration) {
         self.handle_upgrade_timeout(now);
         let live = match &mut self.state {
+            State::Live(live) if live.stop_at.is_some_and(|at| at <= now) => {
+                return self.end_stopped(now);
+            }
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),
             State::Asleep(asleep)
@@ -338,14 +344,7 @@ impl Incarnation {
             Mail::Release => self.end(now, End::Released),
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),
-            Mail::Stop => {
-                // A stop would delete the state that a failure keeps.
-                let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };
-                self.end(
-                    now,
-                    End::Ended(linger.as_ref().map_or(Outcome::Stopped, Linger::outcome)),
-                );
-            }
+            Mail::Stop => self.handle_stop(now),
         }
     }
 

@@ -143,6 +143,7 @@ impl Incarnation {
             cpu: None,
             recovery,
             linger: None,
+            stop_at: None,
             starvation: Starvation::default(),
         });
         self.first_seen.clear();
@@ -224,6 +225,10 @@ impl Incarnation {
         now: Duration,
         sleeper: Result<Option<Box<Sleeper>>, LayerError>,
     ) {
+        // A sleeper would forget the stop, which is ordered once.
+        if self.is_parting() {
+            return;
+        }
         let (outcome, chunks) = (sleeper.as_ref().map(Option::is_some), self.usage.chunks);
         let may_sleep = self.checkpointing(|it, _| it.handle_secured(now, outcome, chunks));
         if let (Some(true), Ok(Some(sleeper)), None) = (may_sleep, sleeper, &self.upgrade) {

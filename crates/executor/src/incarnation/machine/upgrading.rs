@@ -198,6 +198,9 @@ impl Incarnation {
         now: Duration,
         outcome: Result<Position, NotUpgraded>,
     ) {
+        if self.is_parting() {
+            return;
+        }
         let upgrade = match (&self.state, &mut self.upgrade) {
             (State::Ending(_, ending::Step::JournalingSuccessor), _) => return self.flush(),
             (State::Live(_), Some(upgrade)) => upgrade,

@@ -1,6 +1,8 @@
 //! One stream, as the guest reads and writes it.
 
-use driftwood_protocol::stream::{ACK_BYTES, Ending, Failure, Opening, Receiver, Sender, Summary};
+use driftwood_protocol::stream::{
+    ACK_BYTES, Ending, Failure, LAST_WINDOW_BYTES, Opening, Receiver, Sender, Summary,
+};
 use driftwood_protocol::upgrade::STATE_BYTES_MAX;
 use driftwood_protocol::{Boot, Frame, Retry, StreamId};
 
@@ -13,6 +15,10 @@ pub(super) const SEND_BUFFER_BYTES: usize = 256 << 10;
 const _: () = assert!(SEND_BUFFER_BYTES >= 2 * ACK_BYTES, "a writer would wait for ever");
 /// The guest never waits for a user who is absent. If it writes more than this, the connection breaks.
 pub(super) const ABSENT_BUFFER_BYTES: usize = 4 << 20;
+const _: () = assert!(
+    ABSENT_BUFFER_BYTES + SEND_BUFFER_BYTES <= LAST_WINDOW_BYTES,
+    "a stop would lose output"
+);
 /// The host takes an answer to its own call only once that is whole, so all of it must fit.
 const ANSWER_BUFFER_BYTES: usize = STATE_BYTES_MAX + SEND_BUFFER_BYTES;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Ending, Progress, Summary};
+use driftwood_protocol::stream::{Ending, LAST_WINDOW_BYTES, Progress, Summary};
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
 use super::Streams;
@@ -20,6 +20,16 @@ impl Streams {
             self.touched.pop_first();
         }
         self.final_frames.pop_front()
+    }
+
+    /// What follows [`Self::poll_output`] for users who can resume, if the program will not wait for them.
+    pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
+        self.resumables.open.keys().find_map(|key| {
+            let Stream { place: Place::At(id), sender, .. } = self.all.get_mut(key)? else {
+                return None;
+            };
+            Some((*id, sender.poll_frame_within(LAST_WINDOW_BYTES)?))
+        })
     }
 
     /// Nothing is sent during replay. The attach handshake later finds out what anchors still lack.
