@@ -111,8 +111,12 @@ impl Recorder {
         while self.has_room()
             && let Some(input) = self.inbox.pop_front()
         {
-            if matches!(input, Input::Frame(id, Frame::Reset(Failure::Unknown)) if self.defer_loss(id))
-            {
+            let is_deferred = match input {
+                Input::Frame(id, Frame::Reset(Failure::Unknown)) => self.defer_loss(id),
+                Input::AnchorLost(anchor) => self.defer_anchors_loss(anchor),
+                _ => false,
+            };
+            if is_deferred {
                 continue;
             }
             for cancel in self.state.host.net.streams.cancels_lost_by(&input) {
@@ -175,6 +179,24 @@ impl Recorder {
         let grace = self.state.host.net.streams.grace(id);
         let (Mode::Live(live), Some(grace)) = (&mut self.mode, grace) else { return false };
         live.lost_streams.entry(id).or_insert(live.world.uptime() + grace);
+        true
+    }
+
+    /// Returns whether any user of a dead anchor is given that time. Its other streams then end one by one,
+    /// and the worker goes on saying that it is lost.
+    fn defer_anchors_loss(&mut self, anchor: Boot) -> bool {
+        let all = self.state.host.net.streams.ids_at(anchor);
+        let (deferred, others): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|id| self.defer_loss(*id));
+        if deferred.is_empty() {
+            return false;
+        }
+        for id in others.into_iter().rev() {
+            self.inbox.push_front(Input::Frame(id, Frame::Reset(Failure::AnchorLost)));
+        }
+        if let Some(unrouted) = self.state.host.net.streams.leave_route(anchor) {
+            self.admit_own(Record::Network(unrouted));
+        }
         true
     }
 

@@ -65,6 +65,25 @@ fn a_slow_reader_that_stays_away_holds_the_guest_up_for_ten_seconds_and_a_silent
 }
 
 #[test]
+fn a_slow_reader_has_as_long_when_its_anchor_dies_and_other_users_are_lost_at_once() {
+    let mut guest = ScriptedGuest::new();
+    let (_, fd) = answered(&mut guest);
+    guest.connect_as(ANCHOR, Opening::Ingress);
+    while guest.write_zeros(fd, PIECE_BYTES).is_some() {}
+    assert_eq!(guest.program.attach(ANCHOR).streams.len(), 2);
+    for _ in 0..2 {
+        guest.lose_anchor(ANCHOR);
+        assert!(guest.outcome().is_none() && !guest.program.has_absent_users());
+        assert_eq!(guest.program.attach(ANCHOR).streams.len(), 1);
+        guest.world.advance(Duration::from_secs(5));
+    }
+    assert!(matches!(guest.outcome(), Some(Ok(_))) && guest.program.has_absent_users());
+    guest.lose_anchor(ANCHOR);
+    guest.run_until_idle();
+    assert_eq!(guest.program.anchors().count(), 0);
+}
+
+#[test]
 fn no_connection_of_the_original_is_taken_up_at_a_program_from_a_backup() {
     for (is_absent, confirmed_bytes) in [(false, 1), (true, 1), (true, PIECE_BYTES)] {
         under_every_disruption(|guest| {

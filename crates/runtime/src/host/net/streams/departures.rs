@@ -23,6 +23,15 @@ impl Streams {
             .then(|| GRACE.min(Duration::from_millis(user.claim.window_ms)))
     }
 
+    pub fn ids_at(&self, anchor: Boot) -> Vec<StreamId> {
+        self.placed_at(anchor).map(|(serial, _)| StreamId { anchor, serial }).collect()
+    }
+
+    /// What keeps new streams from being opened at this anchor, if they would be.
+    pub fn leave_route(&self, anchor: Boot) -> Option<Arrival<'static>> {
+        (self.route == Some(anchor)).then_some(Arrival::Route(None))
+    }
+
     /// How much output users who can resume have yet to confirm. An end counts as a byte.
     pub fn unconfirmed_bytes(&self) -> u64 {
         let streams = self.resumables.open.keys().map(|key| self.get(*key));
