@@ -62,6 +62,11 @@ impl Attachments {
         self.wanted.entry(anchor).or_insert(Stage::Due);
     }
 
+    /// The program is to attach there once more. The answer shows that the anchor has every frame from before.
+    pub fn renew(&mut self, anchor: Boot) {
+        self.wanted.insert(anchor, Stage::Due);
+    }
+
     /// The next link on which the program must attach.
     pub fn poll_attach(&mut self) -> Option<(Boot, LinkId)> {
         self.wanted.iter_mut().filter(|(_, stage)| **stage == Stage::Due).find_map(

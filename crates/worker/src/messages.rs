@@ -197,7 +197,9 @@ pub enum Event {
     },
     /// That capture, compressed.
     Layer(#[serde(with = "sent")] Source),
-    /// The answer to `Part`, after the last frame.
+    /// The first answer to `Part`: the guest has stopped.
+    Parting,
+    /// The second, once anchors have its output or the wait for them is over.
     Parted,
     /// The answer to `ReadConsole`.
     Console(Excerpt),

@@ -41,6 +41,39 @@ async fn what_was_written_during_a_blip_outlives_a_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_was_on_its_way_when_a_stop_came_outlives_a_blip() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'a').await;
+    rig.during(sleep(Duration::from_millis(300))).await;
+    rig.order(Order::Stop(rig.program.incarnation()));
+    rig.during(sleep(Duration::from_millis(300))).await;
+    rig.cables.set_cut(true);
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    rig.during(sleep(Duration::from_secs(2))).await;
+    rig.cables.set_cut(false);
+    assert_eq!(rig.during(user.hear()).await, b'a');
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_waits_for_no_link_unless_output_may_be_owed_there() {
+    for is_cut in [false, true] {
+        let (mut rig, mut user) = Rig::with_user().await;
+        assert_eq!(user.ask(b'a').await, b'a');
+        if is_cut {
+            user.say(b'h').await;
+            user.until_closed().await;
+            rig.during(sleep(Duration::from_millis(500))).await;
+            rig.cables.set_cut(true);
+        }
+        rig.order(Order::Stop(rig.program.incarnation()));
+        let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
+        timeout(Duration::from_secs(2), stopped).await.expect("it has waited");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stop_that_waits_for_a_link_holds_though_the_program_was_about_to_sleep() {
     let with_a_slow_store = async || {
         let (rig, mut user) = Rig::with_user().await;

@@ -179,6 +179,11 @@ impl Program {
         })
     }
 
+    /// Whether `anchor` has yet to acknowledge any of its output.
+    pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
+        self.recorder.lock().state.host.net.streams.may_owe_output_to(anchor)
+    }
+
     /// This program's side of the attach handshake. Like output, it must wait for the journal.
     pub fn attach(&self, anchor: Boot) -> Holdings {
         self.recorder.lock().state.host.net.streams.holdings(anchor)

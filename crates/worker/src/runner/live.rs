@@ -8,12 +8,12 @@ use bytes::Bytes;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::timeouts::PARTING_MAX;
 use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
 use super::Outbox;
 use super::capture::Capture;
+use super::parting::Parting;
 use crate::attachments::Attachments;
 use crate::{Activity, Anchors, ClockReading, Command, Event};
 
@@ -33,15 +33,8 @@ pub struct Live {
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
     /// call anyway. Or users' input that waits for an upgrade. The streams' windows bound it.
     withheld: Vec<(StreamId, Frame)>,
-    parting: Option<Parting>,
-}
-
-/// The guest will never run again, whatever the phase. Its host has the only copy of what anchors lack.
-struct Parting {
-    /// How long it waits for links, unless that wait is over.
-    until: Option<Duration>,
-    /// With none, it has been stopped.
-    trap: Option<Fault>,
+    /// Once it is set, the guest never runs again, whatever the phase.
+    parting: Option<Box<Parting>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,7 +120,10 @@ impl Live {
                 self.phase = Phase::Runnable;
                 self.release_input(program);
             }
-            Command::Part => self.begin_parting(None, &*world),
+            Command::Part => {
+                self.begin_parting(Ok(Event::Parted), &*world);
+                outbox.events.push_back(Event::Parting);
+            }
             Command::Run => {}
             _ => unreachable!("{command:?} came out of turn"),
         }
@@ -160,15 +156,15 @@ impl Live {
     ) -> Result<(), Fault> {
         if self.parting.is_none() {
             match self.advance(program, world, outbox) {
-                Err(trap @ Fault::Trap { .. }) => self.begin_parting(Some(trap), world),
+                Err(trap @ Fault::Trap { .. }) => self.begin_parting(Err(trap), world),
                 advanced => return advanced,
             }
         }
         self.part(program, world, outbox)
     }
 
-    fn begin_parting(&mut self, trap: Option<Fault>, world: &dyn World) {
-        self.parting.get_or_insert(Parting { until: Some(world.uptime() + PARTING_MAX), trap });
+    fn begin_parting(&mut self, end: Result<Event, Fault>, world: &dyn World) {
+        self.parting.get_or_insert_with(|| Box::new(Parting::new(end, world.uptime())));
     }
 
     fn part(
@@ -177,14 +173,14 @@ impl Live {
         world: &dyn World,
         outbox: &mut Outbox,
     ) -> Result<(), Fault> {
-        self.pass_on(program, Program::poll_last_output, outbox);
-        let is_over = |until: &mut Duration| *until <= world.uptime();
-        let is_attached = self.is_attached_to_all(program);
-        if let Some(parting) = &mut self.parting
-            && parting.until.take_if(|until| is_attached || is_over(until)).is_some()
-        {
-            parting.trap.take().map_or(Ok(()), Err)?;
-            outbox.events.push_back(Event::Parted);
+        let is_live = !matches!(self.phase, Phase::Replayed | Phase::Agreeing | Phase::Agreed);
+        if is_live && self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
+            self.pass_on(program, Program::poll_last_output, outbox);
+            let Self { parting, attachments, .. } = self;
+            let end =
+                parting.as_mut().and_then(|it| it.poll_end(program, attachments, world.uptime()));
+            self.attach(program, outbox);
+            outbox.events.extend(end.transpose()?);
         }
         Ok(())
     }
@@ -210,8 +206,8 @@ impl Live {
     }
 
     pub fn activity(&self, program: &Program) -> Activity {
-        if let Some(Parting { until, .. }) = self.parting {
-            return Activity::Blocked { until };
+        if let Some(parting) = &self.parting {
+            return Activity::Blocked { until: parting.deadline() };
         }
         match self.phase {
             Phase::Replayed | Phase::Agreeing | Phase::Agreed | Phase::Frozen => {
@@ -236,13 +232,10 @@ impl Live {
     }
 
     fn has_heard_from_all(&self, program: &Program) -> bool {
-        // An anchor may also have served streams of which the replay knows nothing.
-        !self.attachments.awaits_answer() && self.is_attached_to_all(program)
-    }
-
-    fn is_attached_to_all(&self, program: &Program) -> bool {
         let Self { attachments, .. } = self;
-        program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
+        // An anchor may also have served streams of which the replay knows nothing.
+        !attachments.awaits_answer()
+            && program.anchors().all(|it| attachments.is_dead(it) || attachments.link(it).is_some())
     }
 
     /// What the program has opened since its replay must not pass for what the anchor saw before.

@@ -2,6 +2,7 @@
 
 mod capture;
 mod live;
+mod parting;
 mod replay;
 mod trial;
 

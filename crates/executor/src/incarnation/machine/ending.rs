@@ -31,18 +31,42 @@ pub enum Step {
     Flushing,
 }
 
+/// A stop, with the time at which it ends the program whatever the worker does.
+#[derive(Clone, Copy)]
+pub enum Stop {
+    Ordered { until: Duration },
+    Obeyed { until: Duration },
+}
+
 impl Incarnation {
     /// The guest stops at once, and its worker first sends what anchors lack.
     pub(super) fn handle_stop(&mut self, now: Duration) {
-        let State::Live(live) = &mut self.state else { return self.end_stopped(now) };
-        let lacks_link = self.anchors.values().any(|anchor| anchor.link.is_none());
-        live.stop_at.get_or_insert(now + if lacks_link { PARTING_MAX } else { CONSOLE_TIMEOUT });
+        let within = match &self.state {
+            _ if self.is_parting() => return,
+            State::Agreeing(_) | State::Live(_) => CONSOLE_TIMEOUT,
+            State::Asleep(asleep) if asleep.sleeper.has_unsent_output() => PARTING_MAX,
+            _ => return self.end_stopped(now),
+        };
+        self.stop = Some(Stop::Ordered { until: now + within });
         self.command(Command::Part);
+        self.wake();
     }
 
-    /// Whether it has been stopped, and is live only for its last output. All that it may do next is end.
+    /// Whether it has been stopped, and goes on only for its last output. All that it may do next is end.
     pub(super) fn is_parting(&self) -> bool {
-        matches!(&self.state, State::Live(live) if live.stop_at.is_some())
+        self.stop_deadline().is_some()
+    }
+
+    pub(super) fn stop_deadline(&self) -> Option<Duration> {
+        let (Stop::Ordered { until } | Stop::Obeyed { until }) = self.stop?;
+        (!matches!(self.state, State::Ending(..) | State::Ended)).then_some(until)
+    }
+
+    /// The worker's own wait ends first, so that a trap which it has yet to report is not taken for the stop.
+    pub(super) fn handle_parting(&mut self, now: Duration) {
+        if let Some(Stop::Ordered { .. }) = self.stop {
+            self.stop = Some(Stop::Obeyed { until: now + PARTING_MAX + CONSOLE_TIMEOUT });
+        }
     }
 
     pub(super) fn handle_parted(&mut self, now: Duration) {

@@ -67,6 +67,7 @@ impl Incarnation {
             }
             Event::Copied(reply) => self.answer(|request| Report::Copied(request, reply)),
             Event::Streams(streams) => self.answer(|request| Report::Streams { request, streams }),
+            Event::Parting => self.handle_parting(now),
             Event::Parted => self.handle_parted(now),
             Event::Failed(failure) => self.handle_failure(now, failure),
             Event::Status(status) => self.handle_status(now, status),

@@ -32,7 +32,7 @@ use driftwood_protocol::{
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::attaching::Contacts;
-use self::ending::Step;
+use self::ending::{Step, Stop};
 use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
@@ -83,8 +83,6 @@ struct Live {
     /// Taken when the worker has gone live, and that has been reported.
     recovery: Option<Box<Recovery>>,
     linger: Option<Linger>,
-    /// When a stop ends it, if its worker has not sent its last output by then.
-    stop_at: Option<Duration>,
     starvation: Starvation,
 }
 
@@ -133,6 +131,7 @@ pub struct Incarnation {
     /// The newest layer that nobody has a good copy of.
     lost_layer: Option<Layer>,
     upgrade: Option<Box<Upgrade>>,
+    stop: Option<Stop>,
     limiter: RateLimiter,
     /// Operators' questions that have no answer yet, oldest first.
     queries: VecDeque<(u64, Query)>,
@@ -178,6 +177,7 @@ impl Incarnation {
             checkpointer: None,
             lost_layer: None,
             upgrade: None,
+            stop: None,
             limiter: RateLimiter::default(),
             queries: VecDeque::new(),
             usage: Usage::default(),
@@ -223,6 +223,10 @@ impl Incarnation {
 
     /// When to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> Option<Duration> {
+        self.state_deadline().into_iter().chain(self.stop_deadline()).min()
+    }
+
+    fn state_deadline(&self) -> Option<Duration> {
         match &self.state {
             State::Agreeing(agreeing) => Some(agreeing.deadline()),
             State::Live(live) => {
@@ -230,7 +234,6 @@ impl Incarnation {
                 let guest = live.guest(self.upgrade.is_some());
                 let deadlines = [
                     live.timer(),
-                    live.stop_at,
                     live.linger.as_ref().and_then(Linger::deadline),
                     checkpointer.and_then(|it| it.deadline(&self.around, guest)),
                     self.limiter.deadline(),
@@ -252,11 +255,11 @@ impl Incarnation {
 
     /// The deadline has come.
     pub fn handle_timeout(&mut self, now: Duration) {
+        if self.stop_deadline().is_some_and(|at| at <= now) {
+            return self.end_stopped(now);
+        }
         self.handle_upgrade_timeout(now);
         let live = match &mut self.state {
-            State::Live(live) if live.stop_at.is_some_and(|at| at <= now) => {
-                return self.end_stopped(now);
-            }
             State::Live(live) => live,
             State::Agreeing(_) => return self.go_live(now),
             State::Asleep(asleep)
@@ -297,7 +300,7 @@ impl Incarnation {
 
     /// Whether the worker's events must be left unread for now.
     pub fn is_throttled(&self) -> bool {
-        matches!(self.state, State::Live(_)) && self.limiter.is_paused()
+        matches!(self.state, State::Live(_)) && self.limiter.is_paused() && !self.is_parting()
     }
 
     /// Whether the worker owes an answer, and only to events that have gathered.

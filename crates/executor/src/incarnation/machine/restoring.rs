@@ -143,10 +143,12 @@ impl Incarnation {
             cpu: None,
             recovery,
             linger: None,
-            stop_at: None,
             starvation: Starvation::default(),
         });
         self.first_seen.clear();
+        if self.is_parting() {
+            self.command(Command::Part);
+        }
         self.command(Command::Hold(self.permit.hold.clone()));
         self.command(Command::GoLive { stopped_at, is_from_backup });
         self.actions.push_back(Action::Prefetch);
@@ -225,7 +227,7 @@ impl Incarnation {
         now: Duration,
         sleeper: Result<Option<Box<Sleeper>>, LayerError>,
     ) {
-        // A sleeper would forget the stop, which is ordered once.
+        // Its worker has output to send.
         if self.is_parting() {
             return;
         }

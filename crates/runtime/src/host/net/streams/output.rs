@@ -44,6 +44,10 @@ impl Streams {
         held.all(|stream| !stream.has_unacknowledged_output())
     }
 
+    pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
+        self.placed_at(anchor).any(|(_, key)| self.get(key).has_unacknowledged_output())
+    }
+
     pub fn summaries(&self) -> Vec<Summary> {
         let summary = |stream: &Stream| match self.is_holding(stream) {
             true => Summary { is_held: true, request: stream.request_line(), ..stream.summary() },
