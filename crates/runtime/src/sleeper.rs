@@ -114,11 +114,6 @@ impl Sleeper {
         self.streams.summaries.clone()
     }
 
-    /// Whether it has output that lies beyond an anchor's window.
-    pub fn has_unsent_output(&self) -> bool {
-        self.streams.has_unsent_output()
-    }
-
     /// Standard output and error from `from` on, as far as they are still kept.
     pub fn console(&self, from: Offset) -> Excerpt {
         self.console.since(from)

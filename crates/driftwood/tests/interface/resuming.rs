@@ -335,15 +335,6 @@ fn connect_sends_any_bytes_while_nobody_reads_its_output_and_finds_an_anchor_tha
 
 #[test]
 fn an_answer_that_was_written_whole_outlives_a_stop() -> Result<()> {
-    download_across_a_stop(|_| Ok(()))
-}
-
-#[test]
-fn an_answer_that_was_written_whole_outlives_the_stop_of_a_sleeper() -> Result<()> {
-    download_across_a_stop(|cluster| crate::rig::await_state(cluster, "a", "sleeping").map(drop))
-}
-
-fn download_across_a_stop(before_stop: fn(&Cluster) -> Result<()>) -> Result<()> {
     let cluster = cluster("")?;
     let program = cluster.start("probe", "a", &[])?;
     let mut socket = Socket::open(&format!("{}large", program.urls["anchor-0"]), json!({}))?;
@@ -351,7 +342,6 @@ fn download_across_a_stop(before_stop: fn(&Cluster) -> Result<()>) -> Result<()>
     std::thread::scope(|scope| {
         let operator = scope.spawn(|| {
             wait::until("the answer", || Ok(cluster.cli(&["logs", "a"])?.contains("written")))?;
-            before_stop(&cluster)?;
             cluster.cli(&["stop", "a"])
         });
         // The user is heard all along, and confirms nothing.

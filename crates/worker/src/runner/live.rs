@@ -173,8 +173,7 @@ impl Live {
         world: &dyn World,
         outbox: &mut Outbox,
     ) -> Result<(), Fault> {
-        let is_live = !matches!(self.phase, Phase::Replayed | Phase::Agreeing | Phase::Agreed);
-        if is_live && self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
+        if self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
             self.pass_on(program, Program::poll_last_output, outbox);
             let Self { parting, attachments, .. } = self;
             let end =

@@ -41,15 +41,11 @@ pub enum Stop {
 impl Incarnation {
     /// The guest stops at once, and its worker first sends what anchors lack.
     pub(super) fn handle_stop(&mut self, now: Duration) {
-        let within = match &self.state {
-            _ if self.is_parting() => return,
-            State::Agreeing(_) | State::Live(_) => CONSOLE_TIMEOUT,
-            State::Asleep(asleep) if asleep.sleeper.has_unsent_output() => PARTING_MAX,
-            _ => return self.end_stopped(now),
-        };
-        self.stop = Some(Stop::Ordered { until: now + within });
+        if !matches!(self.state, State::Live(_)) {
+            return self.end_stopped(now);
+        }
+        self.stop.get_or_insert(Stop::Ordered { until: now + CONSOLE_TIMEOUT });
         self.command(Command::Part);
-        self.wake();
     }
 
     /// Whether it has been stopped, and goes on only for its last output. All that it may do next is end.
@@ -59,7 +55,7 @@ impl Incarnation {
 
     pub(super) fn stop_deadline(&self) -> Option<Duration> {
         let (Stop::Ordered { until } | Stop::Obeyed { until }) = self.stop?;
-        (!matches!(self.state, State::Ending(..) | State::Ended)).then_some(until)
+        matches!(self.state, State::Live(_)).then_some(until)
     }
 
     /// The worker's own wait ends first, so that a trap which it has yet to report is not taken for the stop.

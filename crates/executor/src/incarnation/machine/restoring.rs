@@ -146,9 +146,6 @@ impl Incarnation {
             starvation: Starvation::default(),
         });
         self.first_seen.clear();
-        if self.is_parting() {
-            self.command(Command::Part);
-        }
         self.command(Command::Hold(self.permit.hold.clone()));
         self.command(Command::GoLive { stopped_at, is_from_backup });
         self.actions.push_back(Action::Prefetch);

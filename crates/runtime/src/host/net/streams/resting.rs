@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Progress, Summary, WINDOW_BYTES};
+use driftwood_protocol::stream::{Progress, Summary};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
 use super::{Serials, Streams};
@@ -55,11 +55,6 @@ impl Streams {
 impl RestingStreams {
     pub fn anchors(&self) -> impl Iterator<Item = Boot> {
         self.placed.keys().map(|id| id.anchor)
-    }
-
-    pub fn has_unsent_output(&self) -> bool {
-        let ends = self.placed.values().filter_map(|it| Some((it.sent?.offset, it.acknowledged)));
-        ends.into_iter().any(|(written, acknowledged)| written > acknowledged.after(WINDOW_BYTES))
     }
 
     pub fn holdings(&self, anchor: Boot) -> Holdings {
