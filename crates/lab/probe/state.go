@@ -36,6 +36,12 @@ func serveState(w http.ResponseWriter, r *http.Request) {
 			// It gets no answer until it has taken over.
 			go obey("poison "+url, nil)
 		}
+		if queue := os.Getenv("CONSUME_AFTER"); queue != "" {
+			go func() {
+				obey("dial "+queue, nil)
+				obey("consume", nil)
+			}()
+		}
 		fmt.Fscanln(r.Body, &count)
 		rest, _ := io.ReadAll(r.Body)
 		for ; len(rest) > 0; rest = rest[1<<20:] {

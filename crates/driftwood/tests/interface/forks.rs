@@ -232,6 +232,29 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
 }
 
 #[test]
+fn a_rescue_that_goes_back_to_the_old_code_counts_what_the_new_has_confirmed_to_a_server()
+-> Result<()> {
+    let ((listener, address), (queues, queue)) = (server()?, server()?);
+    let rules = format!("[[egress]]\nto = 'http://{address}'\n[[egress]]\nto = 'tcp://{queue}'");
+    let cluster = cluster(&rules)?;
+    cluster.start("probe", "a", &[])?;
+    let env = format!("env.FAIL_AFTER = 'http://{address}/'\nenv.CONSUME_AFTER = '{queue}'");
+    deploy(&cluster, &format!("{env}\n{rules}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    let mut queue = BufReader::new(queues.accept()?.0);
+    for _ in 0..3 {
+        queue.get_mut().write_all(b"count\n")?;
+        queue.read_line(&mut String::new())?;
+    }
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+    let forked: Value =
+        serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
+    assert!(forked["before_upgrade"] == true && forked["inputs_left_out"] == 3, "{forked}");
+    Ok(())
+}
+
+#[test]
 fn a_rescue_that_begins_before_a_release_is_held() -> Result<()> {
     let (listener, address) = server()?;
     let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;

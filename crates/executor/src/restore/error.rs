@@ -54,6 +54,11 @@ pub enum RestoreError {
 }
 
 impl RestoreError {
+    /// Whether it is this machine's trouble, so that the same attempt may succeed later.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Host(_) | Self::WorkerLost(_) | Self::PageLost(_) | Self::DraftLost)
+    }
+
     /// A worker's failure at some `place` in a program's past.
     pub fn new(failure: &Failure, place: impl Display, with_drafts: bool) -> Self {
         match failure.kind {

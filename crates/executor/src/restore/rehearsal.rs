@@ -8,7 +8,7 @@ use driftwood_protocol::FormatLevel;
 use driftwood_worker::{Activity, Command, Event, FailureKind};
 use tokio::time::timeout;
 
-use super::Replica;
+use super::{Replica, RestoreError};
 
 /// It must outlive the failure by this much. A failure after less waiting than this comes at once.
 const MARGIN: Duration = Duration::from_secs(1);
@@ -33,13 +33,13 @@ pub(super) async fn rehearse(
     time_left: Duration,
     level: FormatLevel,
     patience: Duration,
-) -> Result<Verdict, String> {
+) -> Result<Verdict, RestoreError> {
     replica.send(Command::FormatLevel(level));
     replica.send(Command::Rehearse(time_left + MARGIN));
     let (mut waited, mut cpu, mut first_cpu) = (Duration::ZERO, Duration::ZERO, None);
     let watch = async {
         loop {
-            match replica.recv().await.map_err(|lost| lost.to_string())? {
+            match replica.recv().await? {
                 Event::Rehearsed => return Ok(Some(Verdict::Lives)),
                 Event::Skipped(time) => waited += time,
                 Event::Status(status) if status.activity == Activity::Busy => {
@@ -50,7 +50,7 @@ pub(super) async fn rehearse(
                 }
                 Event::Failed(why) => match why.kind {
                     FailureKind::Trap | FailureKind::NoRoom(_) => return Ok(None),
-                    _ => return Err(why.to_string()),
+                    _ => return Err(RestoreError::new(&why, "in a rehearsal", false)),
                 },
                 _ => {}
             }

@@ -21,7 +21,7 @@ use driftwood_worker::{Command, Event};
 
 use super::fork::Tail;
 use super::rehearsal::{Verdict, rehearse};
-use super::{Failed, Replica, Restorer};
+use super::{Failed, Replica, RestoreError, Restorer};
 use crate::platform::Clock;
 
 /// How many of the latest sound moments after that turn are tried. Each costs up to three restores.
@@ -32,6 +32,18 @@ const RESTS_TRIED_MAX: usize = 4;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(20);
 /// ...and the one that is to show that a turn was fatal.
 const PROOF_PATIENCE: Duration = Duration::from_secs(90);
+/// A search that is interrupted begins again so many times, since the program may be the cause. The pause doubles.
+const RETRIES_MAX: u32 = 6;
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+enum NoRescue {
+    #[error("{0}")]
+    Refused(String),
+    /// By a fault that says nothing about the program.
+    #[error("the search for a sound moment keeps being interrupted, so try again: {0}")]
+    Interrupted(String),
+}
 
 /// One of the failed program's lineages.
 struct Past<'a> {
@@ -77,15 +89,34 @@ struct Search<'a> {
     failed_at: Duration,
     released_in: Option<u64>,
     has_served_since_upgrade: Option<bool>,
+    /// Those from servers, in the earliest lineage.
+    answered_pieces: u64,
 }
 
 impl Restorer {
     /// Finds the last moment of a failed program from which a fork does not fail too.
     pub async fn rescue(
         &self,
-        Assignment { spec, history, .. }: &Assignment,
+        parent: &Assignment,
         clock: &Arc<Clock>,
     ) -> Result<(Checkpoint, Rescue), String> {
+        let mut pauses = (0..RETRIES_MAX).map(|count| FIRST_PAUSE * (1 << count));
+        loop {
+            match (self.search(parent, clock).await, pauses.next()) {
+                (Err(NoRescue::Interrupted(why)), Some(pause)) => {
+                    tracing::warn!(why, "a rescue begins again");
+                    tokio::time::sleep(pause).await;
+                }
+                (outcome, _) => return outcome.map_err(|why| why.to_string()),
+            }
+        }
+    }
+
+    async fn search(
+        &self,
+        Assignment { spec, history, .. }: &Assignment,
+        clock: &Arc<Clock>,
+    ) -> Result<(Checkpoint, Rescue), NoRescue> {
         let mut search = Search::new(self, clock.format_level());
         let mut turn = None;
         // The latest checkpoint may be from after the fatal input.
@@ -94,21 +125,29 @@ impl Restorer {
         for lineage in history.lineages().chain(last_wait.iter().map(|it| &it.lineage)) {
             match search.survey(spec, lineage).await {
                 Ok(count) => turn = search.last_sound_turn(count).await?,
-                Err(why) if search.moments.is_empty() => return Err(why),
-                Err(why) => tracing::warn!(why, "an earlier checkpoint is of no use to a rescue"),
+                Err(NoRescue::Refused(why)) if !search.moments.is_empty() => {
+                    tracing::warn!(why, "an earlier checkpoint is of no use to a rescue");
+                }
+                Err(why) => return Err(why),
             }
             if turn.is_some() || search.has_served_since_upgrade.is_some() {
                 break;
             }
         }
         let (verdict, best) = search.choose(turn).await?;
-        if let (Some(refuge), Some(false)) = (hand_over.first(), search.has_served_since_upgrade)
-            && verdict < Verdict::Lives
-        {
+        let old_code = hand_over
+            .first()
+            .filter(|_| search.has_served_since_upgrade == Some(false) && verdict < Verdict::Lives);
+        // Only the new code's state has what that has confirmed to servers.
+        let lacks_input = match best.filter(|_| old_code.is_none() || search.answered_pieces > 0) {
+            Some(index) => search.lacks_harmless_input(index).await?,
+            None => true,
+        };
+        if let Some(refuge) = old_code.filter(|_| lacks_input) {
             return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade().await?));
         }
         match best {
-            Some(index) if search.lacks_harmless_input(index).await? => {
+            Some(_) if lacks_input => {
                 Err("a fork would lack inputs that were answered, and may have done no harm".into())
             }
             Some(index) => search.conclude(index).await,
@@ -141,11 +180,12 @@ impl<'a> Search<'a> {
             failed_at,
             released_in,
             has_served_since_upgrade,
+            answered_pieces: 0,
         }
     }
 
     /// Adds the moments that only `lineage` has, and returns how many those are.
-    async fn survey(&mut self, spec: &Arc<Spec>, lineage: &'a Lineage) -> Result<usize, String> {
+    async fn survey(&mut self, spec: &Arc<Spec>, lineage: &'a Lineage) -> Result<usize, NoRescue> {
         let tail = self.restorer.tail(spec, lineage).await?;
         let past = Arc::new(Past { spec: spec.clone(), lineage, tail });
         let mut replica = self.replay(&past, 0, None).await?;
@@ -155,6 +195,7 @@ impl<'a> Search<'a> {
         self.failed_at = self.failed_at.max(survey.clock);
         self.released_in = self.released_in.max(survey.released_in);
         self.has_served_since_upgrade = survey.has_served_since_upgrade;
+        self.answered_pieces = survey.answered_pieces;
 
         let known_from =
             self.moments.first().map_or(u64::MAX, |it| it.past.lineage.checkpoint.chunks);
@@ -180,11 +221,11 @@ impl<'a> Search<'a> {
 
     /// The last of the first `count` moments that is before a turn, and at which the program was not about
     /// to fail by itself.
-    async fn last_sound_turn(&self, count: usize) -> Result<Option<usize>, String> {
+    async fn last_sound_turn(&self, count: usize) -> Result<Option<usize>, NoRescue> {
         self.last_sound(&Vec::from_iter((0..count).filter(|it| self.is_turn(*it)))).await
     }
 
-    async fn last_sound(&self, indices: &[usize]) -> Result<Option<usize>, String> {
+    async fn last_sound(&self, indices: &[usize]) -> Result<Option<usize>, NoRescue> {
         // Nearly always it is the very last, but a slow death may see any number of inputs.
         let (mut sound, mut doomed, mut stride) = (0, indices.len(), 1);
         while sound < doomed {
@@ -198,7 +239,7 @@ impl<'a> Search<'a> {
     }
 
     /// The moments from `turn` until the next that are worth a try.
-    async fn candidates(&self, turn: Option<usize>) -> Result<BTreeSet<usize>, String> {
+    async fn candidates(&self, turn: Option<usize>) -> Result<BTreeSet<usize>, NoRescue> {
         let later = turn.map_or(0, |it| it + 1)..self.moments.len();
         let mut later = Vec::from_iter(later.take_while(|it| !self.is_turn(*it)));
         if later.len() > MOMENTS_TRIED_MAX {
@@ -212,7 +253,7 @@ impl<'a> Search<'a> {
 
     /// A rescue may lack an input that was answered only if the first that it lacks is shown to be fatal:
     /// the program fails with it, and does not fail without it.
-    async fn lacks_harmless_input(&self, index: usize) -> Result<bool, String> {
+    async fn lacks_harmless_input(&self, index: usize) -> Result<bool, NoRescue> {
         let next = |from: usize, is_it: fn(&Juncture) -> bool| {
             (from..self.moments.len()).find(|it| is_it(&self.moments[*it].at))
         };
@@ -241,7 +282,7 @@ impl<'a> Search<'a> {
     }
 
     /// The best moment from `turn` until the next, and how a fork would fare there.
-    async fn choose(&self, turn: Option<usize>) -> Result<(Verdict, Option<usize>), String> {
+    async fn choose(&self, turn: Option<usize>) -> Result<(Verdict, Option<usize>), NoRescue> {
         let mut sound = Vec::new();
         for index in self.candidates(turn).await?.into_iter().rev() {
             if Some(index) != turn && self.is_doomed(index).await? {
@@ -271,7 +312,7 @@ impl<'a> Search<'a> {
         Ok(best)
     }
 
-    async fn conclude(&self, index: usize) -> Result<(Checkpoint, Rescue), String> {
+    async fn conclude(&self, index: usize) -> Result<(Checkpoint, Rescue), NoRescue> {
         let mut moment = self.moments[index].clone();
         let later_turns = (index + 1..self.moments.len()).filter(|it| self.is_turn(*it)).count();
         let is_end = moment.at.cut.is_none()
@@ -313,13 +354,16 @@ impl<'a> Search<'a> {
     async fn undo_upgrade(&self) -> Result<Rescue, Failed> {
         let past = self.earliest.as_ref().expect("its takeover has been surveyed");
         let (effects, unlisted_effects) = self.effects_since(past, 0).await?;
+        let turns = (0..self.moments.len()).filter(|it| self.is_turn(*it)).count() as u64;
         Ok(Rescue {
             chunks: u64::MAX,
             cut: None,
             is_before_upgrade: true,
             // The old code may have been about to make the same calls.
-            needs_hold: !effects.is_empty() || self.released_in.is_some(),
-            inputs_left_out: (0..self.moments.len()).filter(|it| self.is_turn(*it)).count() as u64,
+            needs_hold: !effects.is_empty()
+                || self.answered_pieces > 0
+                || self.released_in.is_some(),
+            inputs_left_out: turns + self.answered_pieces,
             effects,
             unlisted_effects,
         })
@@ -349,7 +393,7 @@ impl<'a> Search<'a> {
     }
 
     /// Whether a fork would make a call by itself. A repeat may differ in its URL, so any call may be one.
-    async fn would_call(&self, moment: &Moment<'_>) -> Result<bool, String> {
+    async fn would_call(&self, moment: &Moment<'_>) -> Result<bool, NoRescue> {
         let (made, _) = self.rehearse(moment, Role::Fork).await?.1.effects().await?;
         Ok(!made.is_empty())
     }
@@ -358,7 +402,7 @@ impl<'a> Search<'a> {
         self.moments[index].at.cause == Cause::Turn
     }
 
-    async fn is_doomed(&self, index: usize) -> Result<bool, String> {
+    async fn is_doomed(&self, index: usize) -> Result<bool, NoRescue> {
         Ok(self.rehearse(&self.moments[index], Role::Itself).await?.0 <= Verdict::FailsAtOnce)
     }
 
@@ -366,7 +410,7 @@ impl<'a> Search<'a> {
         &self,
         moment: &Moment<'_>,
         role: Role,
-    ) -> Result<(Verdict, Replica), String> {
+    ) -> Result<(Verdict, Replica), NoRescue> {
         self.rehearse_for(moment, role, SEARCH_PATIENCE).await
     }
 
@@ -375,7 +419,7 @@ impl<'a> Search<'a> {
         Moment { past, at }: &Moment<'_>,
         role: Role,
         patience: Duration,
-    ) -> Result<(Verdict, Replica), String> {
+    ) -> Result<(Verdict, Replica), NoRescue> {
         let mut replica = self.replay(past, at.chunks, at.cut).await?;
         match role {
             Role::Itself => {}
@@ -399,9 +443,22 @@ impl<'a> Search<'a> {
     }
 }
 
-impl From<Failed> for String {
+impl From<&str> for NoRescue {
+    fn from(why: &str) -> Self {
+        Self::Refused(why.into())
+    }
+}
+
+impl From<RestoreError> for NoRescue {
+    fn from(error: RestoreError) -> Self {
+        let why = error.to_string();
+        if error.may_pass() { Self::Interrupted(why) } else { Self::Refused(why) }
+    }
+}
+
+impl From<Failed> for NoRescue {
     fn from(failed: Failed) -> Self {
-        failed.error.to_string()
+        failed.error.into()
     }
 }
 

@@ -11,7 +11,7 @@ use driftwood_runtime::FILES_MEMORY;
 use driftwood_worker::{Activity, Command, Event, FailureKind, Inheritance};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Cost, Failed, Replica, RestoreError, Restorer};
+use super::{Cost, Failed, Replica, Restorer};
 use crate::log::Log;
 use crate::platform::Clock;
 use crate::scheduled_worker::ScheduledWorker;
@@ -87,7 +87,7 @@ async fn in_time(
 ) -> Result<Replica, NotUpgraded> {
     match timeout(within, step).await.map(|outcome| outcome.map_err(|failed| failed.error)) {
         Ok(Ok(replica)) => Ok(replica),
-        Ok(Err(RestoreError::WorkerLost(why))) => Err(NotUpgraded::Interrupted(why)),
+        Ok(Err(error)) if error.may_pass() => Err(NotUpgraded::Interrupted(error.to_string())),
         Ok(Err(error)) => {
             Err(NotUpgraded::Refused(format!("the new code cannot be started: {error}")))
         }

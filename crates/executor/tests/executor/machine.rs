@@ -121,8 +121,15 @@ impl Network for Cables {
     }
 }
 
-/// Workers whose next event makes the task that reads it panic, once the flag is set.
-pub struct Treacherous<T>(pub T, pub Arc<AtomicBool>);
+/// Workers whose next event makes the task that reads it panic, or that cannot be started.
+pub struct Treacherous<T>(pub T, pub Arc<Treachery>);
+
+/// Each strikes once.
+#[derive(Default)]
+pub struct Treachery {
+    pub panics: AtomicBool,
+    pub fails_to_start: AtomicBool,
+}
 
 #[async_trait]
 impl Launcher for Treacherous<InProcess> {
@@ -133,6 +140,9 @@ impl Launcher for Treacherous<InProcess> {
 
 impl Template for Treacherous<Arc<dyn Template>> {
     fn start(&self) -> io::Result<Box<dyn Connection>> {
+        if self.1.fails_to_start.swap(false, Ordering::Relaxed) {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
         Ok(Box::new(Treacherous(self.0.start()?, self.1.clone())))
     }
 
@@ -155,7 +165,7 @@ impl Connection for Treacherous<Box<dyn Connection>> {
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
         self.0.poll_event(cx).map_ok(|event| {
-            assert!(!self.1.swap(false, Ordering::Relaxed), "a bug");
+            assert!(!self.1.panics.swap(false, Ordering::Relaxed), "a bug");
             event
         })
     }

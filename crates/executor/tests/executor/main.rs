@@ -1,6 +1,7 @@
 //! One executor and real anchors in virtual time, under a controller that does what the test says.
 
 mod audit;
+mod changes;
 mod levels;
 mod machine;
 mod moves;

@@ -93,7 +93,7 @@ async fn an_effect_leaves_an_anchor_whose_links_keep_breaking_but_only_for_a_bet
 async fn a_program_whose_task_panics_is_given_up_and_goes_on_with_nothing_lost() {
     let (mut rig, mut user) = Rig::with_user().await;
     assert_eq!(user.ask(b'a').await, b'a');
-    rig.panics.store(true, Ordering::Relaxed);
+    rig.workers.panics.store(true, Ordering::Relaxed);
     user.say(b'z').await;
     rig.until_status(|it| matches!(it, Status::GivenUp(_, why) if why.contains("a bug"))).await;
 

@@ -35,6 +35,8 @@ pub struct Survey {
     /// Set if it has taken over from old code, before which there is no juncture: whether it has
     /// written to a user or been given a file since.
     pub has_served_since_upgrade: Option<bool>,
+    /// How many pieces from servers on raw connections it has answered.
+    pub answered_pieces: u64,
 }
 
 /// The moment just before an input.
@@ -56,7 +58,7 @@ pub struct Juncture {
     pub is_between_turns: bool,
     /// Whether the guest went on to write to a user, if the input is a turn, or else to a raw connection.
     pub is_answered: bool,
-    /// Whether pieces followed that have no juncture.
+    /// Whether inputs followed that have no juncture, and may have been answered.
     pub is_before_gap: bool,
 }
 
@@ -121,6 +123,7 @@ pub(crate) struct Surveyor {
     clock: Duration,
     released_in: Option<u64>,
     copies: u64,
+    answered_pieces: u64,
     first_intake: (u64, u64),
     served_at_upgrade: Option<u64>,
 }
@@ -222,6 +225,7 @@ impl Surveyor {
             intake: [self.first_intake, state.host.net.streams.intake()],
             released_in: self.released_in,
             has_served_since_upgrade: self.served_at_upgrade.map(|then| then != served),
+            answered_pieces: self.answered_pieces,
         }
     }
 
@@ -251,7 +255,10 @@ impl Surveyor {
         } else {
             None
         };
-        answered.into_iter().for_each(|it| it.is_answered = true);
+        if let Some(input) = answered.filter(|it| !it.is_answered) {
+            input.is_answered = true;
+            self.answered_pieces += u64::from(input.cause == Cause::Raw);
+        }
     }
 
     fn handle_turns(&mut self, key: Key, bytes: usize, from_end: impl IntoIterator<Item = usize>) {
@@ -346,9 +353,9 @@ impl Surveyor {
         let first = end - self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
         let mut alike = (first + 1..end).rev().filter(|index| is_alike(&self.junctures[*index].0));
         if let Some(surplus) = alike.nth(if is_piece(&new) { PIECES_MAX - 1 } else { 0 }) {
-            self.junctures.remove(surplus);
+            let was_raw = self.junctures.remove(surplus).is_some_and(|it| it.0.cause == Cause::Raw);
             let earlier = self.junctures.range_mut(first..surplus);
-            earlier.for_each(|(it, _)| it.is_before_gap |= is_piece(&new));
+            earlier.for_each(|(it, _)| it.is_before_gap |= was_raw);
         } else if self.junctures.len() == JUNCTURES_MAX {
             self.junctures.pop_front();
         }

@@ -5,7 +5,7 @@ use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FileLimits, Spec};
 use driftwood_runtime::{Cause, Input, Juncture, Program, Survey};
 
-use crate::rig::{Disruption, spec};
+use crate::rig::{ANCHOR, Disruption, egress, spec};
 use crate::scripted::*;
 use crate::sockets::accept;
 
@@ -96,4 +96,19 @@ fn no_file_is_copied_into_a_program_that_has_exited() {
     guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
     guest.run_until_idle();
     assert!(copy(&mut guest.program, 2).unwrap_err().contains("has exited"));
+}
+
+#[test]
+fn the_pieces_of_a_long_answer_hide_no_input_that_was_answered() {
+    let guest = &mut ScriptedGuest::new();
+    let (fd, effect) = (guest.connect("model:80").unwrap(), egress(ANCHOR, 1));
+    guest.write(fd, "GET / HTTP/1.1\r\n\r\n").unwrap();
+    guest.peer(effect).sender.write(b"HTTP/1.1 200 OK\r\nContent-Length: 999\r\n\r\n");
+    for _ in 0..400 {
+        guest.peer(effect).sender.write(b"x");
+        guest.read(fd).unwrap();
+    }
+    let junctures = survey(guest).junctures;
+    assert!((200..400).contains(&junctures.iter().filter(|it| it.cause == Cause::More).count()));
+    assert!(junctures.iter().all(|it| !it.is_before_gap));
 }

@@ -1,0 +1,61 @@
+//! Upgrades and rescues that meet a fault.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use driftwood_protocol::Spec;
+use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::upgrade::NotUpgraded;
+
+use crate::audit::{corrupt, layers};
+use crate::rig::Rig;
+
+/// The guest has no handler for its state.
+async fn why_not_upgraded(rig: &mut Rig) -> NotUpgraded {
+    let old = Spec::clone(&rig.program.spec);
+    let spec = Arc::new(Spec { uid: "new".into(), predecessor: Some(old.uid.clone()), ..old });
+    let incarnation = rig.program.incarnation();
+    rig.order(Order::Upgrade { incarnation, spec, wait_ms: 1_000, drop_files: false });
+    let report = rig.until(|it| matches!(it, Report::NotUpgraded(..))).await;
+    let Report::NotUpgraded(.., why) = report else { unreachable!() };
+    why
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_new_code_is_started_while_the_old_codes_memory_is_its_last_good_copy() {
+    for is_damaged in [false, true] {
+        let mut rig = Rig::with_tight_cache().await;
+        let address = rig.start_anchor().await;
+        rig.assign();
+        let mut user = rig.connect(&address).await;
+        user.ask(b'f').await;
+        rig.until(|it| matches!(it, Report::Checkpointed { .. })).await;
+        rig.program.history.fallback = None;
+        rig.order(Order::Saved(rig.program.incarnation(), rig.program.history.clone()));
+        if is_damaged {
+            corrupt(&rig, &layers(&rig)[0]).await;
+            std::fs::remove_dir_all(rig.disk.path()).unwrap();
+        }
+        let why = why_not_upgraded(&mut rig).await;
+        assert_eq!(why.to_string().contains("last good copy"), is_damaged, "{why}");
+        assert_eq!(rig.during(user.ask(b'r')).await, b'f');
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_rescue() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    assert_eq!(user.ask(b'a').await, b'a');
+    rig.workers.fails_to_start.store(true, Ordering::Relaxed);
+    let why = why_not_upgraded(&mut rig).await;
+    assert!(matches!(why, NotUpgraded::Interrupted(_)), "{why}");
+
+    user.say(b'h').await;
+    rig.during(user.until_closed()).await;
+    rig.release().await;
+    rig.workers.fails_to_start.store(true, Ordering::Relaxed);
+    rig.order(Order::Rescue(1, rig.program.clone()));
+    let report = rig.until(|it| matches!(it, Report::Rescued(..))).await;
+    assert!(matches!(report, Report::Rescued(1, Ok(_))), "{report:?}");
+    assert!(!rig.workers.fails_to_start.load(Ordering::Relaxed));
+}
