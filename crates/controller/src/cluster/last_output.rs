@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
 
-use super::fleet::Program;
+use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::names::Names;
 use super::policies::recovery;
 use super::{Cluster, Finding, Job, Output};
@@ -54,10 +54,7 @@ impl Cluster {
         let program = self.fleet.program(id).filter(|it| it.has_ended() && !it.removed)?;
         let executor = self.place(&recovery::reader(program, avoid)).ok()?;
         let past = self.durable_past(program);
-        // An executor of 0.4.0 would store only what the checkpoint has, which is all of a long sleeper's.
-        if past.history.latest.spans.is_empty()
-            || self.membership.hello(executor)?.formats.newest >= FormatLevel::V3
-        {
+        if past.history.latest.spans.is_empty() || self.replays_for_consoles(executor) {
             self.order(executor, Order::SaveConsole(past));
         }
         self.consoles.handle_asked(id, executor, self.now);
@@ -89,25 +86,43 @@ impl Cluster {
         }
     }
 
-    /// A program that was retried has stored a console before, which below level 3 names no epoch.
+    /// A program that was retried has stored a console before, which names no epoch if 0.4.0 stored it.
     fn is_last_console(&self, program: &Program, epoch: Option<Epoch>) -> bool {
         let mut earlier = program.record.past.iter().rev().skip(1);
         let was_retried = earlier.any(|it| matches!(it.ending, Ending::Failed | Ending::Diverged));
         match epoch {
             Some(epoch) => epoch == program.record.epoch || !program.keeps_history(),
-            None => {
-                !was_retried || !program.record.stopping || self.consoles.has_answer(program.id())
+            None if self.consoles.has_answer(program.id()) => true,
+            None if program.record.has_console || !program.keeps_history() => true,
+            None if self.can_rebuild_consoles() => {
+                !was_retried && program.record.past.len() < PAST_INCARNATIONS_MAX
             }
+            None => !was_retried || !program.record.stopping,
         }
+    }
+
+    fn can_rebuild_consoles(&self) -> bool {
+        let executors = self.fleet.executors();
+        !executors.is_empty() && executors.keys().all(|it| self.replays_for_consoles(*it))
+    }
+
+    /// An executor of 0.4.0 would store only what the checkpoint has, which is all of a long sleeper's.
+    fn replays_for_consoles(&self, executor: Boot) -> bool {
+        self.membership.hello(executor).is_some_and(|it| it.formats.newest >= FormatLevel::V3)
     }
 
     fn handle_console_found(&mut self, id: ProgramId) {
         self.consoles.close(id);
         let may_record = self.settings.format() >= FormatLevel::V3;
-        let Some(Program { spec, record, .. }) = self.fleet.program(id) else { return };
-        let unneeded = record.stopping.then(|| spec.module.clone());
-        if record.stopping || may_record && !record.has_console {
-            self.fleet.change(id, |it| it.handle_console_stored(may_record));
+        let clock = self.settings.clock(self.now);
+        let Some(program) = self.fleet.program(id) else { return };
+        let unneeded = program.awaits_only_console(clock).then(|| program.spec.module.clone());
+        if program.has_exited_since_upgrade() {
+            // The scrub comes back to it, and so drops its history in time.
+            self.consoles.add_to_scrub(id);
+        }
+        if unneeded.is_some() || may_record && !program.record.has_console {
+            self.fleet.change(id, |it| it.handle_console_stored(may_record, clock));
             self.unsaved.urgently(Key::Program(id));
         }
         unneeded.inspect(|module| self.release_module(module, Key::Program(id)));

@@ -151,7 +151,7 @@ impl Cluster {
     /// What it takes to replay the program so far.
     pub fn past(&self, name: &str) -> Result<Assignment, Refusal> {
         let program = self.named_program(name)?;
-        if !program.needs_module() || program.removed {
+        if !program.has_past() {
             return Err(RefusalKind::Conflict
                 .because(format!("`{name}` has exited, so its checkpoints and journal are gone"))
                 .help("they are kept for programs that run, have failed or have diverged"));

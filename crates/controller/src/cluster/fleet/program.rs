@@ -19,6 +19,8 @@ use crate::records::{LongSleep, ProgramRecord};
 use crate::view::{Ending, PastIncarnation};
 
 pub const PAST_INCARNATIONS_MAX: usize = 8;
+/// How long the history of a program that has exited just after an upgrade is kept. Most such exits are meant.
+const RESCUE_WITHIN: Duration = Duration::from_hours(24);
 
 pub struct Program {
     pub spec: Arc<Spec>,
@@ -229,7 +231,23 @@ impl Program {
 
     /// Whether it could go on from its history. If not, that may look like a new program's.
     pub fn has_past(&self) -> bool {
-        self.needs_module() && !self.removed
+        (self.needs_module() || self.has_exited_since_upgrade()) && !self.removed
+    }
+
+    /// Whether it has exited while its history still had the takeover by new code, which may be to blame.
+    pub fn has_exited_since_upgrade(&self) -> bool {
+        let ProgramRecord { outcome, stopping, history, .. } = &self.record;
+        matches!(outcome, Some(Outcome::Exited(_)))
+            && *stopping
+            && self.spec.predecessor.is_some()
+            && history.lineages().any(|it| it.checkpoint.chunks == 0 && it.parent.is_none())
+    }
+
+    /// Whether its history is kept only until its console has been read. `clock` is the cluster's.
+    pub fn awaits_only_console(&self, clock: Duration) -> bool {
+        let ended_at = Duration::from_millis(self.record.unused_since_ms.unwrap_or(0));
+        let may_be_rescued = self.has_exited_since_upgrade() && clock < ended_at + RESCUE_WITHIN;
+        self.record.stopping && !may_be_rescued
     }
 
     /// Whether its history and its module are kept, if only to rebuild its console from.
@@ -310,10 +328,10 @@ impl Program {
     }
 
     /// **The rule for dropping a history:** but for `rm`, it goes only once the console has been read from the store.
-    pub fn handle_console_stored(&mut self, may_record: bool) {
+    pub fn handle_console_stored(&mut self, may_record: bool, clock: Duration) {
         self.record.has_console = may_record;
-        if std::mem::take(&mut self.record.stopping) {
-            self.record.history = History::default();
+        if self.awaits_only_console(clock) {
+            (self.record.stopping, self.record.history) = (false, History::default());
         }
     }
 

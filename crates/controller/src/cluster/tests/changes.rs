@@ -235,3 +235,34 @@ fn a_rescue_whose_order_may_be_lost_with_a_connection_is_asked_for_again_at_once
     world.pass(secs(1));
     assert!(matches!(&world.replies[&request], Err(it) if it.kind == RefusalKind::Unavailable));
 }
+
+#[test]
+fn a_program_that_exits_just_after_its_upgrade_can_be_rescued_for_a_day() {
+    for (checkpoints, is_kept) in [(0, true), (1, true), (2, false)] {
+        let mut world = World::with_programs(1, 1, 1);
+        world.checkpoint("p0", &[1]);
+        world.deploy("new");
+        world.command(upgrade()).unwrap();
+        for serial in 1..=checkpoints {
+            world.checkpoint("p0", &[serial]);
+            world.pass(secs(6));
+        }
+        let id = world.incarnation("p0").program;
+        world.end("p0", Outcome::Exited(0));
+        world.pass(secs(6));
+        world.elect();
+        world.pass(secs(130));
+        assert!(!world.has_problem("p0"));
+        assert_eq!(world.jobs.contains(&Job::Collect(id, Layers::All)), !is_kept);
+        world.ask(Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() }));
+        let is_rescue =
+            |it: &Order| matches!(it, Order::Rescue(_, past) if past.history.refuge.is_some());
+        assert_eq!(world.nodes["e0"].received.iter().any(is_rescue), is_kept);
+
+        let tomorrow = world.cluster.settings.clock(world.cluster.now) + secs(24 * 3_600);
+        assert_eq!(world.cluster.fleet.program(id).unwrap().awaits_only_console(tomorrow), is_kept);
+        world.command(Command::Remove("p0".into())).unwrap();
+        world.pass(secs(20));
+        assert!(world.jobs.contains(&Job::Purge(id)));
+    }
+}

@@ -110,3 +110,22 @@ fn an_executor_of_the_last_release_stores_a_long_sleepers_output() {
     assert!(world.node("e0").received.iter().any(|it| matches!(it, Order::SaveConsole(_))));
     assert!(!world.has_problem("output"));
 }
+
+#[test]
+fn the_output_that_the_last_release_stored_of_a_failure_does_not_pass_for_that_of_the_next() {
+    let mut world = World::with_programs(3, 3, 1);
+    let second = world.incarnation("p0").epoch.next();
+    world.consoles_name_epochs_from = second;
+    world.end("p0", Outcome::Failed("a trap".into()));
+    assert!(world.logs().is_ok());
+    world.command(Command::Retry("p0".into(), Retry::default())).unwrap();
+    world.loses_consoles = true;
+    world.nodes.values_mut().for_each(|it| it.defers_orders = true);
+    world.end("p0", Outcome::Failed("another".into()));
+    assert_eq!(world.logs().unwrap_err().kind, RefusalKind::Pending);
+
+    world.loses_consoles = false;
+    world.nodes.values_mut().for_each(|it| it.defers_orders = false);
+    world.pass(secs(6));
+    assert!(world.logs().is_ok() && world.consoles[&ID] == second);
+}

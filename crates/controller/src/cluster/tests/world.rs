@@ -55,6 +55,8 @@ pub struct World {
     /// The consoles in the store.
     pub consoles: BTreeMap<ProgramId, driftwood_protocol::Epoch>,
     pub loses_consoles: bool,
+    /// Consoles of earlier epochs name none, as those of 0.4.0 do.
+    pub consoles_name_epochs_from: driftwood_protocol::Epoch,
     pub commits: Vec<Vec<Write>>,
     pub jobs: Vec<Job>,
     pub unlisted_logs: Vec<Boot>,
@@ -132,6 +134,7 @@ impl World {
             is_damage_silent: false,
             consoles: BTreeMap::new(),
             loses_consoles: false,
+            consoles_name_epochs_from: Default::default(),
             commits: Vec::new(),
             jobs: Vec::new(),
             unlisted_logs: Vec::new(),
@@ -409,7 +412,8 @@ impl World {
                 let kept = written.filter(|_| !self.loses_consoles);
                 self.consoles.extend(kept.map(|it| (it.program, it.epoch)));
                 let epoch = self.consoles.get(&of.program).copied();
-                let finding = epoch.map_or(Finding::Nothing, |_| Finding::Console(epoch));
+                let named = epoch.filter(|it| *it >= self.consoles_name_epochs_from);
+                let finding = epoch.map_or(Finding::Nothing, |_| Finding::Console(named));
                 self.inputs.push_back(Input::JobDone(job, Ok(finding)));
             }
             Output::Job(job @ Job::RaiseGeneration(_)) => {
