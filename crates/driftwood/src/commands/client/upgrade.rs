@@ -5,6 +5,7 @@
 //!
 //! New code has no network on its trial, so it most likely fails just after it has taken over. Each program is
 //! therefore on probation for a while, and no more are on probation than have passed it, or than may fail.
+//! A held program gets no answers, and so shows little. Those go last, once the others have passed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +31,8 @@ const FAILURES_IN_A_ROW_MAX: usize = 3;
 const CALM_LOOKS: u32 = 2;
 /// ...but not for more than this many in all.
 const LOOKS_MAX: u32 = 60;
+/// A program that has made no call lets no other be risked until the new code has run for this long somewhere.
+const FIRST_CALL_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each look is a command at the leader, which has room for 1,024.
 const UNSETTLED_MAX: usize = 512;
@@ -76,6 +79,11 @@ struct Roll {
     /// How many have come through their probation.
     #[serde(skip)]
     passed: usize,
+    /// Whether any has ended after its upgrade.
+    #[serde(skip)]
+    has_lost_one: bool,
+    #[serde(skip)]
+    has_reached_held: bool,
     /// Those that are counted as up to date.
     #[serde(skip)]
     upgraded: BTreeSet<ProgramId>,
@@ -125,22 +133,28 @@ impl Args {
         let query = ProgramQuery { app: Some(app.to_owned()), ..ProgramQuery::default() };
         let mut programs = client.find_programs(query, |it| !has_ended_well(it)).await?;
         // Sleepers go last, so that none is woken for code that fails.
-        programs.sort_by_key(|program| program.state == ProgramState::Sleeping);
+        programs.sort_by_key(|program| (program.held, program.state == ProgramState::Sleeping));
 
         let mut roll = Roll { not_tried: programs.len(), ..Roll::default() };
-        let (mut waiting, mut under_way) = (programs.iter(), FuturesUnordered::new());
+        let (mut waiting, mut under_way) = (programs.iter().peekable(), FuturesUnordered::new());
         let (progress, mut shown_at) = (spinner(format!("upgrading {app}")), Instant::now());
-        let mut on_probation = FuturesUnordered::new();
+        let (mut on_probation, mut first_upgrade_at) = (FuturesUnordered::new(), None);
         loop {
-            let room = roll.may_risk().saturating_sub(under_way.len() + on_probation.len());
-            let next = waiting.by_ref().take(room.min(usize::from(self.at_once) - under_way.len()));
+            let room = usize::from(self.at_once) - under_way.len();
+            let unsettled = (under_way.len() + on_probation.len()..).take(room);
+            let next =
+                unsettled.map_while(|count| waiting.next_if(|it| roll.admit(it.held, count)));
             under_way.extend(next.map(async |it| (it, upgrade_in_roll(client, it, upgrade).await)));
             tokio::select! {
                 biased;
                 Some(program) = on_probation.next() => roll.handle_probation(&program),
                 Some((before, outcome)) = under_way.next() => {
-                    let changed = roll.record(before, outcome);
-                    on_probation.extend(changed.map(|it| probation(client, it)));
+                    if let Some(changed) = roll.record(before, outcome) {
+                        let since = *first_upgrade_at.get_or_insert_with(Instant::now);
+                        let first_call_by = waiting.peek().map(|_| since + FIRST_CALL_WITHIN);
+                        let calm = Calm { first_call_by, ..Calm::default() };
+                        on_probation.push(probation(client, changed, calm));
+                    }
                 }
                 else => break,
             }
@@ -196,10 +210,18 @@ async fn upgrade_in_roll(
 #[derive(Default)]
 struct Calm {
     first_calls: BTreeSet<String>,
+    /// Until when to wait for those, if other programs' fate depends on it.
+    first_call_by: Option<Instant>,
     looks: u32,
 }
 
 impl Calm {
+    fn is_enough(&self, now: Instant) -> bool {
+        let may_yet_call =
+            self.first_calls.is_empty() && self.first_call_by.is_some_and(|at| now < at);
+        self.looks >= CALM_LOOKS && !may_yet_call
+    }
+
     fn handle_look(&mut self, calls: &BTreeSet<String>) {
         if self.first_calls.is_empty() {
             self.first_calls.clone_from(calls);
@@ -209,10 +231,9 @@ impl Calm {
 }
 
 /// Watches a program that has just been upgraded, and returns the last that was seen of it.
-async fn probation(client: &Client, mut program: ProgramView) -> ProgramView {
-    let mut calm = Calm::default();
+async fn probation(client: &Client, mut program: ProgramView, mut calm: Calm) -> ProgramView {
     for _ in 0..LOOKS_MAX {
-        if program.outcome.is_some() || calm.looks == CALM_LOOKS {
+        if program.outcome.is_some() || calm.is_enough(Instant::now()) {
             break;
         }
         sleep(LOOK_EVERY).await;
@@ -255,6 +276,13 @@ impl Roll {
         if self.has_stopped() { 0 } else { most - self.failures_in_a_row }
     }
 
+    /// Returns whether the next program may begin, while so many are in an upgrade or on probation.
+    fn admit(&mut self, is_held: bool, unsettled: usize) -> bool {
+        self.has_reached_held |=
+            is_held && unsettled == 0 && (self.passed > 0 || !self.has_lost_one);
+        unsettled < self.may_risk() && is_held == self.has_reached_held
+    }
+
     /// Returns the program if it is now on probation. One that has not run anew proves nothing.
     fn record(
         &mut self,
@@ -276,8 +304,12 @@ impl Roll {
 
     fn handle_probation(&mut self, program: &ProgramView) {
         if let Some(Outcome::Exited(_)) = program.outcome {
-            let error = format!("`{}` has exited just after its upgrade", program.name);
-            return self.fail(Failure { name: program.name.clone(), error });
+            let name = program.name.clone();
+            let error = format!(
+                "`{name}` has exited just after its upgrade; `driftwood fork` can rescue it for a day"
+            );
+            self.has_lost_one = true;
+            return self.fail(Failure { name, error });
         }
         if program.outcome.is_none() && !self.has_stopped() {
             (self.passed, self.failures_in_a_row) = (self.passed + 1, 0);
@@ -302,7 +334,7 @@ impl Roll {
             if let Some(failure) = Failure::of(program)
                 && self.upgraded.remove(&program.id)
             {
-                self.up_to_date -= 1;
+                (self.up_to_date, self.has_lost_one) = (self.up_to_date - 1, true);
                 self.fail(failure);
             }
         }
@@ -329,8 +361,9 @@ impl Roll {
         let (left_alone, failed) = (self.left_alone.len(), self.failed.len());
         if self.not_tried > 0 {
             bail!(
-                "stopped after {FAILURES_IN_A_ROW_MAX} failures in a row, with {} programs not tried\n\
+                "stopped after {} failures in a row, with {} programs not tried\n\
                  help: fix the code, deploy it, and run this again",
+                self.failures_in_a_row.min(FAILURES_IN_A_ROW_MAX),
                 self.not_tried
             );
         }
@@ -354,5 +387,26 @@ mod tests {
             calm.looks
         });
         assert_eq!(looks, [1, 0, 0, 1, 2]);
+    }
+
+    #[test]
+    fn a_program_that_has_made_no_call_passes_only_once_the_new_code_has_had_time_for_one() {
+        let now = Instant::now();
+        let mut calm = Calm { first_call_by: Some(now + FIRST_CALL_WITHIN), ..Calm::default() };
+        let verdicts = [None, None, None, Some("first"), None, None].map(|call| {
+            calm.handle_look(&call.map(str::to_owned).into_iter().collect());
+            (calm.is_enough(now), calm.is_enough(now + FIRST_CALL_WITHIN))
+        });
+        assert_eq!(verdicts[2..], [(false, true), (false, false), (false, false), (true, true)]);
+    }
+
+    #[test]
+    fn held_programs_wait_for_the_others_and_get_no_code_that_has_only_failed() {
+        let mut roll = Roll::default();
+        assert!(roll.admit(false, 1) && !roll.admit(true, 2));
+        roll.has_lost_one = true;
+        assert!(!roll.admit(true, 0));
+        roll.passed = 1;
+        assert!(roll.admit(true, 0) && roll.admit(true, 2) && !roll.admit(true, 3));
     }
 }
