@@ -29,7 +29,7 @@ impl Cluster {
             Source::Record(past) => {
                 return self.make_fork(&pending, past.clone(), None).map(Goal::Live);
             }
-            &Source::Owner(owner) => self.order(owner, Order::Locate(question)),
+            Source::Owner(_) => self.locate_once_proved(parent.incarnation(), question),
             &Source::Rescuer(rescuer) => {
                 self.order(rescuer, Order::Rescue(question, self.durable_past(parent)))
             }

@@ -36,6 +36,7 @@ mod failover;
 mod families;
 mod fleet;
 mod follower;
+mod fork_proofs;
 mod forking;
 mod forks;
 mod goals;
@@ -278,6 +279,7 @@ pub struct Cluster {
     pending_releases: BTreeMap<ProgramId, PendingRelease>,
     /// The programs whose owners may hand them over to new code at any moment.
     handing_over: BTreeSet<ProgramId>,
+    fork_proofs: BTreeMap<driftwood_protocol::control::Incarnation, fork_proofs::ForkProof>,
     unreadable: UnreadableRecords,
     unsaved: Unsaved,
     events: Events,
@@ -344,6 +346,7 @@ impl Cluster {
             witnesses: Witnesses::default(),
             pending_releases: BTreeMap::new(),
             handing_over: BTreeSet::new(),
+            fork_proofs: BTreeMap::new(),
             unreadable: UnreadableRecords::default(),
             unsaved: Unsaved::new(Outdated::default(), now),
             fleet: Fleet::new(ProgramId(1)),

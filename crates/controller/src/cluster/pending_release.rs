@@ -1,4 +1,4 @@
-//! The search for proof that a running program can be rebuilt without its memory, which a release drops.
+//! The search for proof that a running program can be rebuilt without its memory, which a release drops and a fork lacks.
 //!
 //! ```text
 //!   a standby's files ─▶ the owner's files ─▶ the store, read by another executor ─▶ by the owner ─▶ refused
@@ -49,7 +49,7 @@ enum Place {
 pub enum Step {
     Wait,
     Ask(Boot, Check),
-    Release,
+    Proved,
     /// For this reason.
     Refuse(&'static str),
 }
@@ -138,7 +138,7 @@ impl PendingRelease {
         let is_exhausted =
             self.proved_in.is_none() && self.unasked.is_empty() && self.unanswered.is_empty();
         if self.proved_in.is_some() && is_named {
-            Step::Release
+            Step::Proved
         } else if is_exhausted || now >= self.give_up_at {
             Step::Refuse(match () {
                 () if is_damaged => "its checkpoint is damaged, and is being replaced",

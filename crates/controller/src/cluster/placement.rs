@@ -23,6 +23,7 @@ impl Cluster {
         }
         self.time_out_moves();
         self.advance_releases();
+        self.advance_fork_proofs();
         for wish in self.policies.races.wishes(&self.fleet, now) {
             let rival = self.grant(&wish).ok();
             wish.program()

@@ -41,10 +41,14 @@ impl Cluster {
         let asker = self.pending_releases.iter_mut().find(|(_, it)| it.has_asked(findings.ticket));
         let Some((&id, pending)) = asker else { return };
         pending.handle_findings(findings);
+        self.note_damage_in(findings);
+        self.advance_release(id);
+    }
+
+    pub(super) fn note_damage_in(&mut self, findings: &Findings) {
         for (object, _) in findings.conditions.iter().filter(|it| it.1 == Condition::Damaged) {
             self.handle_damaged(object.clone());
         }
-        self.advance_release(id);
     }
 
     fn advance_release(&mut self, id: ProgramId) {
@@ -60,13 +64,13 @@ impl Cluster {
                 Step::Wait
             }
             // It has no memory to lose.
-            Activity::Sleeping | Activity::NotLive => Step::Release,
+            Activity::Sleeping | Activity::NotLive => Step::Proved,
             Activity::Running | Activity::Unknown => {
                 pending.poll(program, &self.fleet, &mut self.audit, self.now)
             }
         };
         match step {
-            Step::Release => return self.order(owner, Order::Release(program.incarnation())),
+            Step::Proved => return self.order(owner, Order::Release(program.incarnation())),
             Step::Refuse(why) => {
                 let text = format!("its memory may be its last good copy, since {why}");
                 return self

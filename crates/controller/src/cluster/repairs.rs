@@ -79,6 +79,7 @@ impl Cluster {
         if let Subject::Program(id) = findings.subject {
             self.take_back_hopeless_retry(id);
         }
+        self.handle_findings_for_fork(findings);
         if let Subject::Module(module) = &findings.subject
             && self.apps.is_only_kept(module)
             && self.audit.has_searched_in_vain(&findings.subject, &self.audit_facts())

@@ -6,7 +6,7 @@ use driftwood_protocol::control::{Memory, Order};
 use super::audit::{checkpoint, standby};
 use super::world::*;
 use crate::cluster::Command;
-use crate::view::{Drain, ProgramState, Upgrade};
+use crate::view::{Drain, Fork, ProgramState, Upgrade};
 
 /// The store's copy of `p0` is corrupt, and nobody knows.
 fn with_silent_damage() -> (World, Object) {
@@ -94,4 +94,20 @@ fn a_release_is_called_off_if_nobody_answers_or_its_destination_goes() {
         assert!(refusal.error.starts_with("cannot move"), "{refusal}");
         assert!(!was_released(&world) && world.state("p0") == ProgramState::Running);
     }
+}
+
+#[test]
+fn no_fork_is_made_until_a_damaged_checkpoint_has_been_replaced() {
+    let (mut world, _) = with_silent_damage();
+    let fork = Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() });
+    // The second time, the damage is known.
+    for _ in 0..2 {
+        let refusal = world.command(fork.clone()).unwrap_err();
+        assert!(refusal.error.contains("its checkpoint is damaged"), "{refusal}");
+        assert!(world.cluster.inspect("f").is_err());
+    }
+    checkpoint(&mut world, "p0", &[2]);
+    world.command(fork).unwrap();
+    let inherited = world.inspect("f").history.parent().unwrap().checkpoint.clone();
+    assert_eq!(inherited, world.inspect("p0").history.latest.checkpoint);
 }
