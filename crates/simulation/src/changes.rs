@@ -10,6 +10,7 @@ use crate::faults::Fault::{self, *};
 use crate::nemesis::Nemesis;
 use crate::operator::{APPS, Operator};
 use crate::peers::user::User;
+use crate::scenario::Scenario;
 use crate::world::moments::Moment;
 use crate::world::{Host, chance, now, sleep, tally, violate};
 
@@ -35,7 +36,8 @@ const FORKS_MAX: usize = 4;
 /// Each version's arguments are this much longer than the last one's.
 const VERSION_BYTES: usize = 16;
 
-pub async fn play(operator: &Operator, is_amid_damage: bool) {
+pub async fn play(operator: &Operator, scenario: Scenario) {
+    let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
     operator.cluster.history().has_random_faults = true;
     operator.cluster.history().traps_often = chance::one_in(3);
     let end = now() + chance::millis(3_000..10_000);
@@ -43,7 +45,7 @@ pub async fn play(operator: &Operator, is_amid_damage: bool) {
     let fault = chance::pick(if is_amid_damage { &DAMAGE[..] } else { &FAULTS });
     let faults = tokio::spawn(nemesis.random_faults(end, Some(fault)));
     let (_, version, doubtful) =
-        join3(faults, keep_upgrading(operator, end), keep_forking(operator, end)).await;
+        join3(faults, keep_upgrading(operator, scenario, end), keep_forking(operator, end)).await;
     operator.cluster.history().has_random_faults = false;
     operator.faults_over.cancel();
     operator.tasks.close();
@@ -58,7 +60,7 @@ async fn deploy(operator: &Operator, version: usize, extra: usize, memory_mib: u
 }
 
 /// Returns the last version.
-async fn keep_upgrading(operator: &Operator, end: Duration) -> usize {
+async fn keep_upgrading(operator: &Operator, scenario: Scenario, end: Duration) -> usize {
     let (mut version, mut extra) = (0, 0);
     while now() < end {
         if version == 0 || !chance::one_in(4) {
@@ -67,9 +69,13 @@ async fn keep_upgrading(operator: &Operator, end: Duration) -> usize {
         deploy(operator, version, extra, chance::within(64..128)).await;
         for (name, _) in operator.programs() {
             let (operator, wait_ms) = (operator.clone(), Some(chance::within(1..5_000)));
+            let keep_code = scenario == Scenario::ChangesOfLimits && chance::one_in(2);
             operator.tasks.clone().spawn(async move {
                 operator
-                    .attempt(Command::Upgrade(name, Upgrade { wait_ms, ..Upgrade::default() }))
+                    .attempt(Command::Upgrade(
+                        name,
+                        Upgrade { wait_ms, keep_code, ..Upgrade::default() },
+                    ))
                     .await;
             });
         }

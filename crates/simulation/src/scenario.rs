@@ -77,6 +77,8 @@ pub enum Scenario {
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
     ChangesAmidDamage,
+    /// The same as `Changes`, where half of the upgrades apply only the limits.
+    ChangesOfLimits,
     /// Users who can resume lose their sockets again and again, amid random faults, or anchors' deaths,
     /// drains or replacements, or upgrades and forks.
     Resuming,
@@ -111,6 +113,7 @@ impl Scenario {
             Self::Sustained(_)
                 | Self::Changes
                 | Self::ChangesAmidDamage
+                | Self::ChangesOfLimits
                 | Self::LastCopy(_)
                 | Self::LostHolders
                 | Self::RestartAtRackLoss
@@ -127,7 +130,9 @@ impl Scenario {
     fn tempo_ms(self) -> u64 {
         match self {
             Self::RandomOf(_) => 20,
-            Self::Changes | Self::ChangesAmidDamage => chance::pick(&[20, 50, 100]),
+            Self::Changes | Self::ChangesAmidDamage | Self::ChangesOfLimits => {
+                chance::pick(&[20, 50, 100])
+            }
             _ => chance::pick(&[50, 100, 150, 150]),
         }
     }
@@ -184,6 +189,7 @@ impl FromStr for Scenario {
             Self::ResumingAnswers,
             Self::Changes,
             Self::ChangesAmidDamage,
+            Self::ChangesOfLimits,
             Self::LostHolders,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
@@ -249,8 +255,8 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             sustained_fault(operator, fault).await;
             false
         }
-        Scenario::Changes | Scenario::ChangesAmidDamage => {
-            changes::play(operator, scenario == Scenario::ChangesAmidDamage).await;
+        Scenario::Changes | Scenario::ChangesAmidDamage | Scenario::ChangesOfLimits => {
+            changes::play(operator, scenario).await;
             false
         }
         Scenario::RestartAtRackLoss => {

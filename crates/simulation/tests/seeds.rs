@@ -316,6 +316,11 @@ fn upgrades_and_forks_lose_no_program_while_a_good_copy_of_it_is_left() {
     assert_survived(Scenario::ChangesAmidDamage, 0..20);
 }
 
+#[test]
+fn upgrades_that_keep_the_code_break_no_promise_beside_others_and_amid_faults() {
+    assert_survived(Scenario::ChangesOfLimits, 0..20);
+}
+
 /// For each seed, how many executors were evicted, and after how many milliseconds the first was.
 fn evictions(trial: Trial, seeds: Range<u64>) -> (Vec<u64>, Vec<u64>) {
     let reports = play(seeds, |seed| simulate_scenario(Scenario::Trial(trial), seed), |_| false);
