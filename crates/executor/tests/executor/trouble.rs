@@ -26,6 +26,16 @@ async fn a_program_that_exits_while_the_journal_is_down_has_its_last_word() {
 
 #[tokio::test(start_paused = true)]
 async fn what_was_written_during_a_blip_outlives_a_stop() {
+    assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(2)).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn what_was_written_during_a_long_cut_outlives_a_stop() {
+    assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(8)).await, "a known issue");
+}
+
+async fn is_heard_after_a_stop_in_a_cut_of(cut: Duration) -> bool {
     let (mut rig, mut user) = Rig::with_user().await;
     let bookies = rig.bookies.clone();
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
@@ -35,9 +45,9 @@ async fn what_was_written_during_a_blip_outlives_a_stop() {
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
     rig.during(sleep(Duration::from_millis(100))).await;
     rig.order(Order::Stop(rig.program.incarnation()));
-    rig.during(sleep(Duration::from_secs(2))).await;
+    rig.during(sleep(cut)).await;
     rig.cables.set_cut(false);
-    assert_eq!(rig.during(user.hear()).await, b'a');
+    rig.during(timeout(Duration::from_secs(10), user.hear())).await == Ok(b'a')
 }
 
 #[tokio::test(start_paused = true)]
