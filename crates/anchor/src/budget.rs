@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use driftwood_protocol::ProgramId;
+use driftwood_protocol::share::share_of;
 
 /// The default for [`Options::request_bytes`](crate::Options::request_bytes).
 pub const REQUEST_BYTES_DEFAULT: usize = 2 << 30;
@@ -67,7 +68,7 @@ impl Budget {
         let holder = self.programs.get(&program);
         let (app, of_program) = holder.map_or((app, 0), |it| (&it.app, it.held));
         let of_app = self.apps.get(app).copied().unwrap_or(0);
-        let app_share = self.limit.saturating_sub(self.held - of_app) / 4 * 3;
+        let app_share = share_of(self.limit, self.held - of_app);
         let share = app_share.saturating_sub(of_app - of_program) / 2;
         share.clamp(*self.shares.start(), *self.shares.end()).saturating_sub(of_program)
     }

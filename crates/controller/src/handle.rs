@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use driftwood_protocol::control::Assignment;
+use driftwood_protocol::timeouts::VITALS_EVERY;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Caller, Cluster};
+use crate::cluster::{COMMAND_TIMEOUT, Caller, Cluster};
 use crate::view::{AppView, Event, Inspection, KeysView, NodeView, ProgramView, SecretView};
 use crate::view::{Grant, ProgramQuery, Refusal, StatusView};
 use crate::{Answer, Command};
@@ -94,6 +96,18 @@ impl Handle {
             }
             None => command,
         };
+        // The wait is here, and not in the leader, so that nothing is started for a caller who has left.
+        let deadline = Instant::now() + COMMAND_TIMEOUT;
+        while command.makes_a_program() && Instant::now() < deadline {
+            match self.try_command(command.clone()).await {
+                Err(refusal) if refusal.is_awaiting_executor() => sleep(VITALS_EVERY).await,
+                answer => return answer,
+            }
+        }
+        self.try_command(command).await
+    }
+
+    async fn try_command(&self, command: Command) -> Result<Answer, Refusal> {
         let this = self.clone();
         let vouched = move |cluster: &Cluster, answer| match (this.vouch(cluster), answer) {
             // This shows nothing, and a token may revoke itself.

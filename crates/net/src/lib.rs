@@ -10,6 +10,7 @@ mod datagram;
 mod deadline;
 mod handshake;
 mod heartbeat;
+mod keyed_semaphore;
 mod network;
 #[cfg(feature = "pipes")]
 mod pipes;
@@ -24,6 +25,7 @@ pub use channel::{Encoding, Inbound, Outbound, channel};
 pub use datagram::{DatagramReceiver, DatagramSender};
 pub use deadline::within;
 pub use handshake::{format_mismatch, handshake};
+pub use keyed_semaphore::KeyedSemaphore;
 pub use network::{Listener, Network, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]
 pub use pipes::Pipes;

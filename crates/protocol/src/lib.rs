@@ -40,6 +40,7 @@ mod rewrite;
 pub mod round;
 pub mod sabotage;
 mod secret;
+pub mod share;
 mod spec;
 pub mod stop_point;
 pub mod stream;

@@ -71,7 +71,8 @@ async fn store_module(
     wasm: Bytes,
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
-    let (compiler, admitted) = (api.compiler.clone(), api.compile_queue.admit().await);
+    let admit = || api.compile_queue.admit(api.handle.grant(), &app);
+    let (compiler, admitted) = (api.compiler.clone(), admit().await);
     let (edition, in_use) = api.handle.read(Cluster::edition).await?;
     let (hash, module) = off_thread(move || {
         let (hash, mut module) = compiler.prepare(&wasm, files)?;
@@ -80,7 +81,7 @@ async fn store_module(
     .await?;
     drop(admitted);
     let module = Bytes::from(module);
-    let _turn = (api.compile_queue.lock(&hash).await, api.compile_queue.admit().await);
+    let _turn = (api.compile_queue.lock(&hash).await, admit().await);
     api.handle.command(Command::Reserve(hash.clone(), edition)).await?;
 
     let unavailable =

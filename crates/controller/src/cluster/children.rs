@@ -117,7 +117,7 @@ impl Cluster {
             it if it.name.contains('/') => format!("{:.20}-{parent}.{}", it.app, child.name),
             it => format!("{}.{}", it.name, child.name),
         };
-        if self.fleet.names().contains_key(&name) {
+        if self.fleet.names().contains_key(&name) || check_name("a program", &name).is_err() {
             name = format!("{name:.79}-{}", self.fleet.next_id());
         }
         let labels = self.surviving(parent)?.record.labels.clone();

@@ -118,6 +118,13 @@ impl Command {
         if let Self::On(_, command) = self { command } else { self }
     }
 
+    pub(crate) fn makes_a_program(&self) -> bool {
+        match self {
+            Self::On(_, command) | Self::By(_, command) => command.makes_a_program(),
+            _ => matches!(self, Self::Start(_) | Self::Fork(..)),
+        }
+    }
+
     /// The name of the program that it acts on or reads.
     pub(super) fn program(&self) -> Option<&str> {
         match self {
@@ -163,14 +170,14 @@ impl Cluster {
     pub(super) fn handle_command(&mut self, request: RequestId, command: Command) {
         let caller =
             if let Command::By(caller, _) = &command { Some(caller.clone()) } else { None };
-        match self.check_capacity().and_then(|()| self.begin(request, command)) {
+        match self.check_capacity(caller.as_deref()).and_then(|()| self.begin(request, command)) {
             Ok(goal) => self.await_goal(request, goal, caller),
             Err(refusal) => self.outputs.push_back(Output::Reply(request, Err(refusal))),
         }
     }
 
-    fn check_capacity(&self) -> Result<(), Refusal> {
-        self.check_metadata().and_then(|()| self.check_room_to_wait())
+    fn check_capacity(&self, caller: Option<&super::Caller>) -> Result<(), Refusal> {
+        self.check_metadata().and_then(|()| self.check_room_to_wait(caller))
     }
 
     pub(super) fn begin(&mut self, request: RequestId, command: Command) -> Result<Goal, Refusal> {
@@ -194,7 +201,7 @@ impl Cluster {
                 self.teams.tokens.revoke(&id).map(|()| self.save(Key::Tokens))
             }
             Command::SetQuota(app, quota) => {
-                self.settings.set_quota(app, quota, &mut self.unsaved);
+                self.settings.set_quota(app, quota, &mut self.unsaved)?;
                 Ok(Goal::Saved(Key::Settings))
             }
             Command::Reserve(module, edition) => self.reserve(module, edition),

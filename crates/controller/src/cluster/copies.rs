@@ -2,6 +2,7 @@
 
 use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::copy::{Change, Encoded, Request, Work};
+use driftwood_protocol::share::Places;
 
 use super::goals::Goal;
 use super::{Answer, Cluster, RequestId};
@@ -43,8 +44,11 @@ impl Cluster {
         }
         let owner = program.record.owner().filter(|_| program.is_live());
         let owner = owner.ok_or_else(|| Pending.because(self.describe(program)))?;
-        let copies = self.waiters.values().filter(|it| it.is_copying()).count();
-        if copies >= COPIES_MAX {
+        let mut copies = Places::default();
+        for id in self.waiters.values().filter_map(|it| it.copied_program()) {
+            copies.take(self.fleet.program(id).map(|it| &it.spec.app));
+        }
+        if !copies.has_room_for(&Some(&program.spec.app), COPIES_MAX) {
             return Err(Refusal::copy_waits());
         }
         self.order(owner, Order::Copy { request, program: incarnation.program, work });

@@ -51,6 +51,7 @@ impl Cluster {
         for executor in self.fleet.executors_mut() {
             let paused_percent = self.detector.paused_percent(executor.boot);
             executor.strain.handle_tick(&executor.vitals, paused_percent, self.now);
+            executor.note_fitness(self.now);
             executor.strain.was_slow =
                 self.policies.slow_machines.is_avoided(&executor.name, self.now);
             if let Some((path, session)) =

@@ -25,6 +25,7 @@ impl Cluster {
         check_namespace(&fork.name, &parent.spec.app)?;
         self.check_quota(&parent.spec.app, 1, parent.spec.memory_bytes)?;
         let pending = PendingFork::new(fork, question, parent, &self.fleet, self.now, clock)?;
+        self.home_for(&parent.spec.module, Some(parent.id()))?;
         match pending.source() {
             Source::Record(past) => {
                 return self.make_fork(&pending, past.clone(), None).map(Goal::Live);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::share::share_of;
 use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
@@ -20,7 +21,7 @@ use crate::view::{Refusal, Upgrade};
 const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
 /// that has disconnected does not hold its slot for long.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
+pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 /// A rescue would begin again if its caller had to ask again.
 const RESCUE_TIMEOUT: Duration = Duration::from_secs(240);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,8 +66,9 @@ pub enum Goal {
 }
 
 impl Waiter {
-    pub fn is_copying(&self) -> bool {
-        matches!(self.goal, Goal::Copied(_))
+    /// The program whose files it waits for, if it is a step of `cp`.
+    pub fn copied_program(&self) -> Option<ProgramId> {
+        if let Goal::Copied(asked) = self.goal { Some(asked.program) } else { None }
     }
 }
 
@@ -95,11 +97,19 @@ impl Goal {
 }
 
 impl Cluster {
-    pub(super) fn check_room_to_wait(&self) -> Result<(), Refusal> {
-        if self.waiters.len() >= WAITERS_MAX {
-            return Err(
-                Unavailable.because(format!("{WAITERS_MAX} commands are under way already"))
-            );
+    /// A team leaves room for the others, and for the operator.
+    pub(super) fn check_room_to_wait(&self, caller: Option<&Caller>) -> Result<(), Refusal> {
+        let all = self.waiters.len();
+        let (own, limit) = match caller.map(|it| &it.grant).filter(|it| it.is_limited()) {
+            Some(team) => {
+                let callers = self.waiters.values().filter_map(|it| it.caller.as_ref());
+                let own = callers.filter(|it| it.grant.apps == team.apps).count();
+                (own, share_of(WAITERS_MAX, all - own))
+            }
+            None => (all, WAITERS_MAX),
+        };
+        if own >= limit {
+            return Err(Unavailable.because(format!("{all} commands are under way already")));
         }
         Ok(())
     }

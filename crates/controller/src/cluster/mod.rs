@@ -106,6 +106,7 @@ use self::controllers::Controllers;
 use self::events::Events;
 use self::fleet::Fleet;
 pub use self::follower::{Follower, Heard};
+pub use self::goals::COMMAND_TIMEOUT;
 use self::goals::Waiter;
 pub use self::housekeeping::merged;
 use self::housekeeping::{Decision, Facts, Housekeeping};
@@ -426,6 +427,7 @@ impl Cluster {
             self.tell_carriers();
         }
         self.askers.handle_tick(self.now);
+        self.tick_lookups();
         if self.settings.restoring().is_none() {
             self.remove_dismissed();
             self.tick_door();

@@ -92,7 +92,13 @@ impl Cluster {
         module: &ModuleHash,
         parent: Option<ProgramId>,
     ) -> Result<Boot, Refusal> {
-        Ok(self.place(&requests::start(module, parent))?)
+        self.place(&requests::start(module, parent)).map_err(|why| {
+            let will_pass = self.fleet.executors().values().any(|it| it.may_soon_be_good(self.now));
+            match will_pass && why.is_for_lack_of_room() {
+                true => Refusal::awaits_executor(why),
+                false => why.into(),
+            }
+        })
     }
 
     /// Finds an owner for a program that has none, now or as soon as there is one.

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use driftwood_protocol::Target;
 use driftwood_protocol::control::{Binding, BoundSecret, Secret};
+use driftwood_protocol::share::share_of;
 
 use super::apps::Apps;
 use crate::Manifest;
@@ -19,6 +20,7 @@ use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
 const SECRETS_BYTES_MAX: usize = 256 << 10;
 
 /// Each change returns whether the record now differs, and changes nothing if it is refused.
+#[derive(Clone)]
 pub struct ClusterSecrets(Secrets);
 
 impl ClusterSecrets {
@@ -126,6 +128,37 @@ impl ClusterSecrets {
             }
         }
         self.replace(secrets)
+    }
+
+    /// Refuses a `change` that would take a team beyond its share of the record.
+    pub fn check_share(
+        &self,
+        team: &BTreeSet<String>,
+        change: impl FnOnce(&mut Self) -> Result<bool, Refusal>,
+    ) -> Result<(), Refusal> {
+        let mut changed = self.clone();
+        change(&mut changed)?;
+        let own = changed.bytes_of(team);
+        let share = share_of(SECRETS_BYTES_MAX, to_json(&changed.0).len() - own);
+        if own > share.max(self.bytes_of(team)) {
+            return Err(Invalid
+                .because(format!("the secrets of this token's apps may take {share} bytes in all"))
+                .help("remove some, or set a program's own with `--program`"));
+        }
+        Ok(())
+    }
+
+    /// How much smaller the record would be without the secrets that only these apps have.
+    fn bytes_of(&self, team: &BTreeSet<String>) -> usize {
+        let is_others = |name: &String| {
+            let apps = self.0.values.get(name).map(|it| &it.binding.apps);
+            apps.is_none_or(|apps| apps.is_empty() || !apps.is_subset(team))
+        };
+        let mut rest = self.0.clone();
+        rest.values.retain(|name, _| is_others(name));
+        rest.named_by.retain(|name, _| is_others(name));
+        rest.changed_by.retain(|name, _| is_others(name));
+        to_json(&self.0).len() - to_json(&rest).len()
     }
 
     fn replace(&mut self, secrets: Secrets) -> Result<bool, Refusal> {

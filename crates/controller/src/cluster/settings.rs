@@ -12,6 +12,8 @@ use driftwood_protocol::{FormatLevel, FormatRange};
 use super::unsaved::Unsaved;
 use crate::backup::Catalog;
 use crate::records::{Key, Pinned, Settings};
+use crate::view::RefusalKind::Conflict;
+use crate::view::{Quota, Refusal};
 
 /// A machine that has left the cluster may come to serve programs on the same port.
 const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
@@ -20,6 +22,10 @@ const PORTS_REPEATED_WITHIN: Duration = ANNOUNCE_PORTS_EVERY.saturating_add(Dura
 /// Together these keep the list within one commit.
 const PORTS_MAX: usize = 2_048;
 const PORT_BYTES_MAX: usize = 128;
+/// Quotas leave the rest of a commit to the ports and the nodes.
+const QUOTAS_BYTES_MAX: usize = 512 << 10;
+/// What one takes in the record, besides its app's name.
+const QUOTA_BYTES_MAX: usize = 74;
 /// Long sleepers' timers may be late by this much after a controller has started afresh.
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// A backup whose command has been killed must not let the stores fill up.
@@ -73,10 +79,31 @@ impl ClusterSettings {
         unsaved.urgently(Key::Settings);
     }
 
-    pub fn set_quota(&mut self, app: String, quota: crate::view::Quota, unsaved: &mut Unsaved) {
-        self.record.quotas.insert(app, quota);
-        self.record.quotas.retain(|_, it| *it != Default::default());
+    pub fn set_quota(
+        &mut self,
+        app: String,
+        quota: Quota,
+        unsaved: &mut Unsaved,
+    ) -> Result<(), Refusal> {
+        if quota == Quota::default() {
+            self.record.quotas.remove(&app);
+        } else {
+            self.check_room_for_quota(&app)?;
+            self.record.quotas.insert(app, quota);
+        }
         unsaved.urgently(Key::Settings);
+        Ok(())
+    }
+
+    fn check_room_for_quota(&self, app: &String) -> Result<(), Refusal> {
+        let quotas = &self.record.quotas;
+        let bytes: usize = quotas.keys().chain([app]).map(|it| it.len() + QUOTA_BYTES_MAX).sum();
+        if bytes > QUOTAS_BYTES_MAX && !quotas.contains_key(app) {
+            return Err(Conflict
+                .because(format!("{} apps have quotas, and no more fit", quotas.len()))
+                .help("remove the quotas of apps that are gone; see `driftwood quota --help`"));
+        }
+        Ok(())
     }
 
     pub fn raise_edition(&mut self, unsaved: &mut Unsaved) {

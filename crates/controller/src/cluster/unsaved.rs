@@ -148,8 +148,13 @@ impl Unsaved {
     /// Asks for a commit that has not begun yet, and returns its number. If that one succeeds, no
     /// other controller had taken over by now.
     pub fn confirm_leadership(&mut self) -> u64 {
-        self.awaited = self.begun + 1;
+        self.awaited = self.next_commit();
         self.awaited
+    }
+
+    /// The same number, without asking for that commit.
+    pub fn next_commit(&self) -> u64 {
+        self.begun + 1
     }
 
     pub fn has_committed(&self, number: u64) -> bool {

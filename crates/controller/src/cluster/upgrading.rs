@@ -36,7 +36,7 @@ impl Cluster {
                 Step::AwaitCommit => return self.check_saved(&Key::Program(id)),
                 Step::Change(spec, way) => (*spec, way),
             };
-        let more_bytes = spec.memory_bytes.saturating_sub(program.spec.memory_bytes);
+        let more_bytes = spec.memory_bytes.saturating_sub(program.memory_limit_bytes());
         self.check_quota(&spec.app, 0, more_bytes)?;
         match way {
             Way::Adopt => {

@@ -16,6 +16,11 @@ impl NameDigest {
         Self(Self::all_of(app).start().0 | half_digest(name))
     }
 
+    /// The same for all of an app's names.
+    pub fn app(self) -> u128 {
+        self.0 >> 64
+    }
+
     /// Those of an app's names, which share their first half.
     pub fn all_of(app: &str) -> RangeInclusive<Self> {
         let first = half_digest(app) << 64;

@@ -4,6 +4,7 @@ use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 const LEADER_LOST: &str = "the leader did not answer: ";
+const AWAITS_EXECUTOR: &str = "no executor can take it yet: ";
 const STALE: &str = "this try's `Driftwood-Stamp` is out of date, so it did nothing";
 
 /// Why a request was not carried out: the body of every error.
@@ -85,6 +86,15 @@ impl Refusal {
 
     pub(crate) fn is_stale(&self) -> bool {
         self.error == STALE
+    }
+
+    /// For a new program that an executor is likely to take soon. Nothing has been done.
+    pub(crate) fn awaits_executor(why: impl std::fmt::Display) -> Self {
+        RefusalKind::Pending.because(format!("{AWAITS_EXECUTOR}{why}"))
+    }
+
+    pub(crate) fn is_awaiting_executor(&self) -> bool {
+        self.error.starts_with(AWAITS_EXECUTOR)
     }
 
     /// For a step of `cp` that has not been passed on.

@@ -1,41 +1,35 @@
-//! Limits how fast each of a product's users creates programs.
+//! Limits how many programs each of a product's users creates in any one minute.
 //!
-//! One may use up a minute's allowance at once. Nothing is saved, so a new leader grants it afresh.
+//! Nothing is saved, so a new leader counts afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::time::Duration;
+
+use driftwood_protocol::share::Places;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// It has only those who have created a program in the last minute.
+/// The creations of the last minute.
 #[derive(Default)]
 pub struct Creators {
-    /// When each has its whole allowance again.
-    rested_at: BTreeMap<u64, Duration>,
-    by_time: BTreeSet<(Duration, u64)>,
+    /// When each was, and for whom, oldest first.
+    creations: VecDeque<(Duration, u64)>,
+    counts: Places<u64>,
 }
 
 impl Creators {
-    pub fn may_create(&self, subject: u64, per_minute: u32, now: Duration) -> bool {
-        self.after_one_more(subject, per_minute, now) <= now + MINUTE
+    pub fn may_create(&self, subject: u64, per_minute: u32) -> bool {
+        self.counts.held_by(&subject) < per_minute.max(1) as usize
     }
 
-    pub fn handle_creation(&mut self, subject: u64, per_minute: u32, now: Duration) {
-        let rested_at = self.after_one_more(subject, per_minute, now);
-        if let Some(earlier) = self.rested_at.insert(subject, rested_at) {
-            self.by_time.remove(&(earlier, subject));
-        }
-        self.by_time.insert((rested_at, subject));
+    pub fn handle_creation(&mut self, subject: u64, now: Duration) {
+        self.creations.push_back((now, subject));
+        self.counts.take(subject);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        while let Some(&(_, subject)) = self.by_time.first().filter(|(at, _)| *at <= now) {
-            self.by_time.pop_first();
-            self.rested_at.remove(&subject);
+        while let Some((_, subject)) = self.creations.pop_front_if(|(at, _)| *at + MINUTE <= now) {
+            self.counts.give_back(&subject);
         }
-    }
-
-    fn after_one_more(&self, subject: u64, per_minute: u32, now: Duration) -> Duration {
-        self.rested_at.get(&subject).map_or(now, |at| now.max(*at)) + MINUTE / per_minute.max(1)
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Order, UrlId};
 use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match, Proof};
+use driftwood_protocol::share::Places;
 use driftwood_protocol::stop_point::StopPoint;
 
 use crate::cluster::fleet::Program;
@@ -16,12 +17,18 @@ use crate::manifest::{Create, check_program_name};
 use crate::view::RefusalKind::{NotFound, Overloaded, Unavailable};
 use crate::view::{Refusal, Start};
 
-/// Any more are dropped, and their anchors ask again.
+/// Those beyond an app's share of this are dropped, and their anchors ask again.
 const WAITING_MAX: usize = 16_384;
 
-/// Lookups in the order of the commits that they wait for.
 #[derive(Default)]
-pub struct Waiting(VecDeque<(u64, Question)>);
+pub struct Waiting {
+    /// Lookups in the order of the commits that they wait for.
+    queue: VecDeque<(u64, Question)>,
+    by_app: Places<String>,
+    /// Whether a refusal has asked for a commit in this tick. Whoever has a revoked ticket can get any number
+    /// of refusals, so the others wait for a commit that is made anyway, or for the next tick.
+    has_refused: bool,
+}
 
 #[derive(Clone, Copy)]
 pub enum Asker {
@@ -34,6 +41,12 @@ struct Question {
     asker: Asker,
     number: u64,
     lookup: Lookup,
+}
+
+impl Question {
+    fn app(&self) -> String {
+        self.lookup.name.split_once('/').unwrap_or_default().0.to_owned()
+    }
 }
 
 enum Finding {
@@ -57,9 +70,31 @@ impl Cluster {
     /// Call it after each commit.
     pub(in crate::cluster) fn advance_lookups(&mut self) {
         while let Some((_, question)) =
-            self.door.lookups.0.pop_front_if(|(commit, _)| self.unsaved.has_committed(*commit))
+            self.door.lookups.queue.pop_front_if(|(commit, _)| self.unsaved.has_committed(*commit))
         {
+            self.door.lookups.by_app.give_back(&question.app());
             self.advance_lookup(question, true);
+        }
+    }
+
+    pub(in crate::cluster) fn tick_lookups(&mut self) {
+        let Waiting { queue, has_refused, .. } = &mut self.door.lookups;
+        *has_refused =
+            queue.back().is_some_and(|(commit, _)| *commit == self.unsaved.next_commit());
+        if *has_refused {
+            self.unsaved.confirm_leadership();
+        }
+    }
+
+    fn await_commit(&mut self, question: Question, is_urgent: bool) {
+        let Waiting { queue, by_app, .. } = &mut self.door.lookups;
+        let app = question.app();
+        if by_app.has_room_for(&app, WAITING_MAX) {
+            by_app.take(app);
+            queue.push_back((self.unsaved.next_commit(), question));
+        }
+        if is_urgent {
+            self.unsaved.confirm_leadership();
         }
     }
 
@@ -76,10 +111,12 @@ impl Cluster {
                 self.answer_lookup(question, Ok(holder));
             }
             Finding::Denied(denial) if is_confirmed => self.answer_lookup(question, Err(denial)),
-            Finding::Denied(_) | Finding::Unsaved if self.door.lookups.0.len() < WAITING_MAX => {
-                self.door.lookups.0.push_back((self.unsaved.confirm_leadership(), question));
+            Finding::Denied(_) => {
+                let is_first = !std::mem::replace(&mut self.door.lookups.has_refused, true);
+                self.await_commit(question, is_first);
             }
-            _ => {}
+            Finding::Unsaved => self.await_commit(question, true),
+            Finding::Unplaced => {}
         }
     }
 
@@ -125,7 +162,7 @@ impl Cluster {
         self.check_all_readable()?;
         self.check_quota(&manifest.name, 1, manifest.memory_bytes)?;
         let (app, per_minute) = (manifest.name.clone(), manifest.ingress.creates_per_minute);
-        if subject.is_some_and(|it| !self.door.creators.may_create(it, per_minute, self.now)) {
+        if subject.is_some_and(|it| !self.door.creators.may_create(it, per_minute)) {
             let why =
                 format!("one user may create {per_minute} programs a minute; try again later");
             return Err(Overloaded.because(why).into());
@@ -135,7 +172,7 @@ impl Cluster {
             return Ok(Finding::Unplaced);
         }
         if let Some(subject) = subject {
-            self.door.creators.handle_creation(subject, per_minute, self.now);
+            self.door.creators.handle_creation(subject, self.now);
         }
         StopPoint::Creating.reach(name);
         Ok(Finding::Unsaved)

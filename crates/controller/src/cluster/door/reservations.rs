@@ -6,13 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::naming::Tenure;
+use driftwood_protocol::share::Places;
 
 use crate::cluster::unsaved::Unsaved;
 use crate::records::{Key, NameDigest, Reservation};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Overloaded;
 
+/// Each app has a share of the first, and at least the second.
 const RESERVATIONS_MAX: usize = 1_000_000;
+const GUARANTEED: usize = 1_000;
 /// Anchors decide when a ticket has expired, and their clocks may be behind ours.
 const GRACE_MS: u64 = 3_600_000;
 const EXPIRED_PER_TICK: usize = 64;
@@ -21,6 +24,7 @@ const EXPIRED_PER_TICK: usize = 64;
 pub struct Reservations {
     all: BTreeMap<NameDigest, Reservation>,
     by_expiry: BTreeSet<(u64, NameDigest)>,
+    by_app: Places<u128>,
 }
 
 impl Reservations {
@@ -36,9 +40,13 @@ impl Reservations {
     pub fn set(&mut self, name: NameDigest, reservation: Option<Reservation>) {
         if let Some(old) = self.all.remove(&name) {
             self.by_expiry.remove(&(old.until_ms, name));
+            self.by_app.give_back(&name.app());
         }
-        self.all.extend(reservation.map(|it| (name, it)));
-        self.by_expiry.extend(reservation.map(|it| (it.until_ms, name)));
+        if let Some(new) = reservation {
+            self.all.insert(name, new);
+            self.by_expiry.insert((new.until_ms, name));
+            self.by_app.take(name.app());
+        }
     }
 
     /// Makes the reservation that is `wanted`, or prolongs the one that the name has.
@@ -49,9 +57,11 @@ impl Reservations {
         unsaved: &mut Unsaved,
     ) -> Result<Tenure, Refusal> {
         let name = NameDigest::of(name);
-        if self.all.len() >= RESERVATIONS_MAX && self.get(name).is_none() {
+        let held = self.by_app.held_by(&name.app());
+        let has_room = held < GUARANTEED || self.by_app.has_room_for(&name.app(), RESERVATIONS_MAX);
+        if !has_room && self.get(name).is_none() {
             return Err(Overloaded
-                .because(format!("{RESERVATIONS_MAX} names have tickets and no program"))
+                .because(format!("{held} of the app's names have tickets and no program"))
                 .help("make tickets with a shorter `ttl`, or start their programs first"));
         }
         let Reservation { tenure, until_ms } = *self.get(name).unwrap_or(&wanted);
@@ -100,5 +110,25 @@ impl Reservations {
             self.set(name, None);
             unsaved.routinely(Key::Reservation(name));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_app_with_many_tickets_leaves_room_for_anothers() {
+        let (mut all, mut unsaved) =
+            (Reservations::default(), Unsaved::new(Default::default(), Default::default()));
+        let wanted = Reservation { tenure: Tenure(1), until_ms: 1 };
+        let first = NameDigest::all_of("greedy").start().0;
+        (0..749_999).for_each(|number| all.set(NameDigest(first + number), Some(wanted)));
+        let names = ["greedy/a", "greedy/b", "greedy/a", "other/a"];
+        let granted = names.map(|name| all.reserve(name, wanted, &mut unsaved).is_ok());
+        assert_eq!(granted, [true, false, true, true]);
+        all.set(NameDigest(first), None);
+        all.handle_use("greedy/a", &mut unsaved);
+        all.reserve("greedy/b", wanted, &mut unsaved).unwrap();
     }
 }

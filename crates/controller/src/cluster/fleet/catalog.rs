@@ -23,7 +23,9 @@ pub enum Standing {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Totals {
     pub stored_bytes: u64,
-    /// Nothing, once it has ended.
+    /// One, until every leader would know that it has ended.
+    pub living: u64,
+    /// Its [`Program::memory_limit_bytes`], likewise.
     pub memory_limit_bytes: u64,
     /// One, unless it has ended or is a long sleeper.
     pub placed: u64,
@@ -44,6 +46,7 @@ impl TotalsByApp {
                 |of: fn(Totals) -> u64| of(old).wrapping_add(of(after)).wrapping_sub(of(before));
             let new = Totals {
                 stored_bytes: sum(|it| it.stored_bytes),
+                living: sum(|it| it.living),
                 memory_limit_bytes: sum(|it| it.memory_limit_bytes),
                 placed: sum(|it| it.placed),
                 placed_bytes: sum(|it| it.placed_bytes),
@@ -64,16 +67,19 @@ impl Program {
         let older = history.fallback.iter().flat_map(|it| &it.checkpoint.layers);
         let layers = latest.iter().chain(older.filter(|it| !latest.contains(it)));
         let placed = u64::from(self.record.outcome.is_none() && self.record.long_sleep.is_none());
+        let living = u64::from(self.records().any(|it| it.outcome.is_none()));
         Totals {
+            living,
             placed,
             placed_bytes: latest.iter().fold(0, |sum, it| sum.saturating_add(it.bytes * placed)),
             stored_bytes: layers.fold(0, |sum, it| sum.saturating_add(it.bytes)),
-            memory_limit_bytes: if self.record.outcome.is_none() {
-                self.spec.memory_bytes
-            } else {
-                0
-            },
+            memory_limit_bytes: living * self.memory_limit_bytes(),
         }
+    }
+
+    /// The most that it may take, now or after the upgrade that has been ordered.
+    pub fn memory_limit_bytes(&self) -> u64 {
+        self.spec.memory_bytes.max(self.ordered_spec().map_or(0, |it| it.memory_bytes))
     }
 
     pub(super) fn standing(&self) -> Standing {

@@ -22,6 +22,9 @@ pub struct Executor {
     pub presence: Presence,
     /// When this leader first knew of it.
     pub joined_at: Duration,
+    /// When it could last take a new program, and when it last had the memory for one.
+    pub(super) good_at: Duration,
+    pub(super) had_room_at: Duration,
     pub heartbeats: Heartbeats,
     pub vitals: Vitals,
     pub modules: BTreeSet<ModuleHash>,
@@ -68,6 +71,8 @@ impl Executor {
             site: Site::of(hello),
             presence: Presence::default(),
             joined_at: now,
+            good_at: now,
+            had_room_at: now,
             heartbeats: Heartbeats::new(heartbeat_key),
             vitals: Vitals::default(),
             modules: BTreeSet::new(),

@@ -1,6 +1,16 @@
 //! How fit an executor is for new duties, on one scale.
 
+use std::time::Duration;
+
+use driftwood_protocol::timeouts::OVERLOADED_LAG;
+
+use super::strain::FULL_PERCENT;
 use super::{Departure, Executor, is_log_moving};
+
+/// Programs that build their heaps keep an executor busy for minutes. A command waits longer than this.
+const LAG_PASSES_WITHIN: Duration = Duration::from_mins(4);
+/// By then new programs have been measured, and captures have left memory.
+const FULLNESS_PASSES_WITHIN: Duration = Duration::from_secs(15);
 
 /// Best first. An executor has the worst that applies, and a wish names the worst that will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +49,26 @@ impl Executor {
             () if self.is_overloaded() => Fitness::Overloaded,
             () => Fitness::Good,
         }
+    }
+
+    /// Call it in every tick.
+    pub fn note_fitness(&mut self, now: Duration) {
+        if self.fitness() == Fitness::Good {
+            self.good_at = now;
+        }
+        // An executor that keeps up calls itself overloaded only for its machine's memory.
+        let keeps_up = Duration::from_micros(self.vitals.lag_us) < OVERLOADED_LAG;
+        if self.memory_percent_with(0) < FULL_PERCENT && !(self.vitals.overloaded && keeps_up) {
+            self.had_room_at = now;
+        }
+    }
+
+    /// Whether all that keeps new programs away from it tends to pass by itself, and has not lasted.
+    pub fn may_soon_be_good(&self, now: Duration) -> bool {
+        let is_barred = self.is_cordoned || self.is_retiring() || self.eviction.is_some();
+        !(is_barred || self.is_cut_off || self.vitals.is_short_of_disk)
+            && now < self.good_at + LAG_PASSES_WITHIN
+            && now < self.had_room_at + FULLNESS_PASSES_WITHIN
     }
 
     /// Whether it is in working order, and is not being emptied.

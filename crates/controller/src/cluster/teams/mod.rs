@@ -106,7 +106,8 @@ impl Cluster {
                 other => other,
             },
         };
-        if let Some(ring) = ring {
+        let has_yet_to_begin = goal.as_ref().is_err_and(Refusal::is_awaiting_executor);
+        if let Some(ring) = ring.filter(|_| !has_yet_to_begin) {
             let made = goal.as_ref().map_or(0, |goal| self.made_for(goal));
             self.record_call(ring, caller, goal.as_ref().err(), Receipt { made, ..receipt });
         }

@@ -1,9 +1,10 @@
 //! Keeps each app within its quota.
 //!
-//! Memory counts as the most that each program may take, since a sleeper's wake cannot be refused.
+//! Memory counts as the most that each program may take, since a sleeper's wake cannot be refused. A program
+//! and its memory count from when they are ordered until their end is saved.
 
 use crate::cluster::Cluster;
-use crate::view::{ProgramState, Refusal, RefusalKind};
+use crate::view::{Refusal, RefusalKind};
 
 impl Cluster {
     /// Whether the app may have so many more programs, and so much more memory for them.
@@ -14,16 +15,11 @@ impl Cluster {
         memory_bytes: u64,
     ) -> Result<(), Refusal> {
         let Some(quota) = self.settings.record().quotas.get(app) else { return Ok(()) };
-        let states = self.fleet.states_of(app);
-        let living = states.range(..ProgramState::Exited).map(|(_, count)| *count as u64).sum();
+        let totals = self.fleet.totals_of(app);
         let exceeded =
             |limit: Option<u64>, used: u64, more| limit.filter(|it| more > 0 && used + more > *it);
-        let of_memory = exceeded(
-            quota.memory_bytes,
-            self.fleet.totals_of(app).memory_limit_bytes,
-            memory_bytes,
-        );
-        let quota = match (exceeded(quota.programs, living, programs), of_memory) {
+        let of_memory = exceeded(quota.memory_bytes, totals.memory_limit_bytes, memory_bytes);
+        let quota = match (exceeded(quota.programs, totals.living, programs), of_memory) {
             (Some(count), _) => format!("{count} programs"),
             (None, Some(bytes)) => format!("{} of memory", bytesize::ByteSize(bytes)),
             (None, None) => return Ok(()),

@@ -57,12 +57,27 @@ impl Cluster {
             }
             _ => return self.begin(request, command),
         };
+        self.check_share_of_secrets(grant, command.inner())?;
         let goal = self.begin(request, command)?;
         let has_changed = changed.is_some_and(|name| self.secrets.note_changer(name, &grant.apps));
         if self.secrets.note_named_by_team(named) || has_changed {
             self.unsaved.urgently(Key::Secrets);
         }
         Ok(goal)
+    }
+
+    fn check_share_of_secrets(&self, grant: &Grant, command: &Command) -> Result<(), Refusal> {
+        match command {
+            Command::SetSecret(name, value, binding) if grant.is_limited() => {
+                self.secrets.check_share(&grant.apps, |it| {
+                    it.set(name.clone(), value.clone(), binding.clone(), &self.apps)
+                })
+            }
+            Command::Deploy(app) if grant.is_limited() => {
+                self.secrets.check_share(&grant.apps, |it| it.bind(&app.manifest))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn has_teams(&self) -> bool {

@@ -191,3 +191,13 @@ fn a_living_anchor_may_ask_through_an_executor() {
         assert_eq!(world.node("e0").received.contains(&answer), is_living);
     }
 }
+
+#[test]
+fn a_childs_name_may_be_as_long_as_any_other() {
+    let mut world = with_parent();
+    for number in [2, 3] {
+        let key = key(&world, number);
+        let answer = ask_about(&mut world, &format!("{number:k>100}"), key, start());
+        assert_eq!(answer, ChildAnswer::Is(ProgramId(number)));
+    }
+}

@@ -29,9 +29,37 @@ fn a_start_avoids_an_overloaded_executor_and_is_refused_when_all_are() {
 
     world.node("e1").vitals.overloaded = true;
     world.pass(ms(100));
+    assert_eq!(world.start("p1").unwrap_err().kind, RefusalKind::Pending);
+    world.pass(secs(15));
     assert_eq!(world.start("p1").unwrap_err().kind, RefusalKind::Overloaded);
     world.kill(&["e1"]);
     assert_eq!(world.load("e0"), 1, "a failover is not refused");
+}
+
+#[test]
+fn a_start_or_a_fork_waits_out_lag_and_a_lost_metadata_store_unless_that_has_lasted() {
+    for (lag_us, metadata_down) in [(80_000, false), (0, true)] {
+        let mut world = World::with_programs(1, 1, 1);
+        let vitals = &mut world.node("e0").vitals;
+        (vitals.overloaded, vitals.lag_us) = (lag_us > 0, lag_us);
+        vitals.metadata_down = metadata_down;
+        for kind in [RefusalKind::Pending, RefusalKind::Overloaded] {
+            world.pass(secs(150));
+            let fork = crate::view::Fork { name: "q".into(), ..Default::default() };
+            for command in [start("q"), Command::Fork("p0".into(), fork)] {
+                assert_eq!(world.command(command).unwrap_err().kind, kind);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_start_does_not_wait_for_an_executor_that_is_cordoned() {
+    let mut world = World::new(1, 1);
+    world.command(Command::Cordon("e0".into())).unwrap();
+    world.node("e0").vitals.metadata_down = true;
+    world.pass(ms(100));
+    assert_eq!(world.start("p").unwrap_err().kind, RefusalKind::Overloaded);
 }
 
 /// Clients repeat what is `Unavailable`. An executor that was evicted is forgotten before it joins again.

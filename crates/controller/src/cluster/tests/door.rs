@@ -43,6 +43,10 @@ impl World {
     /// The id of the program that a user reaches, or the status that it gets.
     fn visit(&mut self, name: &str, proof: Proof) -> Result<u64, u16> {
         self.look_up("a0", name, proof);
+        if self.node("a0").looked_up.is_empty() {
+            self.pass(ms(50));
+            assert!(self.node("a0").looked_up[0].is_err(), "only a refusal may wait for a tick");
+        }
         match self.node("a0").looked_up.pop().unwrap().map_err(|it| it.status)?.check(proof) {
             Match::Opens(url) => Ok(url.program.0),
             Match::Revoked => Err(401),
@@ -194,8 +198,33 @@ fn one_user_creates_only_so_many_programs_in_a_minute() {
     let names = ["chat/a", "chat/b", "chat/c", "chat/a"];
     assert_eq!(names.map(|it| world.visit(it, LOGIN)), [Ok(1), Ok(2), Err(429), Ok(1)]);
     assert_eq!(world.visit("chat/d", Proof::Login(2)), Ok(3));
-    world.pass(secs(30));
-    assert_eq!(["chat/c", "chat/e"].map(|it| world.visit(it, LOGIN)), [Ok(4), Err(429)]);
+    world.pass(secs(59));
+    assert_eq!(world.visit("chat/c", LOGIN), Err(429));
+    world.pass(secs(1));
+    let names = ["chat/c", "chat/e", "chat/f"];
+    assert_eq!(names.map(|it| world.visit(it, LOGIN)), [Ok(4), Ok(5), Err(429)]);
+}
+
+#[test]
+fn refusals_share_their_commits_however_fast_they_are_asked_for() {
+    let mut world = world(CREATING);
+    let ticket = world.ticket("chat/a").unwrap();
+    world.command(Command::RotateUrl("chat/a".into())).unwrap();
+    (0..100).for_each(|_| world.look_up("a0", "chat/a", ticket));
+    assert_eq!(world.node("a0").looked_up.len(), 1);
+    world.pass(ms(50));
+    assert_eq!(world.node("a0").looked_up.len(), 100);
+}
+
+#[test]
+fn an_app_whose_lookups_wait_leaves_room_for_anothers() {
+    let mut world = world(CREATING);
+    world.is_metadata_down = true;
+    (0..20_000).for_each(|_| world.look_up("a0", "greedy/a", LOGIN));
+    world.look_up("a1", "chat/a", LOGIN);
+    world.is_metadata_down = false;
+    world.pass(ms(100));
+    assert_eq!(world.node("a1").looked_up.len(), 1);
 }
 
 #[test]

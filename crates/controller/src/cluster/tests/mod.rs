@@ -32,6 +32,7 @@ mod placer;
 mod releases;
 mod revisions;
 mod secrets;
+mod shares;
 mod shedding;
 mod sizes;
 mod slow_audits;

@@ -70,7 +70,7 @@ fn a_start_that_is_refused_says_what_rules_each_executor_out() {
     world.node("e1").vitals.overloaded = true;
     world.node("e2").vitals.overloaded = true;
     world.node("e3").vitals.disk_hangs = true;
-    world.pass(secs(1));
+    world.pass(secs(16));
     let refusal = world.start("p").unwrap_err();
     assert_eq!(refusal.kind, RefusalKind::Overloaded);
     assert_eq!(
