@@ -470,11 +470,10 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) fn release_forgotten_ports(&mut self) {
-        let leftover = self.settings.leftover_ports(self.now);
-        let are_all_up =
-            leftover.is_empty() || self.nodes().iter().all(|it| it.state != NodeState::Down);
-        if self.settings.release_ports(&leftover, are_all_up, self.now, &mut self.unsaved) {
+    pub(super) fn release_unused_ports(&mut self) {
+        let are_all_up = self.settings.overdue_ports(self.now).next().is_none()
+            || self.nodes().iter().all(|it| it.state != NodeState::Down);
+        if self.settings.release_ports(are_all_up, self.now, &mut self.unsaved) {
             self.send_anchor_settings();
         }
     }

@@ -433,7 +433,7 @@ impl Cluster {
             self.tick_door();
         }
         self.forget_ephemeral_executors();
-        self.release_forgotten_ports();
+        self.release_unused_ports();
         self.forget_silent_backups();
         self.run_policies();
         self.withdraw_upgrades_in_an_outage();

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
-use driftwood_protocol::timeouts::ANNOUNCE_PORTS_EVERY;
+use driftwood_protocol::timeouts::{ANNOUNCE_PORTS_EVERY, TICK};
 use driftwood_protocol::{FormatLevel, FormatRange};
 
 use super::unsaved::Unsaved;
@@ -36,6 +36,8 @@ pub struct ClusterSettings {
     saved_format: FormatLevel,
     /// When each of the record's ports was last announced, or else when this term began.
     ports_heard: BTreeMap<String, Duration>,
+    /// For how long each has been overdue since, not counting the time in which any node was down.
+    ports_overdue: BTreeMap<String, Duration>,
     /// When a node was last forgotten, unless its ports cannot be told from another's.
     node_forgotten_at: Option<Duration>,
     /// When the cluster's clock had the value that `record` has.
@@ -52,6 +54,7 @@ impl ClusterSettings {
             record,
             saved_format,
             ports_heard,
+            ports_overdue: BTreeMap::new(),
             node_forgotten_at: None,
             clock_set_at: now,
             backups_heard,
@@ -153,6 +156,11 @@ impl ClusterSettings {
             port.len() <= PORT_BYTES_MAX && port.bytes().all(is_plain)
         };
         for port in ports.into_iter().filter(is_plain) {
+            self.ports_overdue.remove(&port);
+            if self.ports_heard.len() >= PORTS_MAX && !self.ports_heard.contains_key(&port) {
+                let stalest = self.overdue_ports(now).min_by_key(|(_, heard)| *heard);
+                stalest.map(|(it, _)| it.clone()).inspect(|it| _ = self.ports_heard.remove(it));
+            }
             if self.ports_heard.contains_key(&port) || self.ports_heard.len() < PORTS_MAX {
                 self.ports_heard.insert(port, now);
             }
@@ -161,34 +169,38 @@ impl ClusterSettings {
         self.save_ports(unsaved)
     }
 
-    /// The ports that nobody has announced since a node was forgotten, though that was due.
-    pub fn leftover_ports(&self, now: Duration) -> Vec<String> {
-        let Some(forgotten_at) = self.node_forgotten_at else { return Vec::new() };
-        let is_left = |heard| heard <= forgotten_at && now >= heard + PORTS_REPEATED_WITHIN;
-        let left = self.ports_heard.iter().filter(|(_, heard)| is_left(**heard));
-        left.map(|(port, _)| port.clone()).collect()
+    /// The ports that a node which is up would have announced again, and when each last was.
+    pub fn overdue_ports(&self, now: Duration) -> impl Iterator<Item = (&String, Duration)> {
+        let all = self.ports_heard.iter().map(|(port, heard)| (port, *heard));
+        all.filter(move |(_, heard)| now >= *heard + PORTS_REPEATED_WITHIN)
     }
 
-    /// Announcements name no node. But while all nodes are up, the leftover ports are nobody's.
-    /// Returns whether the list has changed.
+    /// Announcements name no node. But a port that stays overdue while all nodes are up is nobody's, and just
+    /// after `forget` it is that node's. Call it in every tick. Returns whether the list has changed.
     pub fn release_ports(
         &mut self,
-        leftover: &[String],
         are_all_up: bool,
         now: Duration,
         unsaved: &mut Unsaved,
     ) -> bool {
+        let forgotten_at = self.node_forgotten_at;
         self.node_forgotten_at.take_if(|at| !are_all_up || now >= *at + PORTS_REPEATED_WITHIN);
-        if !are_all_up || leftover.is_empty() {
-            return false;
+        let overdue = self.overdue_ports(now).filter(|_| are_all_up);
+        let count = self.ports_heard.len();
+        for (port, heard) in Vec::from_iter(overdue.map(|(port, heard)| (port.clone(), heard))) {
+            let overdue_for = self.ports_overdue.entry(port.clone()).or_default();
+            *overdue_for += TICK;
+            if *overdue_for >= ANNOUNCE_PORTS_EVERY || Some(heard) <= forgotten_at {
+                self.ports_heard.remove(&port);
+            }
         }
-        self.ports_heard.retain(|port, _| !leftover.contains(port));
-        self.save_ports(unsaved)
+        self.ports_heard.len() < count && self.save_ports(unsaved)
     }
 
     fn save_ports(&mut self, unsaved: &mut Unsaved) -> bool {
         let has_changed = !self.ports_heard.keys().eq(&self.record.ports);
         if has_changed {
+            self.ports_overdue.retain(|port, _| self.ports_heard.contains_key(port));
             self.record.ports = self.ports_heard.keys().cloned().collect();
             unsaved.urgently(Key::Settings);
         }
