@@ -50,6 +50,7 @@ impl Recorder {
             fresh_at_ns: uptime_ns,
             fresh_for_call: None,
             unsynced: false,
+            burst: Default::default(),
             stillness: None,
             trial: None,
             lost_streams: BTreeMap::new(),
@@ -109,7 +110,7 @@ impl Recorder {
     /// Admits queued inputs, as many as one chunk should hold.
     pub fn admit_inputs(&mut self) {
         while self.has_room()
-            && let Some(input) = self.inbox.pop_front()
+            && let Some(input) = self.next_input()
         {
             let is_deferred = match input {
                 Input::Frame(id, Frame::Reset(Failure::Unknown)) => self.defer_loss(id),
@@ -165,6 +166,7 @@ impl Recorder {
                 self.admit_own(Record::Network(reset));
             }
         }
+        self.keep_waiting_users();
         self.admit_due_losses();
         self.serve_own_host();
         // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the

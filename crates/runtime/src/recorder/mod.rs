@@ -5,6 +5,7 @@
 //! cut into slices, and wherever it was checkpointed. Live, [`Recorder::admit`] is the only way for
 //! anything to reach the host; in replay the same records reach it after the same calls.
 
+mod burst;
 mod live;
 mod own_host;
 mod question;
@@ -141,6 +142,7 @@ struct Live {
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
     /// See [`Recorder::hold_still`].
+    burst: burst::Burst,
     stillness: Option<question::Stillness>,
     trial: Option<own_host::Trial>,
     /// Streams that slow readers have lost, and the uptime at which the host is to hear of it. After a crash,

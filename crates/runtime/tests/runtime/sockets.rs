@@ -112,6 +112,42 @@ fn users_beyond_the_backlog_and_sockets_beyond_the_table_are_refused() {
 }
 
 #[test]
+fn a_burst_beyond_the_backlog_is_admitted_as_the_guest_accepts_it() {
+    under_every_disruption(|guest| {
+        let listener = guest.get("listen", &[], b"").unwrap();
+        for _ in 1..200 {
+            guest.program.deliver(command("sock_accept", &[listener, 0, OUT], (0, 0), b""));
+        }
+        let users = Vec::from_iter((0..200).map(|_| guest.connect_user()));
+        users.iter().for_each(|user| guest.peer(*user).sender.write(b"ping"));
+        guest.run_until_idle();
+        guest.stdout.clear();
+        assert!(users.iter().all(|user| guest.peer(*user).final_frame.is_none()));
+        let last = guest.get("sock_accept", &[listener, 0], b"").unwrap();
+        assert_eq!(guest.read(last), Ok("ping".into()));
+    });
+}
+
+#[test]
+fn a_guest_that_never_blocks_or_accepts_has_the_rest_of_a_burst_refused_in_the_end() {
+    let code = crate::guests::wat(
+        r#"(module (import "wasi_snapshot_preview1" "sched_yield" (func $yield (result i32)))
+            (memory (export "memory") 1) (func (export "_start") (loop (drop (call $yield)) (br 0))))"#,
+    );
+    let mut rig = crate::rig::Rig::new(&code, spec(), crate::rig::FakeWorld::frozen());
+    let users = Vec::from_iter((0..129).map(|_| rig.connect_user()));
+    for refusal in [None, Some(Frame::Reset(Failure::Unreachable))] {
+        let calls = rig.program.calls();
+        while rig.program.calls() == calls {
+            rig.step().unwrap();
+        }
+        rig.step().unwrap();
+        assert_eq!(rig.peer(users[128]).final_frame, refusal);
+        rig.world.advance(std::time::Duration::from_secs(60));
+    }
+}
+
+#[test]
 fn a_program_that_exits_still_delivers_what_it_wrote() {
     under_every_disruption(|guest| {
         let (user, fd) = accept(guest);

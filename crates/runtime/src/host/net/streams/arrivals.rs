@@ -69,6 +69,16 @@ impl Streams {
         })
     }
 
+    /// Whether the stream is that of a user who has been neither admitted nor turned away.
+    pub fn is_new_user(&self, id: StreamId) -> bool {
+        matches!(id.serial, Serial::Ingress(serial) if serial > self.serials_at(id.anchor).ingress)
+    }
+
+    /// Whether a user would be turned away only because the guest has yet to accept others.
+    pub fn is_backlog_full(&self) -> bool {
+        !self.refusing && self.backlog.len() >= BACKLOG
+    }
+
     pub fn deduplicate_route(&self, route: Option<Boot>) -> Option<Arrival<'static>> {
         let avoids = |stream: &Stream| matches!(stream.place, Place::Unrouted { avoid: Some(_) });
         let is_new = route != self.route || route.is_some() && self.all.values().any(avoids);
