@@ -15,13 +15,14 @@ use driftwood_protocol::control::{AnchorSettings, BoundSecret, UrlKey};
 use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
 use driftwood_tasks::Scheduler;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::budget::idle_connections_max;
-use crate::door::{Directory, KeySets};
+use crate::door::{Directory, KeySets, Login};
 use crate::egress::{Children, Upstreams};
 use crate::handover::{Gate, Parked, Stage, Task};
 use crate::ingress::{Front, IdleUsers};
+use crate::questions::Questions;
 use crate::switchboard::{Phase, Slot, Stream, Switchboard};
 use crate::wire::Wire;
 use crate::{Domain, Options};
@@ -37,6 +38,7 @@ pub struct Hub {
     pub upstreams: Upstreams,
     pub children: Children,
     pub directory: Directory,
+    pub questions: Questions,
     pub key_sets: KeySets,
     pub gate: Gate,
     /// Whether it has gone for a while without a link to any executor.
@@ -47,6 +49,7 @@ pub struct Hub {
     credentials_version: Mutex<CredentialsVersion>,
     /// Not a `watch`, which wakes its waiters in a random order that no simulation could repeat.
     has_settings: SetOnce<()>,
+    logins_changed: Notify,
     switchboard: Mutex<Switchboard>,
 }
 
@@ -69,12 +72,14 @@ impl Hub {
             upstreams,
             children: Children::default(),
             directory: Directory::default(),
+            questions: Questions::new(),
             key_sets: KeySets::new(options.jwks_hosts),
             gate: Gate::new(stage),
             is_cut_off: AtomicBool::new(false),
             settings: Mutex::default(),
             credentials_version: Mutex::default(),
             has_settings: SetOnce::new(),
+            logins_changed: Notify::new(),
             switchboard: Mutex::new(Switchboard::new(options.request_bytes, options.descriptors)),
         })
     }
@@ -133,9 +138,29 @@ impl Hub {
         }
     }
 
+    pub fn is_in_force(&self, login: &Login) -> bool {
+        login.is_among(&self.settings.lock().logins)
+    }
+
+    /// Cancel safe.
+    pub async fn until_withdrawn(&self, login: Option<&Login>) {
+        loop {
+            let changed = self.logins_changed.notified();
+            if login.is_some_and(|it| !self.is_in_force(it)) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
     fn replace_settings(&self, settings: AnchorSettings) {
         self.key_sets.retain(&settings.logins);
-        *self.settings.lock() = Arc::new(settings);
+        let new = Arc::new(settings);
+        let old = std::mem::replace(&mut *self.settings.lock(), new.clone());
+        if old.logins != new.logins {
+            self.logins_changed.notify_waiters();
+            self.switchboard().revoke_logins_except(&new.logins);
+        }
         _ = self.has_settings.set(());
     }
 }

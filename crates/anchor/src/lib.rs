@@ -29,6 +29,7 @@ mod monitor;
 mod node;
 mod outside;
 mod pace;
+mod questions;
 mod relay;
 mod reserved;
 mod resolver;

@@ -284,7 +284,7 @@ impl Anchor {
             AnchorReport::Vitals { connections: switchboard.connections() as u64, draining }
         };
         let (reports, reported) = mpsc::unbounded_channel();
-        self.hub.directory.report_to(reports.clone());
+        let questions = self.hub.questions.join_cluster();
         let (ordered, orders) = mpsc::channel(16);
         let hub = self.hub.clone();
         self.tasks.spawn(async move {
@@ -292,7 +292,7 @@ impl Anchor {
                 biased;
                 // The controller keeps one session for a boot, and that is the successor's now.
                 () = hub.gate.until(Stage::HandedOver) => {}
-                () = uplink.run(vitals, reported, ordered) => {}
+                () = uplink.run_with_questions(vitals, reported, questions, ordered) => {}
             }
         });
         let joined = |id| _ = cluster.send_replace(Some(id));
@@ -334,14 +334,17 @@ impl Anchor {
                     UplinkEvent::Connected => {
                         has_leader = true;
                         self.hub.switchboard().handle_new_leader();
-                        self.hub.directory.set_has_leader(true);
                     }
                     UplinkEvent::Disconnected => {
                         has_leader = false;
                         self.hub.switchboard().allow_unlisted();
-                        self.hub.directory.set_has_leader(false);
+                        self.hub.questions.set_has_leader(false);
                     }
-                    UplinkEvent::Message(AnchorOrder::Settings(settings)) => self.adopt(settings),
+                    UplinkEvent::Message(AnchorOrder::Settings(settings)) => {
+                        self.adopt(settings);
+                        // No sooner, or a login that these withdraw could still create a program.
+                        self.hub.questions.set_has_leader(true);
+                    }
                     UplinkEvent::Message(AnchorOrder::CredentialsVersion(it)) => self.next_version = it,
                     UplinkEvent::Message(AnchorOrder::Access(program, access)) => {
                         self.hub.switchboard().set_access(program, access);

@@ -57,6 +57,7 @@ pub struct Uplink {
 struct Node<R, M, V> {
     vitals: V,
     reports: mpsc::UnboundedReceiver<R>,
+    questions: mpsc::Receiver<R>,
     events: mpsc::Sender<UplinkEvent<M>>,
     started_at: Instant,
 }
@@ -69,6 +70,17 @@ impl Uplink {
         self,
         vitals: impl FnMut() -> R,
         reports: mpsc::UnboundedReceiver<R>,
+        events: mpsc::Sender<UplinkEvent<M>>,
+    ) {
+        self.run_with_questions(vitals, reports, mpsc::channel(1).1, events).await;
+    }
+
+    /// The same, with `questions`: reports whose senders wait while the leader does not keep up. They go last.
+    pub async fn run_with_questions<R: Serialize, M: DeserializeOwned>(
+        self,
+        vitals: impl FnMut() -> R,
+        reports: mpsc::UnboundedReceiver<R>,
+        questions: mpsc::Receiver<R>,
         events: mpsc::Sender<UplinkEvent<M>>,
     ) {
         let ((recipients, latest), started_at) =
@@ -93,7 +105,7 @@ impl Uplink {
             biased;
             never = heartbeats => match never {},
             Some(never) = calls.next() => match never {},
-            () = self.stay_connected(&caller, leaders, Node { vitals, reports, events, started_at }) => {}
+            () = self.stay_connected(&caller, leaders, Node { vitals, reports, questions, events, started_at }) => {}
         }
     }
 
@@ -109,7 +121,7 @@ impl Uplink {
                 Some(found) => found,
                 None => tokio::select! {
                     biased;
-                    () = async { while node.reports.recv().await.is_some() {} } => return,
+                    () = async { while next_report(&mut node.reports, &mut node.questions).await.is_some() {} } => return,
                     found = next_leader(caller, &mut leaders) => found,
                 },
             };
@@ -121,7 +133,7 @@ impl Uplink {
                 }
             };
             // They were meant for the last leader.
-            while node.reports.try_recv().is_ok() {}
+            while node.reports.try_recv().is_ok() || node.questions.try_recv().is_ok() {}
             let standing =
                 Standing { cluster: Some(leader.cluster), highest: leader.term, has_leader: true };
             if caller.standing.send_replace(standing).cluster.is_none() {
@@ -190,7 +202,7 @@ impl Uplink {
                         }
                     }
                 }
-                report = node.reports.recv(), if !outbound.is_full() => match report {
+                report = next_report(&mut node.reports, &mut node.questions), if !outbound.is_full() => match report {
                     Some(report) => outbound.push(&Up::Message(report)),
                     None => return Ok(()),
                 },
@@ -206,6 +218,18 @@ impl Uplink {
             Some(_) if heartbeats_arrive => VITALS_EVERY,
             Some(_) => HEARTBEAT_EVERY,
         }
+    }
+}
+
+/// Nothing, once the node has dropped its end of `reports`. Cancel safe.
+async fn next_report<R>(
+    reports: &mut mpsc::UnboundedReceiver<R>,
+    questions: &mut mpsc::Receiver<R>,
+) -> Option<R> {
+    tokio::select! {
+        biased;
+        report = reports.recv() => report,
+        Some(question) = questions.recv() => Some(question),
     }
 }
 

@@ -15,11 +15,12 @@ use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match};
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
 use driftwood_protocol::timeouts::INQUIRY_PERIOD;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::explain;
-use crate::hub::Hub;
+use crate::hub::{Hub, Port};
+use crate::questions::run_errand;
 
 /// Executors are asked once the leader has had so long, which is several times what a creation takes.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -32,8 +33,6 @@ pub struct Directory(Mutex<State>);
 /// Each question belongs to a user's connection or to an effect, which bounds them.
 #[derive(Default)]
 struct State {
-    reports: Option<mpsc::UnboundedSender<AnchorReport>>,
-    has_leader: bool,
     last_number: u64,
     lookups: BTreeMap<u64, (Lookup, oneshot::Sender<Result<Holder, Denial>>)>,
     lookups_by_name: BTreeSet<(String, u64)>,
@@ -72,66 +71,54 @@ impl Directory {
     }
 
     async fn ask(&self, hub: &Hub, lookup: &Lookup) -> Result<Holder, Notice> {
-        let (question, (sender, mut answer)) = (self.new_question()?, oneshot::channel());
+        let (question, (sender, mut answer)) = (self.new_question(hub)?, oneshot::channel());
         let (name, number) = (&lookup.name, question.1);
-        let mut pause = {
+        {
             let mut state = self.0.lock();
             state.lookups.insert(number, (lookup.clone(), sender));
             state.lookups_by_name.insert((name.clone(), number));
-            if state.has_leader { LEADER_TIMEOUT } else { Duration::ZERO }
-        };
-        let deadline = Instant::now() + LOOKUP_TIMEOUT;
-        while Instant::now() < deadline {
-            self.0.lock().report(AnchorReport::LookUp(number, lookup.clone()));
-            if let Ok(Ok(answer)) = timeout(pause, &mut answer).await {
-                return answer.map_err(explain);
-            }
-            // A leader that is only busy must not get each question several times.
-            if std::mem::replace(&mut pause, INQUIRY_PERIOD) != LEADER_TIMEOUT {
-                hub.switchboard().relay_lookup(number, lookup);
-            }
-            let is_first = self.0.lock().lookups_for(name).next() == Some(number);
-            if is_first {
-                hub.switchboard().seek_name(name);
-            }
         }
-        let message = "the program cannot be found or started just now; see `driftwood status`";
-        Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
+        let through_executors = async {
+            let mut pause =
+                if hub.questions.has_leader() { LEADER_TIMEOUT } else { Duration::ZERO };
+            let deadline = Instant::now() + LOOKUP_TIMEOUT;
+            while Instant::now() < deadline {
+                if let Ok(Ok(answer)) = timeout(pause, &mut answer).await {
+                    return answer.map_err(explain);
+                }
+                // A leader that is only busy must not get each question several times.
+                if std::mem::replace(&mut pause, INQUIRY_PERIOD) != LEADER_TIMEOUT {
+                    hub.switchboard().relay_lookup(number, lookup);
+                }
+                let is_first = self.0.lock().lookups_for(name).next() == Some(number);
+                if is_first {
+                    hub.switchboard().seek_name(name);
+                }
+            }
+            let message = "the program cannot be found or started just now; see `driftwood status`";
+            Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
+        };
+        let ((app, _), mut pause) = (name.split_once('/').unwrap_or_default(), LEADER_TIMEOUT);
+        let pauses = || std::mem::replace(&mut pause, INQUIRY_PERIOD);
+        let report = || AnchorReport::LookUp(number, lookup.clone());
+        hub.questions.ask_until((app, None), report, || None, pauses, through_executors).await
     }
 
     /// Waits for as long as there is no leader. Cancel safe.
-    pub async fn ticket(
-        &self,
-        hub: &Hub,
-        program: ProgramId,
-        terms: Terms,
-    ) -> Result<IssuedTicket, Notice> {
-        let (question, (sender, mut answer)) = (self.new_question()?, oneshot::channel());
-        let errand = Errand::Ticket(question.1, program, terms);
+    pub async fn ticket(&self, port: &Port, terms: Terms) -> Result<IssuedTicket, Notice> {
+        let (question, (sender, answer)) = (self.new_question(&port.hub)?, oneshot::channel());
+        let errand = Errand::Ticket(question.1, port.with(|stream| stream.program()), terms);
         self.0.lock().tickets.insert(question.1, (errand.clone(), sender));
-        loop {
-            self.send_errand(hub, &errand);
-            if let Ok(answer) = timeout(INQUIRY_PERIOD, &mut answer).await {
-                return answer.expect("only this withdraws the question").map_err(explain);
-            }
-        }
+        let answer = run_errand(port, errand, || INQUIRY_PERIOD, answer).await;
+        answer.expect("only this withdraws the question").map_err(explain)
     }
 
-    /// Sends it once to the leader, through executors if there is no other way.
-    pub fn send_errand(&self, hub: &Hub, errand: &Errand) {
-        let has_leader = self.0.lock().has_leader;
-        match has_leader {
-            true => self.0.lock().report(errand.clone().into()),
-            false => hub.switchboard().relay_errand(errand),
-        }
-    }
-
-    fn new_question(&self) -> Result<Question<'_>, Notice> {
-        let mut state = self.0.lock();
-        if state.reports.is_none() {
+    fn new_question(&self, hub: &Hub) -> Result<Question<'_>, Notice> {
+        if !hub.questions.is_in_cluster() {
             let message = "only in a cluster do programs have names and tickets";
             return Err(Notice::new(StatusCode::NOT_IMPLEMENTED, message));
         }
+        let mut state = self.0.lock();
         state.last_number += 1;
         Ok(Question(self, state.last_number))
     }
@@ -139,23 +126,6 @@ impl Directory {
 
 /// The cluster's side.
 impl Directory {
-    pub fn report_to(&self, reports: mpsc::UnboundedSender<AnchorReport>) {
-        self.0.lock().reports = Some(reports);
-    }
-
-    pub fn is_in_cluster(&self) -> bool {
-        self.0.lock().reports.is_some()
-    }
-
-    /// The last leader may have taken questions with it.
-    pub fn set_has_leader(&self, has_leader: bool) {
-        let mut state = self.0.lock();
-        state.has_leader = has_leader;
-        for (number, (lookup, _)) in &state.lookups {
-            state.report(AnchorReport::LookUp(*number, lookup.clone()));
-        }
-    }
-
     pub fn handle_leaders_answer(&self, LookedUp { number, lookup, found }: &LookedUp) {
         let mut state = self.0.lock();
         if state.lookups.get(number).is_some_and(|(asked, _)| asked == lookup) {
@@ -199,12 +169,6 @@ impl Directory {
 }
 
 impl State {
-    fn report(&self, report: AnchorReport) {
-        if let Some(reports) = self.reports.as_ref().filter(|_| self.has_leader) {
-            _ = reports.send(report);
-        }
-    }
-
     fn lookups_for(&self, name: &str) -> impl Iterator<Item = u64> {
         let all = (name.to_owned(), 0)..=(name.to_owned(), u64::MAX);
         self.lookups_by_name.range(all).map(|(_, number)| *number)

@@ -1,7 +1,7 @@
 //! Fetches and keeps the public keys that sign apps' JWTs.
 //!
 //! An app's author chooses the URL, so it is fetched as under a wildcard rule: from public addresses only.
-//! Strangers choose when, by naming a key that is not known, so fetches keep a distance.
+//! Strangers choose when, by showing a token that no known key has signed, so fetches keep a distance.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -9,18 +9,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_http::{Notice, ResponseReader, StatusCode};
-use driftwood_protocol::control::HostPattern;
+use driftwood_protocol::control::{HostPattern, millis};
 use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::{EgressRule, ProgramId, Target};
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{DecodingKey, Header};
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use url::{Position, Url};
 
+use super::unauthorized;
 use crate::hub::Hub;
 use crate::resolver::Asker;
 use crate::wire::Wire;
@@ -35,7 +37,7 @@ const WAIT_AFTER: Duration = Duration::from_mins(5);
 const KEPT_FOR: Duration = Duration::from_hours(24);
 const ANSWER_BYTES_MAX: u64 = 256 << 10;
 /// A token that names no key is tried with so many.
-const CANDIDATES_MAX: usize = 4;
+const CANDIDATES_MAX: usize = 16;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -54,6 +56,15 @@ struct KeySet {
     is_fetching: bool,
 }
 
+/// What an anchor's successor is told of one `jwks`.
+#[derive(Serialize, Deserialize)]
+pub struct SavedKeySet {
+    url: String,
+    /// A JSON array.
+    keys: String,
+    age_ms: u64,
+}
+
 impl KeySets {
     pub fn new(trusted_hosts: Vec<HostPattern>) -> Self {
         Self { trusted_hosts, by_url: Mutex::default() }
@@ -63,20 +74,40 @@ impl KeySets {
         self.by_url.lock().retain(|url, _| logins.values().any(|it| it.jwks == *url));
     }
 
-    /// The keys that may have signed a token. If there are none, a fetch has just confirmed that.
-    pub async fn find(
+    pub fn save(&self) -> Vec<SavedKeySet> {
+        let save = |(url, set): (&String, &watch::Sender<KeySet>)| {
+            let KeySet { keys, fetched_at, .. } = &*set.borrow();
+            let (keys, age) = (serde_json::to_string(keys).ok()?, (*fetched_at)?.elapsed());
+            Some(SavedKeySet { url: url.clone(), keys, age_ms: millis(age) })
+        };
+        self.by_url.lock().iter().filter_map(save).collect()
+    }
+
+    pub fn load(&self, saved: Vec<SavedKeySet>) {
+        for SavedKeySet { url, keys, age_ms } in saved {
+            let keys = read_keys(serde_json::from_str(&keys).unwrap_or_default());
+            let fetched_at = Instant::now().checked_sub(Duration::from_millis(age_ms));
+            let set = KeySet { keys, fetched_at, tried_at: fetched_at, is_fetching: false };
+            self.by_url.lock().insert(url, watch::Sender::new(set));
+        }
+    }
+
+    /// The first verdict of `verify` on a key that may have signed the token. The token is refused for want of
+    /// one only after a fetch, since a provider need not give a new key a new name.
+    pub async fn try_each<T>(
         &self,
         hub: &Arc<Hub>,
         app: &str,
         url: &str,
         token: &Header,
-    ) -> Result<Vec<DecodingKey>, Notice> {
+        verify: impl Fn(&DecodingKey) -> Option<Result<T, Notice>>,
+    ) -> Result<T, Notice> {
         let asked_at = Instant::now();
         let shared = self.by_url.lock().entry(url.to_owned()).or_default().clone();
         let mut changes = shared.subscribe();
         loop {
             let (keys, tried_at, fetched_at) = {
-                let set = changes.borrow_and_update();
+                let set = changes.borrow();
                 (set.candidates(token), set.tried_at, set.fetched_at)
             };
             let age = tried_at.map_or(Duration::MAX, |at| asked_at.saturating_duration_since(at));
@@ -84,14 +115,16 @@ impl KeySets {
                 let message = "the app's `jwks` cannot be fetched; the anchor's log says why";
                 return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
             }
-            let is_settled = age.is_zero() || !keys.is_empty() && age < WAIT_AFTER;
+            let verdict = keys.iter().find_map(&verify);
+            let is_settled = age.is_zero() || verdict.is_some() && age < WAIT_AFTER;
             if !is_settled || age >= REFRESH_AFTER {
                 refresh(hub, app, url, &shared);
             }
             if is_settled {
-                return Ok(keys);
+                let why = "the JWT has no valid signature by any key in the app's `jwks`";
+                return verdict.unwrap_or_else(|| Err(unauthorized(why)));
             }
-            _ = changes.changed().await;
+            _ = changes.wait_for(|set| set.tried_at != tried_at).await;
         }
     }
 
@@ -146,11 +179,10 @@ fn refresh(hub: &Arc<Hub>, app: &str, url: &str, set: &watch::Sender<KeySet>) {
     });
 }
 
-/// A key of a kind that is not known here spoils no other.
 async fn fetch(hub: &Hub, app: &str, url: &str) -> Result<Vec<Jwk>, Failure> {
     #[derive(Deserialize)]
     struct Document {
-        keys: Vec<serde_json::Value>,
+        keys: Vec<Value>,
     }
     let url = Url::parse(url)?;
     let rule = hub.key_sets.rule(&url)?;
@@ -164,7 +196,17 @@ async fn fetch(hub: &Hub, app: &str, url: &str) -> Result<Vec<Jwk>, Failure> {
     wire.write_all(request.as_bytes()).await?;
     wire.flush().await?;
     let Document { keys } = serde_json::from_slice(&read_answer(wire).await?)?;
-    Ok(keys.into_iter().filter_map(|key| serde_json::from_value(key).ok()).collect())
+    Ok(read_keys(keys))
+}
+
+/// A key of a kind that is not known here spoils no other. Some providers write numbers in ordinary base64, or pad them.
+fn read_keys(mut keys: Vec<Value>) -> Vec<Jwk> {
+    for (name, value) in keys.iter_mut().filter_map(Value::as_object_mut).flatten() {
+        if let ("n" | "e" | "x" | "y", Value::String(number)) = (name.as_str(), value) {
+            *number = number.trim_end_matches('=').replace('+', "-").replace('/', "_");
+        }
+    }
+    keys.into_iter().filter_map(|key| serde_json::from_value(key).ok()).collect()
 }
 
 async fn read_answer(wire: Wire) -> Result<Vec<u8>, Failure> {

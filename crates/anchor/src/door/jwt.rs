@@ -10,7 +10,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use ring::digest::{SHA256, digest};
 use serde_json::Value;
 
-use super::{Claims, Purpose, forbidden, signatures, unauthorized};
+use super::{Claims, Login, Purpose, forbidden, signatures, unauthorized};
 use crate::hub::Hub;
 
 /// How far the issuer's clock may be ahead. A token is used as soon as it has been made.
@@ -22,7 +22,7 @@ pub async fn check(
     token: &str,
     name: &str,
     purpose: Purpose,
-) -> Result<(Proof, Claims), Notice> {
+) -> Result<(Proof, Claims, Login), Notice> {
     let header = jsonwebtoken::decode_header(token)
         .map_err(|_| unauthorized("that is neither a ticket nor a signed JWT"))?;
     let (app, name) = name.split_once('/').unwrap_or_default();
@@ -32,8 +32,8 @@ pub async fn check(
     if !signatures::is_supported(header.alg) {
         return Err(unauthorized(format!("a JWT that is signed with {:?} is refused", header.alg)));
     }
-    let keys = hub.key_sets.find(hub, app, &auth.jwks, &header).await?;
-    let claims = verify(token, header.alg, &keys, auth, purpose)?;
+    let verify = |key: &DecodingKey| verify(token, header.alg, key, auth, purpose);
+    let claims = hub.key_sets.try_each(hub, app, &auth.jwks, &header, verify).await?;
     if claims.get(&auth.name_claim).and_then(Value::as_str) != Some(name) {
         return Err(forbidden(format!("the JWT's `{}` is not this name", auth.name_claim)));
     }
@@ -42,16 +42,17 @@ pub async fn check(
     let subject =
         digest(&SHA256, format!("{app}/{}", subject.as_deref().unwrap_or(name)).as_bytes());
     let subject = u64::from_be_bytes(*subject.as_ref().first_chunk().expect("it is longer"));
-    Ok((Proof::Login(subject), claims))
+    Ok((Proof::Login(subject), claims, Login { app: app.to_owned(), auth: auth.clone() }))
 }
 
+/// Nothing, if the signature is not this key's.
 fn verify(
     token: &str,
     algorithm: Algorithm,
-    keys: &[DecodingKey],
+    key: &DecodingKey,
     auth: &JwtAuth,
     purpose: Purpose,
-) -> Result<Claims, Notice> {
+) -> Option<Result<Claims, Notice>> {
     signatures::install();
     let mut validation = Validation::new(algorithm);
     validation.set_required_spec_claims(&["exp", "iss", "aud"]);
@@ -62,14 +63,11 @@ fn verify(
     // The second takes the leeway back from `exp`.
     validation.leeway = CLOCK_SKEW_S;
     validation.reject_tokens_expiring_in_less_than = CLOCK_SKEW_S;
-    for key in keys {
-        match jsonwebtoken::decode(token, key, &validation) {
-            Ok(token) => return Ok(token.claims),
-            Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
-            Err(error) => return Err(explain(&error)),
-        }
+    match jsonwebtoken::decode(token, key, &validation) {
+        Ok(token) => Some(Ok(token.claims)),
+        Err(error) if *error.kind() == ErrorKind::InvalidSignature => None,
+        Err(error) => Some(Err(explain(&error))),
     }
-    Err(unauthorized("the JWT has no valid signature by any key in the app's `jwks`"))
 }
 
 fn explain(error: &Error) -> Notice {

@@ -14,6 +14,7 @@ mod signatures;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -23,9 +24,9 @@ pub use directory::Directory;
 use driftwood_http::{Notice, Request, StatusCode};
 use driftwood_protocol::control::{AnchorSettings, UrlKey, millis};
 use driftwood_protocol::egress::allows;
-use driftwood_protocol::naming::{Denial, Proof};
+use driftwood_protocol::naming::{Denial, JwtAuth, Proof};
 use driftwood_protocol::ticket::{self, Ticket};
-pub use jwks::KeySets;
+pub use jwks::{KeySets, SavedKeySet};
 use serde_json::{Map, Value};
 
 use crate::egress::has_override;
@@ -52,6 +53,22 @@ pub enum Purpose {
     TakeUp,
 }
 
+/// The `auth` that a JWT was checked against. Its user gets no further once that is known to be withdrawn.
+#[derive(Clone, Debug)]
+pub struct Login {
+    app: String,
+    auth: JwtAuth,
+}
+
+impl Login {
+    /// It goes with a 503, since the JWT may be good under the new `auth` too.
+    pub const WITHDRAWN: &str = "the app's `auth` has changed meanwhile; try again";
+
+    pub fn is_among(&self, logins: &BTreeMap<String, JwtAuth>) -> bool {
+        logins.get(&self.app) == Some(&self.auth)
+    }
+}
+
 /// Checks the credential that came with `request`, and puts its claims in its place.
 ///
 /// A `?ticket=` goes before a bearer, which is then the program's business: a webhook's sender may have its own.
@@ -61,25 +78,29 @@ pub async fn authenticate(
     Address { name, ticket }: &Address,
     request: &mut Request,
     purpose: Purpose,
-) -> Result<Proof, Notice> {
+) -> Result<(Proof, Option<Box<Login>>), Notice> {
     let credential = ticket.clone().or_else(|| take_bearer(request)).ok_or_else(|| {
         unauthorized("this needs a ticket or a JWT, as `?ticket=` or as `Authorization: Bearer`")
     })?;
-    let (proof, claims) = match credential.starts_with(ticket::PREFIX) {
+    let ((proof, claims), login) = match credential.starts_with(ticket::PREFIX) {
         true => {
             let valid_at = match purpose {
                 Purpose::Begin => SystemTime::now(),
                 Purpose::TakeUp => SystemTime::UNIX_EPOCH,
             };
-            check_ticket(&credential, &settings.url_key, name, request, valid_at)?
+            (check_ticket(&credential, &settings.url_key, name, request, valid_at)?, None)
         }
-        false => jwt::check(hub, settings, &credential, name, purpose).await?,
+        false => {
+            let (proof, claims, login) =
+                jwt::check(hub, settings, &credential, name, purpose).await?;
+            ((proof, claims), Some(Box::new(login)))
+        }
     };
     // Proxies repeat the query and the bearer, under many names.
     let signature = credential.rsplit('.').next().unwrap_or_default().as_bytes();
     request.headers.retain(|_, value| memchr::memmem::find(value, signature).is_none());
     request.headers.add(CLAIMS_HEADER, to_ascii_json(claims));
-    Ok(proof)
+    Ok((proof, login))
 }
 
 fn take_bearer(request: &mut Request) -> Option<String> {

@@ -24,7 +24,8 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::handover::Stage;
-use crate::hub::{Hub, Port};
+use crate::hub::Port;
+use crate::questions::run_errand;
 use crate::session::Session;
 use crate::switchboard::Refusal;
 use crate::wire::Wire;
@@ -115,7 +116,7 @@ pub async fn handle(
             return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
         }
     };
-    port.hub.children.ask(&port.hub, &full_name, key, action).await?;
+    port.hub.children.ask(port, &full_name, key, action).await?;
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
 }
 
@@ -142,7 +143,7 @@ async fn connect(
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
     let slot = loop {
-        let find = hub.children.ask(hub, full_name, key, ChildAction::Find);
+        let find = hub.children.ask(port, full_name, key, ChildAction::Find);
         let child = match remembered {
             Some(child) if hub.switchboard().is_attached(child) => Some(child),
             // It may have been removed unheard of, but calls must go on while there is no controller.
@@ -199,14 +200,14 @@ impl Children {
     /// child, unless it has been removed.
     async fn ask(
         &self,
-        hub: &Hub,
+        port: &Port,
         full_name: &FullName,
         key: &str,
         action: ChildAction,
     ) -> Result<Option<ProgramId>, Notice> {
         let FullName { parent, app, name, .. } = full_name.clone();
-        let (waiter, mut answer) = oneshot::channel();
-        if !hub.directory.is_in_cluster() {
+        let (waiter, answer) = oneshot::channel();
+        if !port.hub.questions.is_in_cluster() {
             let message = "only in a cluster can programs have children";
             return Err(Notice::new(StatusCode::NOT_IMPLEMENTED, message));
         }
@@ -219,14 +220,13 @@ impl Children {
             directory.waiting.insert(id, (request.clone(), waiter));
             Errand::Child(request)
         };
-        let mut pause = FIRST_PAUSE;
-        let answer = loop {
-            hub.directory.send_errand(hub, &errand);
-            match timeout(pause, &mut answer).await {
-                Ok(answer) => break answer.expect("only a closed waiter is dropped unanswered"),
-                Err(_) => pause = PAUSE_MAX.min(2 * pause),
-            }
+        let mut pause = FIRST_PAUSE / 2;
+        let pauses = || {
+            pause = PAUSE_MAX.min(2 * pause);
+            pause
         };
+        let answer = run_errand(port, errand, pauses, answer).await;
+        let answer = answer.expect("only a closed waiter is dropped unanswered");
         let known = &mut self.0.lock().known;
         known.remove(full_name);
         match answer {

@@ -25,8 +25,7 @@ pub async fn handle(port: &Port, request: &[u8]) -> Result<Vec<u8>, Notice> {
     });
     let terms = asked.and_then(|it| it.terms(SystemTime::now()));
     let terms = terms.map_err(|problem| Notice::new(StatusCode::BAD_REQUEST, problem))?;
-    let ticket =
-        port.hub.directory.ticket(&port.hub, port.with(|stream| stream.program()), terms).await?;
+    let ticket = port.hub.directory.ticket(port, terms).await?;
     let json = serde_json::to_string(&ticket).expect("it is plain data");
     let head = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length";
     Ok(format!("{head}: {}\r\n\r\n{json}", json.len()).into())

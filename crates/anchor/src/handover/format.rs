@@ -7,7 +7,7 @@
 //! └──────────────┴───────────────────────────────────┘
 //! ```
 //!
-//! From level 3 on, a `State` is followed by the version of its secrets and logins.
+//! From level 3 on, a `State` is followed by the version of its secrets and logins, and by those logins' keys.
 //!
 //! As with messages, these types are the format, with all that they contain, and the fixtures notice
 //! any change to them. It is written at the newest level that both processes know.
@@ -21,6 +21,7 @@ use driftwood_tls::Records;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::door::SavedKeySet;
 use crate::switchboard::{SavedSwitchboard, Slot};
 use crate::{egress, relay};
 
@@ -63,14 +64,17 @@ pub struct Visitor {
     pub received: Vec<u8>,
 }
 
-pub fn encode_state(level: FormatLevel, state: &State, version: CredentialsVersion) -> Vec<u8> {
-    if level >= FormatLevel::V3 { encode(level, &(state, version)) } else { encode(level, state) }
+/// What follows a `State` from level 3 on.
+pub type Supplement = (CredentialsVersion, Vec<SavedKeySet>);
+
+pub fn encode_state(level: FormatLevel, state: &State, more: &Supplement) -> Vec<u8> {
+    if level >= FormatLevel::V3 { encode(level, &(state, more)) } else { encode(level, state) }
 }
 
-pub fn decode_state(bytes: &[u8]) -> io::Result<(State, CredentialsVersion)> {
+pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
     match bytes.first() >= Some(&FormatLevel::V3.0) {
         true => decode(bytes),
-        false => Ok((decode(bytes)?, CredentialsVersion::default())),
+        false => Ok((decode(bytes)?, Supplement::default())),
     }
 }
 

@@ -68,7 +68,8 @@ impl Handover {
     /// Gives an anchor from [`Anchor::succeed`](crate::Anchor::succeed) its predecessor's
     /// [`state`](Frozen::state) and [`sockets`](Frozen::sockets). It does not touch them yet.
     pub fn load(&self, state: &[u8], sockets: Vec<Socket>) -> io::Result<Frozen> {
-        let (State { settings, switchboard, connections }, version) = format::decode_state(state)?;
+        let (State { settings, switchboard, connections }, (version, key_sets)) =
+            format::decode_state(state)?;
         let needed = connections.iter().filter(|it| it.has_socket).count();
         let slots = connections.iter().map(|it| it.slot);
         if needed != sockets.len()
@@ -77,6 +78,7 @@ impl Handover {
         {
             return Err(io::Error::other("the old anchor's state does not fit its sockets"));
         }
+        self.0.key_sets.load(key_sets);
         settings.into_iter().for_each(|settings| self.0.adopt(settings, version));
         let mut sockets = sockets.into_iter();
         let park = |Connection { slot, has_socket, tls, task }| {
@@ -122,7 +124,11 @@ impl Frozen {
         let switchboard = self.hub.switchboard().save();
         let connections = self.parked.iter().map(describe).collect();
         let state = State { settings, switchboard, connections };
-        format::encode_state(level, &state, self.hub.credentials_version())
+        format::encode_state(
+            level,
+            &state,
+            &(self.hub.credentials_version(), self.hub.key_sets.save()),
+        )
     }
 
     /// The sockets that the state speaks of, in its order.

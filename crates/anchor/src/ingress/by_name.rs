@@ -7,7 +7,7 @@ use driftwood_protocol::naming::{Denial, Lookup};
 
 use super::route::Route;
 use super::{Admission, Visitor, begin_session, conclude, explain, open_stream};
-use crate::door;
+use crate::door::{self, Login};
 use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::switchboard::{Refusal, Resumption};
@@ -15,6 +15,7 @@ use crate::switchboard::{Refusal, Resumption};
 pub struct Authenticated {
     pub route: Route,
     pub lookup: Lookup,
+    pub login: Option<Box<Login>>,
     /// How much of what the visitor has sent is the request's head.
     pub head_bytes: usize,
 }
@@ -23,11 +24,11 @@ pub struct Authenticated {
 /// idle connections. A successor is given the request unread.
 pub fn admit(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>, user: Box<Authenticated>) {
     hub.clone().scheduler.spawn(async move {
-        let Authenticated { route, lookup, head_bytes } = *user;
+        let Authenticated { route, lookup, login, head_bytes } = *user;
         let opened = tokio::select! {
             biased;
             () = hub.gate.until(Stage::HandedOver) => return visitor.leave_by(exit),
-            opened = open(&hub, &lookup, None) => opened,
+            opened = open(&hub, &lookup, login, None) => opened,
             () = hub.idle_users.until_displaced() => {
                 let message = "too many users wait at this anchor; try again later";
                 Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
@@ -46,13 +47,21 @@ pub fn admit(hub: Arc<Hub>, visitor: Visitor, exit: Option<Exit>, user: Box<Auth
 pub async fn open(
     hub: &Arc<Hub>,
     lookup: &Lookup,
+    login: Option<Box<Login>>,
     user: Option<Resumption>,
 ) -> Result<Port, Notice> {
-    let holder = hub.directory.find(hub, lookup).await?;
+    let withdrawn = || Notice::new(StatusCode::SERVICE_UNAVAILABLE, Login::WITHDRAWN);
+    let holder = tokio::select! {
+        biased;
+        () = hub.until_withdrawn(login.as_deref()) => return Err(withdrawn()),
+        holder = hub.directory.find(hub, lookup) => holder?,
+    };
     let port = open_stream(hub, holder.url, user).await.map_err(|refusal| match refusal {
         Refusal::UrlRotated => door::explain(Denial::revoked()),
         refusal => explain(refusal),
     })?;
     hub.directory.remember(&lookup.name, holder);
-    Ok(port)
+    // From here on the switchboard hears of a withdrawal.
+    port.with(|stream| stream.login.clone_from(&login));
+    login.is_none_or(|it| hub.is_in_force(&it)).then_some(port).ok_or_else(withdrawn)
 }

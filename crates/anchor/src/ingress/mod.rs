@@ -228,9 +228,9 @@ async fn admit(
                 door::Purpose::Begin,
             );
             // Boxed, or every idle connection's task would carry the room for it.
-            let proof = Box::pin(checking).await?;
+            let (proof, login) = Box::pin(checking).await?;
             let lookup = Lookup { name: address.name.clone(), proof, may_create: true };
-            let user = Authenticated { route, lookup, head_bytes: head.len() };
+            let user = Authenticated { route, lookup, login, head_bytes: head.len() };
             Ok(Reception::ByName(user.into()))
         }
     }

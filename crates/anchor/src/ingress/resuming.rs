@@ -98,10 +98,16 @@ async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result
         Destination::Name(address) => {
             let purpose = if open.is_new { Purpose::Begin } else { Purpose::TakeUp };
             let settings = hub.settings().await;
-            let proof = door::authenticate(hub, &settings, address, &mut head, purpose).await?;
+            let (proof, login) =
+                door::authenticate(hub, &settings, address, &mut head, purpose).await?;
             let lookup = Lookup { name: address.name.clone(), proof, may_create: open.is_new };
-            by_name::open(hub, &lookup, Some(Resumption { opening: opening(&head, open)?, age }))
-                .await
+            by_name::open(
+                hub,
+                &lookup,
+                login,
+                Some(Resumption { opening: opening(&head, open)?, age }),
+            )
+            .await
         }
     }
 }

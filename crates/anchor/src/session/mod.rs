@@ -386,6 +386,9 @@ impl Session {
 /// What a user is told of a broken stream: a close code, a status and a reason.
 fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str) {
     match failure {
+        _ if stream.is_login_revoked() => {
+            (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, crate::door::Login::WITHDRAWN)
+        }
         _ if stream.is_url_revoked() => {
             (POLICY_VIOLATION, StatusCode::NOT_FOUND, "this URL has been replaced")
         }

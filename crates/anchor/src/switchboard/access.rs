@@ -1,9 +1,12 @@
 //! Which URL is a program's, and its own secrets. Neither ever goes back to an earlier version.
 
+use std::collections::BTreeMap;
+
 use driftwood_protocol::ProgramId;
+use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::permit::EncryptedAccess;
 
-use super::{Slot, Switchboard};
+use super::{Slot, Stream, Switchboard};
 
 impl Switchboard {
     /// A program that has no record here brings its access when it attaches.
@@ -25,6 +28,19 @@ impl Switchboard {
     pub fn access(&self, slot: Slot) -> (ProgramId, EncryptedAccess) {
         let id = self.streams[slot.0].program;
         (id, self.programs[&id].access.clone())
+    }
+
+    /// Turns away the users who came in by any other `auth`, and still wait for a way to their program. It may
+    /// have been withdrawn long before they came, since that news takes the same way.
+    pub fn revoke_logins_except(&mut self, logins: &BTreeMap<String, JwtAuth>) {
+        let waiting = self.streams.iter().filter(|(_, it)| {
+            it.login.as_ref().is_some_and(|login| !login.is_among(logins))
+                && !it.is_admitted
+                && !it.link.is_some_and(|link| self.links.is_open(link))
+        });
+        for slot in Vec::from_iter(waiting.map(|(index, _)| Slot(index))) {
+            self.with(slot, Stream::revoke_login);
+        }
     }
 
     /// Closes the connections that were made with older URLs, which may be a thief's.

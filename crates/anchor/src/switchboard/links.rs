@@ -12,6 +12,7 @@ use driftwood_protocol::{Boot, ProgramId};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
+use super::turns::Turns;
 
 /// A zombie learns of its seal within a second of running, so only recently sealed boots can still
 /// dial in.
@@ -54,7 +55,7 @@ pub struct Link {
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.
-    pub turns: VecDeque<Slot>,
+    pub turns: Turns,
     /// Streams whose frames wait for the next tick, and the shortest period that any of them allows.
     pub gathered: Vec<Slot>,
     pub period: Option<Duration>,

@@ -15,6 +15,7 @@ mod search;
 mod stream;
 mod timing;
 mod turned_away;
+mod turns;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -288,7 +289,7 @@ impl Switchboard {
             if let Some(stream) = self.streams.get_mut(slot.0).filter(|s| s.link == Some(id)) {
                 stream.awaits_tick = false;
                 if !std::mem::replace(&mut stream.queued, true) {
-                    link.turns.push_back(slot);
+                    link.turns.push(stream.program, slot);
                 }
             }
         }
@@ -299,7 +300,7 @@ impl Switchboard {
         if let Some(notice) = link.notices.pop_front() {
             return Some(notice);
         }
-        while let Some(slot) = link.turns.pop_front() {
+        while let Some(slot) = link.turns.pop() {
             // The stream may have ended or moved to another link while it waited.
             let stream = self.streams.get_mut(slot.0);
             let Some(stream) = stream.filter(|s| s.link == Some(id) && !s.orphaned) else {
@@ -310,7 +311,7 @@ impl Switchboard {
             let frame = stream.poll_frame();
             stream.queued = frame.is_some();
             if let Some(frame) = frame {
-                link.turns.push_back(slot);
+                link.turns.push(stream.program, slot);
                 let message = message(stream.program, stream.serial, frame);
                 self.probe(id, slot);
                 return Some(message);
@@ -605,7 +606,7 @@ impl Switchboard {
                 }
                 None => {
                     stream.queued = true;
-                    link.turns.push_back(slot);
+                    link.turns.push(stream.program, slot);
                     link.wake();
                 }
             }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::LinkId;
 use super::claim::Age;
 use super::gathering::Gathering;
+use crate::door::Login;
 
 /// What the program has for the peer.
 #[derive(Debug, PartialEq, Eq)]
@@ -77,6 +78,11 @@ pub struct Stream {
     cut: Option<Failure>,
     pub(super) came_by_url: bool,
     is_url_revoked: bool,
+    /// What its user's JWT was checked against, and whether that is why it has been revoked.
+    #[serde(skip)]
+    pub login: Option<Box<Login>>,
+    #[serde(skip)]
+    is_login_revoked: bool,
     continuity: Continuity,
     /// Whether its socket was dropped for its user's silence.
     #[serde(skip)]
@@ -260,6 +266,10 @@ impl Stream {
         self.cut.is_some()
     }
 
+    pub fn is_login_revoked(&self) -> bool {
+        self.is_login_revoked
+    }
+
     pub fn is_url_revoked(&self) -> bool {
         self.is_url_revoked
     }
@@ -300,6 +310,8 @@ impl Stream {
             cut: None,
             came_by_url: false,
             is_url_revoked: false,
+            login: None,
+            is_login_revoked: false,
             continuity: Continuity::Ends,
             is_silent: false,
             first_asked: None,
@@ -433,6 +445,11 @@ impl Stream {
         if let Some(waker) = &self.waker {
             waker.wake_by_ref();
         }
+    }
+
+    pub(super) fn revoke_login(&mut self) {
+        self.is_login_revoked = true;
+        self.revoke_url();
     }
 
     pub(super) fn revoke_url(&mut self) {

@@ -8,7 +8,7 @@ use driftwood_protocol::Term;
 use driftwood_protocol::control::{AnchorOrder, AnchorReport, AnchorSettings};
 use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
 use driftwood_protocol::link::ToAnchor;
-use driftwood_protocol::naming::{Denial, JwtAuth, LookedUp, Tenure};
+use driftwood_protocol::naming::{Denial, Holder, JwtAuth, LookedUp, Tenure};
 use driftwood_protocol::ticket::{Terms, Ticket};
 use parking_lot::Mutex;
 use ring::signature::{Ed25519KeyPair, KeyPair};
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::effects::{expect_failure, post};
+use crate::executor::{Executor, PROGRAM};
 use crate::rig::{Rig, settings};
 use crate::tunnels::Tunnel;
 
@@ -167,6 +168,59 @@ async fn a_new_key_works_at_once_a_withdrawn_one_soon_stops_and_an_outage_is_out
         assert!(product.show(&unknown).await.starts_with("503 the app's `jwks` cannot be"));
     }
     assert!(product.1.lock().fetches - fetches <= began_at.elapsed().as_secs() / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_works_at_once_though_it_has_an_old_name_or_none_or_is_padded() {
+    let mut product = Product::with_jwks_at("http://127.0.0.1").await;
+    let jwk = |id, kid: Option<&str>| {
+        let x = BASE64_STANDARD.encode(key(id).public_key());
+        json!({ "kty": "OKP", "crv": "Ed25519", "kid": kid, "x": x })
+    };
+    assert_eq!(product.show(&token(1, &Value::Null)).await, ACCEPTED);
+    for (signer, kid) in [(2, Some("1")), (9, None)] {
+        product.1.lock().keys = Some((2..=signer).map(|id| jwk(id, kid)).collect());
+        sleep(Duration::from_millis(1)).await;
+        assert_eq!(product.show(&token(signer, &json!({ "kid": kid }))).await, ACCEPTED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_has_the_keys_though_their_provider_is_down() {
+    let mut product = Product::with_jwks_at("http://127.0.0.1").await;
+    assert_eq!(product.show(&token(1, &Value::Null)).await, ACCEPTED);
+    product.1.lock().keys = None;
+    product.lead_until(sleep(Duration::from_mins(6))).await;
+    product.0.replace_anchor().await;
+    assert_eq!(product.show(&token(1, &Value::Null)).await, ACCEPTED);
+}
+
+/// The user has been let in, and waits for the name's program to be found, or for that to attach.
+#[tokio::test(start_paused = true)]
+async fn a_user_who_waits_with_a_login_that_has_been_withdrawn_never_reaches_the_program() {
+    for is_found in [false, true] {
+        let Product(rig, _) = Product::with_jwks_at("http://127.0.0.1").await;
+        rig.controller.abort();
+        let request =
+            format!("GET /apps/chat/a/?ticket={} HTTP/1.1\r\n\r\n", token(1, &Value::Null));
+        let mut user = rig.user(&request).await;
+        sleep(Duration::from_secs(1)).await;
+        let holder = Holder { url: PROGRAM.into(), tenure: Tenure(PROGRAM.0) };
+        let version = CredentialsVersion { term: Term(2), changes: 0 };
+        let none = EncryptedCredentials::new(&settings().url_key, version, &Credentials::default());
+        let mut news = [ToAnchor::Credentials(none), ToAnchor::Named("chat/a".into(), holder)];
+        news.rotate_left(is_found.into());
+        let link = rig.link().await;
+        for message in news {
+            link.to_anchor.send(message).unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+        let mut executor = Executor::start(link).await;
+        tokio::select! {
+            _ = executor.accept() => panic!("it was let in"),
+            head = user.read_head() => assert!(["401", "404", "503"].contains(&&head[9..12]), "{head}"),
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

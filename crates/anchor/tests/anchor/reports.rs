@@ -2,7 +2,7 @@
 
 use driftwood_protocol::control::{AnchorReport, LIST_ITEMS_MAX};
 use driftwood_protocol::link::{FromAnchor, Holdings, ToAnchor};
-use driftwood_protocol::{Boot, Epoch, ProgramId};
+use driftwood_protocol::{Boot, EgressRule, Epoch, ProgramId};
 
 use crate::executor::APP;
 use crate::rig::{Rig, settings};
@@ -40,4 +40,31 @@ async fn a_new_leader_hears_of_no_sleeper_and_executors_relay_none() {
     while let Ok(message) = link.from_anchor.try_recv() {
         assert!(matches!(message, FromAnchor::Pong(_)), "an executor was given something to relay");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_programs_requests_about_children_hold_up_no_others_at_a_leader_that_reads_slowly() {
+    let mut rig = Rig::on_pipes().await;
+    let rule = EgressRule::new("http://chat.app.driftwood".parse().unwrap());
+    let body = format!(r#"{{"env": {{"TASK": "{}"}}}}"#, "x".repeat(60_000));
+    let mut executor = rig.executor().await;
+    for (program, children) in [(ProgramId(100), 40), (ProgramId(101), 1)] {
+        executor = executor.switch_to(program).await;
+        for child in 0..children {
+            let serial = crate::effects::open(&mut executor, &rule, 1);
+            let head = format!("PUT /{child} HTTP/1.1\r\nContent-Length: {}", body.len());
+            executor.write(serial, format!("{head}\r\n\r\n{body}"));
+            executor.end(serial);
+        }
+        executor.during(tokio::time::sleep(std::time::Duration::from_secs(2))).await;
+    }
+    let mut ahead = 0;
+    loop {
+        match rig.next_report().await {
+            AnchorReport::Child(request) if request.parent == ProgramId(101) => break,
+            AnchorReport::Child(_) => ahead += 1,
+            _ => {}
+        }
+    }
+    assert!(ahead < 40, "{ahead}");
 }

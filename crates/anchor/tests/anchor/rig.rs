@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_anchor::{Anchor, Config, Error, Membership, Options, OutsideTcp, Trust};
+use driftwood_anchor::{
+    Anchor, Config, Error, Handover, Listeners, Membership, Options, OutsideTcp, Trust,
+};
 use driftwood_net::{Encoding, Inbound, Listener, Network, Pipes, Socket, Tcp, handshake};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Binding, BoundSecret, Down, Greeting, Secret, Up,
@@ -12,7 +14,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::timeouts::VITALS_EVERY;
-use driftwood_protocol::{Boot, EgressRule, FormatRange, Serial, Term};
+use driftwood_protocol::{Boot, EgressRule, FormatLevel, FormatRange, Serial, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -68,6 +70,8 @@ async fn lead(
     (controller, orders, reports)
 }
 
+const ANY_PORT: &str = "127.0.0.1:0";
+
 pub struct Rig {
     pub anchor: JoinHandle<Result<(), Error>>,
     pub terminate: Option<oneshot::Sender<()>>,
@@ -78,6 +82,17 @@ pub struct Rig {
     control: Box<dyn Listener>,
     orders: mpsc::UnboundedSender<AnchorOrder>,
     reports: Inbound,
+    handover: Handover,
+    settings: AnchorSettings,
+}
+
+fn config(cluster: Arc<dyn Network>, outside: Arc<dyn Network>, trust: Trust) -> (Config, Options) {
+    let [listen, link_listen] = [ANY_PORT; 2].map(String::from);
+    let jwks_hosts = vec!["127.0.0.1".parse().unwrap()];
+    (
+        Config { boot: ANCHOR, listen, link_listen, advertise: None, cluster, outside, trust },
+        Options { jwks_hosts, ..Options::default() },
+    )
 }
 
 impl Rig {
@@ -100,14 +115,26 @@ impl Rig {
         trust: Trust,
         threads: usize,
     ) -> Self {
-        let (listen, link_listen) = ("127.0.0.1:0".to_owned(), "127.0.0.1:0".to_owned());
-        let mut control = network.listen(&listen).await.unwrap();
-        let (boot, advertise, cluster) = (ANCHOR, None, network.clone());
-        let config = Config { boot, listen, link_listen, advertise, cluster, outside, trust };
-        let jwks_hosts = vec!["127.0.0.1".parse().unwrap()];
-        let anchor =
-            Anchor::bind_with(config, Options { jwks_hosts, ..Options::default() }).await.unwrap();
+        let (config, options) = config(network.clone(), outside, trust);
+        let anchor = Anchor::bind_with(config, options).await.unwrap();
         anchor.spread_over(threads.try_into().unwrap()).unwrap();
+        Self::around(anchor, network, settings()).await
+    }
+
+    /// For an anchor on pipes that has no connections. Its successor has other ports.
+    pub async fn replace_anchor(&mut self) {
+        let network = self.network.clone();
+        let listen = async || network.listen(ANY_PORT).await.unwrap();
+        let listeners = Listeners { users: listen().await, links: listen().await };
+        let (config, options) = config(network.clone(), network.clone(), Trust::nobody());
+        let mut anchor = Anchor::succeed(listeners, config, options).unwrap();
+        let state = self.handover.freeze().await.state(FormatLevel::NEWEST);
+        anchor.take_over(anchor.handover().load(&state, Vec::new()).unwrap());
+        *self = Self::around(anchor, network, self.settings.clone()).await;
+    }
+
+    async fn around(anchor: Anchor, network: Arc<dyn Network>, settings: AnchorSettings) -> Self {
+        let (mut control, handover) = (network.listen(ANY_PORT).await.unwrap(), anchor.handover());
         let address = anchor.url().strip_prefix("ws://").unwrap().to_owned();
         let link_address = anchor.link_address().to_owned();
 
@@ -121,7 +148,7 @@ impl Rig {
         let (terminate, terminated) = oneshot::channel();
         let anchor = tokio::spawn(anchor.serve(membership, async { _ = terminated.await }));
 
-        let (controller, orders, reports) = lead(&mut *control, settings()).await;
+        let (controller, orders, reports) = lead(&mut *control, settings.clone()).await;
         let terminate = Some(terminate);
         Self {
             anchor,
@@ -133,12 +160,15 @@ impl Rig {
             control,
             orders,
             reports,
+            handover,
+            settings,
         }
     }
 
     /// The leader goes, and the anchor finds one with these settings.
     pub async fn change_leader(&mut self, settings: AnchorSettings) {
         self.controller.abort();
+        self.settings = settings.clone();
         (self.controller, self.orders, self.reports) = lead(&mut *self.control, settings).await;
     }
 

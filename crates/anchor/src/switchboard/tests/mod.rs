@@ -697,3 +697,20 @@ fn a_draining_anchor_takes_a_parents_call_until_the_deadline() {
     board.set_phase(Phase::Closed);
     assert_eq!(board.connect(PROGRAM, None), Err(Refusal::Draining));
 }
+
+#[test]
+fn programs_take_turns_on_a_link_however_many_streams_each_has() {
+    let (mut board, other) = (switchboard(), PROGRAM.next());
+    for (program, users) in [(PROGRAM, 100), (other, 1)] {
+        let terms = Terms { app: String::new(), period: Duration::ZERO, resume_ms: 0 };
+        board.attach(A, program, Epoch(1), terms, &Holdings::default());
+        for _ in 0..users {
+            let user = board.admit(program).unwrap();
+            board.with(user, |stream| stream.write(b"hello"));
+        }
+    }
+    let mut data = received(&mut board, A);
+    data.retain(|it| matches!(it, FromAnchor::Frame(.., Frame::Data { .. })));
+    assert!(matches!(data[1], FromAnchor::Frame(program, ..) if program == other));
+    assert_eq!(data.len(), 101);
+}
