@@ -71,21 +71,9 @@ class Cluster:
 
     # Programs
 
-    def start_when_there_is_room(self, app, name, *flags):
-        """On a busy machine, executors call themselves overloaded now and then, and refuse."""
-
-        def start():
-            try:
-                return self.json("start", app, "--name", name, *flags)
-            except RuntimeError as refusal:
-                if "overloaded" not in str(refusal):
-                    raise
-
-        return until(start, PATIENCE_S, 1) or unsure(f"no executor had room for {name}")
-
     def start_program(self, app, name):
         """Returns its URL."""
-        return _http_url(self.start_when_there_is_room(app, name), 0)
+        return _http_url(self.json("start", app, "--name", name), 0)
 
     def inspect(self, name):
         return self.json("inspect", name)

@@ -154,7 +154,7 @@ class Users:
         manifest = f'[env]\nTOOL = "{tool}/"\n[[egress]]\nto = "{tool}"'
         self.hosts.deploy("chain", guest("chain"), manifest)
         for n in range(self.count):
-            self.hosts.start_when_there_is_room("chain", f"p{n}", *self.flags)
+            self.hosts.json("start", "chain", "--name", f"p{n}", *self.flags)
             self.add(f"p{n}", self.anchors[n % len(self.anchors)])
         if not self.settle(90):
             unsure(f"the load did not get going: {self.hosts.problems()}")

@@ -105,17 +105,7 @@ impl Client {
     }
 
     /// Runs any command, and returns its output or fails with its complaint.
-    ///
-    /// Executors that are short of CPU for a moment refuse new programs, and ask to be tried later. They are.
     pub fn cli(&self, args: &[&str]) -> Result<String> {
-        let what = format!("an executor that is not overloaded, for `{}`", args.join(" "));
-        wait::for_value(&what, self.limit, || match self.run_once(args) {
-            Err(refusal) if is_for_overload(&refusal.to_string()) => Ok(None),
-            outcome => outcome.map(Some),
-        })
-    }
-
-    fn run_once(&self, args: &[&str]) -> Result<String> {
         let what = format!("`driftwood {}`", args.join(" "));
         // Files, because a pipe would have to be drained and could be held open by a node.
         let (stdout, stderr) = (tempfile::tempfile()?, tempfile::tempfile()?);
@@ -194,10 +184,6 @@ impl Client {
         self.cli(&["stop", name])?;
         self.cli(&["rm", name]).map(drop)
     }
-}
-
-fn is_for_overload(refusal: &str) -> bool {
-    refusal.contains("overloaded") && refusal.contains("try again later")
 }
 
 fn contents(mut file: File) -> Result<String> {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use crate::client::Client;
 use crate::cpus::Cpus;
 use crate::guest::Language;
-use crate::load::{HEAP_LIMIT, Options};
+use crate::load::Options;
 use crate::workload::Workload;
 use crate::{guest, wait};
 
@@ -44,8 +44,6 @@ impl Launch<'_> {
     /// Starts them from an app that has been deployed.
     pub fn on_cluster(&self, client: &Client, options: &Options) -> Result<Vec<Urls>> {
         let harnesses: Vec<_> = (0..self.workload.programs).collect();
-        // Building many heaps at once can overload a small cluster for a while.
-        let client = client.clone().with_limit(HEAP_LIMIT);
         wait::for_all(&harnesses, STARTS_AT_ONCE, |&harness| {
             let name = program_name(&options.app, harness);
             let mut urls = client.start(&options.app, &name, &self.env(harness))?.urls;
