@@ -14,7 +14,7 @@ use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::{Follower, Leader};
 use crate::custody::{self, MetadataDisks, SecondCluster};
@@ -43,8 +43,8 @@ pub struct Config {
     pub network: Arc<dyn Network>,
     /// The source of keys and unique ids.
     pub rng: StdRng,
-    /// The time since 1970. It is read once; tokio's clock counts on from there.
-    pub wall: Duration,
+    /// Reads the wall clock, as a time since 1970.
+    pub wall: Arc<dyn Fn() -> Duration + Send + Sync>,
 }
 
 /// The three stores.
@@ -86,7 +86,7 @@ pub struct Controller {
 impl Controller {
     /// Opens the control port.
     pub async fn bind(config: Config, stores: Stores) -> io::Result<Self> {
-        let clock = Clock { origin: Instant::now(), wall_at_origin: config.wall };
+        let clock = Clock::new(config.wall.clone());
         let listener = config.network.listen(&config.control_listen).await?;
         let (host, _) =
             config.control_listen.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
@@ -143,7 +143,7 @@ impl Controller {
             let succession = Succession {
                 config: &mut self.config,
                 stores: &self.stores,
-                clock: self.clock,
+                clock: self.clock.clone(),
                 began_in_doubt,
             };
             let prepared = tokio::select! {
@@ -152,13 +152,20 @@ impl Controller {
                 never = lobby.run(&mut *self.listener, &mut self.heartbeats, levels) => match never {},
                 never = custody::keep_own_disk_noted(&self.stores) => match never {},
             };
-            let Some((Won { writer, predecessor }, follower)) = prepared else { continue };
+            let Some((Won { writer, predecessor }, mut follower)) = prepared else { continue };
             let (heard, callers) = lobby.open(&mut self.heartbeats);
+            follower.set_wall(self.clock.wall(), self.clock.now());
             let cluster =
                 follower.take_over(writer.term(), writer.format(), heard, self.clock.now());
             let network = self.config.network.clone();
-            let mut leader_term =
-                LeaderTerm::new(id, cluster, writer, self.stores.clone(), network, self.clock);
+            let mut leader_term = LeaderTerm::new(
+                id,
+                cluster,
+                writer,
+                self.stores.clone(),
+                network,
+                self.clock.clone(),
+            );
             if let Some(predecessor) = predecessor {
                 leader_term.depose(predecessor.control_address);
             }
@@ -212,7 +219,7 @@ impl Succession<'_> {
                 self.stores,
                 &mut won.writer,
                 &mut follower,
-                self.clock.now(),
+                self.clock.wall(),
             );
             let Ok(is_copy) = disowned.await else { return Ok(None) };
             // That would be the original's leader.
@@ -263,7 +270,7 @@ impl Succession<'_> {
         target: watch::Receiver<Target>,
         is_warm: &watch::Sender<bool>,
     ) -> Mirror {
-        let (config, clock) = (&mut *self.config, self.clock);
+        let (config, clock) = (&mut *self.config, &self.clock);
         let store_pace = StorePace::of(&self.stores.store);
         let new_follower = || {
             let leader = Leader {
@@ -278,7 +285,7 @@ impl Succession<'_> {
             };
             Follower::new(leader, clock.now())
         };
-        Mirror::follow(&self.stores.metadata, clock, new_follower, target, is_warm).await
+        Mirror::follow(&self.stores.metadata, clock.clone(), new_follower, target, is_warm).await
     }
 }
 

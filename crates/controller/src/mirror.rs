@@ -77,7 +77,7 @@ impl Mirror {
     ) -> Self {
         _ = target.wait_for(|it| *it != Target::Unknown).await;
         loop {
-            let mut mirror = Self::begin(metadata.clone(), clock, new_follower()).await;
+            let mut mirror = Self::begin(metadata.clone(), clock.clone(), new_follower()).await;
             match mirror.keep_up(&mut target, is_warm).await {
                 Ok(()) => return mirror,
                 Err(FellBehind) => {

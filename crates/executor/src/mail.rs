@@ -51,6 +51,8 @@ pub enum Mail {
     /// The anchor knows of this version of the program's access.
     AccessKnown(Boot, AccessVersion),
     FormatLevel(FormatLevel),
+    /// The wall clock has been set forward, so an alarm may be due sooner.
+    WallClockSet,
     /// An operator's question, with the number that the answer must carry.
     Query(u64, Query),
     Feed(Standbys),

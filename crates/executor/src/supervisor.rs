@@ -13,6 +13,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::upgrade::Terms;
+use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -72,6 +73,7 @@ pub struct Supervisor {
     stirred: Stirred,
     usage: UsageMeter,
     forgotten: Forgotten,
+    wall: WallClock,
     needs_seal: bool,
     next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
@@ -106,6 +108,7 @@ impl Supervisor {
             stirred: Stirred::default(),
             usage: UsageMeter::default(),
             forgotten: Forgotten::default(),
+            wall: WallClock::default(),
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
@@ -251,7 +254,10 @@ impl Supervisor {
     /// Repeats what went unanswered, and brings `vitals` up to date. Returns how long workers have
     /// taken, on average since the last tick, to begin their answers to input.
     pub fn handle_tick(&mut self, vitals: &mut Vitals) -> Duration {
-        let now = self.now();
+        let (wall, now) = (self.ports.platform.wall(), self.now());
+        if self.wall.handle_reading(wall, now).is_some_and(i64::is_positive) {
+            self.post_to_all(|| Mail::WallClockSet);
+        }
         let durable = self.ports.log.durable();
         // After `durable`, so that no chunk before that is of a program which is passed over.
         self.active.extend(self.stirred.lock().drain(..));

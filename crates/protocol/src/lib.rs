@@ -49,6 +49,7 @@ pub mod ticket;
 pub mod timeouts;
 pub mod upgrade;
 pub mod usage;
+pub mod wall_clock;
 
 pub use format_level::*;
 pub use id::*;

@@ -195,7 +195,7 @@ impl Cluster {
             Command::CreateToken(id, asked) => self
                 .teams
                 .tokens
-                .create(id, asked, millis(self.now))
+                .create(id, asked, &self.fleet.wall, self.now)
                 .map(|()| self.save(Key::Tokens)),
             Command::RevokeToken(id) => {
                 self.teams.tokens.revoke(&id).map(|()| self.save(Key::Tokens))
@@ -479,7 +479,7 @@ impl Cluster {
     }
 
     pub(super) fn forget_ephemeral_executors(&mut self) {
-        for name in self.membership.gone_for_good(self.now_ms()) {
+        for name in self.membership.gone_for_good(&self.fleet.wall, self.now) {
             if self.fleet.executors().values().all(|it| it.name != name) {
                 _ = self.forget(&name);
             }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
+use driftwood_protocol::wall_clock::WallClock;
 
 use super::fleet::{Departure, Executor, Program};
 use crate::view::{Ending, Event, Failover, Recovered};
@@ -13,14 +14,21 @@ const TEXT_BYTES_MAX: usize = 1_024;
 
 #[derive(Default)]
 pub struct Events {
+    /// Their times are by the steady clock.
     ring: VecDeque<Event>,
     last_serial: u64,
 }
 
 impl Events {
     /// The events after the one numbered `serial`.
-    pub fn after(&self, serial: u64) -> Vec<Event> {
-        self.ring.iter().filter(|event| event.serial > serial).cloned().collect()
+    pub fn after(&self, serial: u64, wall: &WallClock) -> Vec<Event> {
+        let mut events = Vec::from_iter(self.ring.iter().filter(|it| it.serial > serial).cloned());
+        for Event { at_ms, failover, .. } in &mut events {
+            for ms in failover.iter_mut().map(|it| &mut it.last_heard_at_ms).chain([at_ms]) {
+                *ms = wall.date_ms(Duration::from_millis(*ms));
+            }
+        }
+        events
     }
 
     pub fn record(&mut self, subject: String, text: String, now: Duration) {

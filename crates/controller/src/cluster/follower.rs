@@ -210,6 +210,10 @@ impl Follower {
         self.cluster.membership.saved_boots()
     }
 
+    pub fn set_wall(&mut self, wall: Duration, now: Duration) {
+        self.cluster.fleet.wall.handle_reading(wall, now);
+    }
+
     /// Begins to lead. It must have caught up with the last leader, and have passed [`Self::check`].
     pub fn take_over(
         self,
@@ -262,6 +266,7 @@ impl Cluster {
         self.detector = Detector::new(self.leader.policy.evict_after, now);
         self.policies.rebalancer = Rebalancer::new(now);
         self.events = Events::default();
+        self.fleet.wall.handle_takeover(now);
 
         self.record_event(self.leader.name.clone(), format!("leads in term {}", self.leader.term));
         self.use_keys();

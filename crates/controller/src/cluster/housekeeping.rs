@@ -92,7 +92,7 @@ impl Facts<'_> {
 
     fn has_long_ended(&self, boot: &BootRecord) -> bool {
         boot.ended_at_ms
-            .is_some_and(|at_ms| self.since(Duration::from_millis(at_ms)) > ZOMBIES_LAST)
+            .is_some_and(|at_ms| self.fleet.wall.has_passed(ZOMBIES_LAST, at_ms, self.now))
     }
 }
 

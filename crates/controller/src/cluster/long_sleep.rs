@@ -55,7 +55,7 @@ impl Cluster {
             return self.reassign(id, None);
         }
         self.settings.save_clock(self.now, &mut self.unsaved);
-        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now);
+        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now_ms());
         self.fleet.change(id, |program| {
             program.begin_long_sleep(long_sleep);
             program.note_idle_since(long_sleep.since_ms);

@@ -3,8 +3,10 @@
 //! Whatever changes a boot's record also marks it as unsaved.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Role};
+use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, FormatLevel, Watermarks};
 
 use super::SessionId;
@@ -16,7 +18,7 @@ use crate::records::{BootRecord, Key, Settings};
 /// Every executor is sent a list of them all, in one message.
 const ANCHORS_MAX: usize = 1_024;
 /// An ephemeral executor that is back sooner, as after an eviction, is still drained or cordoned.
-const FORGET_EPHEMERAL_AFTER_MS: u64 = 5_000;
+const FORGET_EPHEMERAL_AFTER: Duration = Duration::from_secs(5);
 
 struct Session {
     hello: Hello,
@@ -148,8 +150,8 @@ impl Membership {
     }
 
     /// The names of ephemeral executors that have left, and have not come back.
-    pub fn gone_for_good(&self, now_ms: u64) -> Vec<String> {
-        let is_due = |at_ms| at_ms + FORGET_EPHEMERAL_AFTER_MS <= now_ms;
+    pub fn gone_for_good(&self, wall: &WallClock, now: Duration) -> Vec<String> {
+        let is_due = |at_ms| wall.has_passed(FORGET_EPHEMERAL_AFTER, at_ms, now);
         let is_gone = |it: &BootRecord| {
             it.ended_at_ms.is_some_and(is_due)
                 && it.hello.as_ref().is_some_and(|it| it.machine.is_ephemeral)

@@ -272,7 +272,7 @@ impl Leader {
 /// The cluster as its leader sees it.
 pub struct Cluster {
     leader: Leader,
-    /// Time since 1970, by a clock that never jumps during a term.
+    /// By the steady clock. For a date, use [`Self::now_ms`].
     now: Duration,
     elected_at: Duration,
     outputs: VecDeque<Output>,
@@ -362,6 +362,14 @@ impl Cluster {
             unused_modules: Default::default(),
             consoles: Default::default(),
             events: Events::default(),
+        }
+    }
+
+    /// Says what the wall clock reads. A drain keeps the time that it has left.
+    pub fn set_wall(&mut self, wall: Duration, now: Duration) {
+        if let Some(step_ms) = self.fleet.wall.handle_reading(wall, now) {
+            tracing::warn!(step_ms, "the wall clock has jumped");
+            self.settings.shift_deadlines(step_ms, &mut self.unsaved);
         }
     }
 
@@ -521,8 +529,9 @@ impl Cluster {
         self.record_event(name.unwrap_or_else(|| id.to_string()), text);
     }
 
+    /// The date, by the wall clock.
     fn now_ms(&self) -> u64 {
-        millis(self.now)
+        self.fleet.wall.date_ms(self.now)
     }
 
     fn since(&self, earlier: Duration) -> Duration {

@@ -107,7 +107,7 @@ impl Cluster {
         if program.record.stopping {
             return self.end_program(id, Outcome::Stopped);
         }
-        let wait = program.next_try_at().saturating_sub(self.now);
+        let wait = program.next_try_at(&self.fleet.wall, self.now).saturating_sub(self.now);
         let is_due = wait.is_zero() && !self.awaits_arrivals();
         match is_due.then(|| self.place(&recovery::owner(program, avoid))) {
             Some(Ok(owner)) => self.begin_incarnation(id, owner),

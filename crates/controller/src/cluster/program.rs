@@ -85,7 +85,8 @@ impl Cluster {
         self.policies.races.handle_end(id);
         self.settle_upgrade(id, boot);
         self.settle_idle_time(id);
-        self.fleet.change(id, |program| program.end_incarnation(log, kept, ending, self.now));
+        let wall = self.fleet.wall;
+        self.fleet.change(id, |it| it.end_incarnation(log, kept, ending, &wall, self.now));
         self.unsaved.urgently(Key::Program(id));
     }
 

@@ -165,7 +165,9 @@ impl Cluster {
     /// A fork whose parent's layers are lost can still go on where its own drafts are.
     fn try_fork_on_holder(&mut self, holder: Boot, id: ProgramId) {
         let waits = |it: &&Program| {
-            it.is_fresh_fork() && it.awaits_repair() && it.next_try_at() <= self.now
+            it.is_fresh_fork()
+                && it.awaits_repair()
+                && it.next_try_at(&self.fleet.wall, self.now) <= self.now
         };
         let fork = self.fleet.programs().get(&id).filter(waits);
         if fork.is_some_and(|it| self.place(&wakes::wish(it, Some(holder))).is_ok()) {

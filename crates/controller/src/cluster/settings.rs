@@ -75,6 +75,13 @@ impl ClusterSettings {
         }
     }
 
+    pub fn shift_deadlines(&mut self, by_ms: i64, unsaved: &mut Unsaved) {
+        for deadline_ms in self.record.drained.values_mut() {
+            *deadline_ms = deadline_ms.saturating_add_signed(by_ms);
+            unsaved.urgently(Key::Settings);
+        }
+    }
+
     /// The leader has done no work for so long, until now.
     pub fn handle_break(&mut self, length: Duration, now: Duration, unsaved: &mut Unsaved) {
         self.record.breaks.total_ms += millis(length);

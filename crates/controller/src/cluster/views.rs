@@ -201,7 +201,7 @@ impl Cluster {
 
     /// The events after the one numbered `serial`.
     pub fn events_after(&self, serial: u64) -> Vec<Event> {
-        self.events.after(serial)
+        self.events.after(serial, &self.fleet.wall)
     }
 
     pub fn keys(&self) -> KeysView {

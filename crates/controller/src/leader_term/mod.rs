@@ -38,16 +38,26 @@ const BATCH_MAX: usize = 256;
 const LAST_SEAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSIONS_MAX: usize = 8_192;
 
-/// The time since 1970, as tokio counts it.
-#[derive(Clone, Copy)]
+/// A controller's [two clocks](driftwood_protocol::wall_clock).
+#[derive(Clone)]
 pub struct Clock {
-    pub origin: Instant,
-    pub wall_at_origin: Duration,
+    origin: Instant,
+    wall_at_origin: Duration,
+    wall: Arc<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl Clock {
+    pub fn new(wall: Arc<dyn Fn() -> Duration + Send + Sync>) -> Self {
+        Self { wall_at_origin: wall(), origin: Instant::now(), wall }
+    }
+
+    /// It never jumps, and so is no date.
     pub fn now(&self) -> Duration {
         self.wall_at_origin + self.origin.elapsed()
+    }
+
+    pub fn wall(&self) -> Duration {
+        (self.wall)()
     }
 }
 
@@ -192,6 +202,7 @@ impl LeaderTerm {
                     Ok(Done::Nothing)
                 }
             };
+            self.cluster.set_wall(self.clock.wall(), self.clock.now());
             for heartbeat in heartbeats.waiting() {
                 self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
             }

@@ -21,8 +21,8 @@ pub struct LongSleep {
 
 impl LongSleep {
     /// Many alarms are set for the same round time, so their programs get an executor ahead of it.
-    pub fn new(resting: Resting, clock: Duration, wall: Duration) -> Self {
-        let lead_ms = |at_ms: u64| (at_ms.saturating_sub(millis(wall)) / 16).min(ALARM_LEAD_MS_MAX);
+    pub fn new(resting: Resting, clock: Duration, date_ms: u64) -> Self {
+        let lead_ms = |at_ms: u64| (at_ms.saturating_sub(date_ms) / 16).min(ALARM_LEAD_MS_MAX);
         let alarm_wake_ms = resting.alarm_ms.map(|at_ms| at_ms - lead_ms(at_ms));
         Self { resting, since_ms: millis(clock).saturating_add(1), alarm_wake_ms }
     }

@@ -68,6 +68,7 @@ impl Rig {
     }
 
     pub fn config(&self, name: &str, api_url: &str) -> Config {
+        let began_at = tokio::time::Instant::now();
         Config {
             name: name.into(),
             control_listen: format!("{name}:1"),
@@ -77,7 +78,7 @@ impl Rig {
             vault: Vault::new(b"key"),
             network: self.network.clone(),
             rng: StdRng::seed_from_u64(name.bytes().map(u64::from).sum()),
-            wall: Duration::ZERO,
+            wall: Arc::new(move || began_at.elapsed()),
         }
     }
 

@@ -225,7 +225,7 @@ impl Args {
             vault: self.vault()?,
             network: security.network(),
             rng: StdRng::from_os_rng(),
-            wall: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            wall: Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
         })
     }
 

@@ -96,6 +96,23 @@ fn an_alarm_waits_for_a_clock_that_was_set_back() {
 }
 
 #[test]
+fn an_alarm_follows_a_clock_that_was_set_forward_and_fires_no_second_time_if_that_is_undone() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "a", r#"{"cron": "0 9 * * *", "path": "/"}"#);
+    guest.world.advance(MINUTE);
+    guest.world.set_wall_forward(50 * MINUTE);
+    let Step::Blocked { until: Some(at) } = guest.run_until_idle() else { panic!("no timer") };
+    assert!(at < guest.world.uptime() + 10 * MINUTE);
+    guest.world.advance(at - guest.world.uptime());
+    assert_eq!(rings(guest), ["a"]);
+    guest.world.set_wall_back(50 * MINUTE);
+    for _ in 0..3 {
+        guest.world.advance(30 * MINUTE);
+        assert!(rings(guest).is_empty());
+    }
+}
+
+#[test]
 fn the_times_that_a_schedule_missed_in_an_outage_fire_once() {
     let guest = &mut ScriptedGuest::new();
     set(guest, "daily", r#"{"cron": "30 9 * * MON-FRI", "path": "/"}"#);

@@ -73,6 +73,10 @@ impl FakeWorld {
         self.format_level.store(level.0, Relaxed);
     }
 
+    pub fn set_wall_forward(&self, time: Duration) {
+        self.boot_wall_ns.fetch_add(nanos(time), Relaxed);
+    }
+
     pub fn set_wall_back(&self, time: Duration) {
         self.boot_wall_ns.fetch_sub(nanos(time), Relaxed);
     }

@@ -106,7 +106,8 @@ impl Cluster {
         cache
     }
 
-    async fn run_controller(&self, host: Host) {
+    async fn run_controller(self: &Arc<Self>, host: Host) {
+        let cluster = self.clone();
         let config = driftwood_controller::Config {
             name: host.to_string(),
             control_listen: format!("{host}:1"),
@@ -120,7 +121,7 @@ impl Cluster {
             vault: guest::vault(),
             network: Arc::new(Tcp),
             rng: StdRng::seed_from_u64(chance::bits()),
-            wall: self.wall(host),
+            wall: Arc::new(move || cluster.wall(host)),
         };
         let keys = no_keys();
         self.controller_keys.lock().push(keys.clone());

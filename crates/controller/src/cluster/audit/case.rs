@@ -131,7 +131,12 @@ impl Case {
             // Mere verifying must not compete with the program's restore, or read what is about to be deleted.
             true => facts.program(subject).is_some_and(|it| {
                 it.record.owner().is_some() && it.activity == Activity::NotLive && !self.is_urgent()
-                    || it.came_here_within(DELETED_WITHIN, Ending::Exited, facts.now)
+                    || it.came_here_within(
+                        DELETED_WITHIN,
+                        Ending::Exited,
+                        &facts.fleet.wall,
+                        facts.now,
+                    )
             }),
             false => self.damaged.keys().all(|it| facts.is_replaced(it)),
         };

@@ -25,7 +25,7 @@ impl Cluster {
     pub(super) fn tick_door(&mut self) {
         self.door.creators.handle_tick(self.now);
         if !self.unsaved.is_stuck(self.now) {
-            self.door.reservations.handle_tick(self.now_ms(), &mut self.unsaved);
+            self.door.reservations.handle_tick(&self.fleet.wall, self.now, &mut self.unsaved);
             self.remove_expired();
         }
     }

@@ -4,9 +4,11 @@
 //! up. So a ticket can never make a second one, and nothing need be kept of a program that has been removed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use driftwood_protocol::naming::Tenure;
 use driftwood_protocol::share::Places;
+use driftwood_protocol::wall_clock::WallClock;
 
 use crate::cluster::unsaved::Unsaved;
 use crate::records::{Key, NameDigest, Reservation};
@@ -17,7 +19,7 @@ use crate::view::RefusalKind::Overloaded;
 const RESERVATIONS_MAX: usize = 1_000_000;
 const GUARANTEED: usize = 1_000;
 /// Anchors decide when a ticket has expired, and their clocks may be behind ours.
-const GRACE_MS: u64 = 3_600_000;
+const GRACE: Duration = Duration::from_hours(1);
 const EXPIRED_PER_TICK: usize = 64;
 
 #[derive(Default)]
@@ -94,10 +96,10 @@ impl Reservations {
         self.all.len() < count
     }
 
-    pub fn handle_tick(&mut self, now_ms: u64, unsaved: &mut Unsaved) {
+    pub fn handle_tick(&mut self, wall: &WallClock, now: Duration, unsaved: &mut Unsaved) {
         for _ in 0..EXPIRED_PER_TICK {
             match self.by_expiry.first() {
-                Some(&(until_ms, name)) if until_ms.saturating_add(GRACE_MS) <= now_ms => {
+                Some(&(until_ms, name)) if wall.has_passed(GRACE, until_ms, now) => {
                     self.delete(name, unsaved);
                 }
                 _ => break,

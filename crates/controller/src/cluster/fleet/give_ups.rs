@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, ProgramId};
 
 use super::{Activity, Fleet, Program};
@@ -102,16 +103,16 @@ impl Program {
     }
 
     /// The earliest time for its next incarnation.
-    pub fn next_try_at(&self) -> Duration {
+    pub fn next_try_at(&self, wall: &WallClock, now: Duration) -> Duration {
         let after_give_up = self.give_ups.as_ref().map(|it| it.next_try_at);
-        after_give_up.max(self.next_span_at()).unwrap_or_default()
+        after_give_up.max(self.next_span_at(wall, now)).unwrap_or_default()
     }
 
     /// It follows from the record alone, so it holds for every leader and every way to lose an owner.
-    fn next_span_at(&self) -> Option<Duration> {
+    fn next_span_at(&self, wall: &WallClock, now: Duration) -> Option<Duration> {
         let excess = self.record.history.spans().count().checked_sub(SPANS_WITHOUT_WAIT)?;
         let wait = BACK_OFF_MAX * (1 << (excess / SPANS_PER_DOUBLING).min(31));
-        Some(Duration::from_millis(self.record.past.last()?.ended_at_ms) + wait)
+        Some(wall.moment_of(self.record.past.last()?.ended_at_ms, now) + wait)
     }
 }
 
@@ -146,8 +147,9 @@ impl Fleet {
 
     pub fn long_history_problem(&self, now: Duration) -> Option<String> {
         let unassigned = self.each(self.unassigned());
-        let mut waiting =
-            unassigned.filter_map(|it| Some((&it.spec.name, it.next_span_at()?.checked_sub(now)?)));
+        let mut waiting = unassigned.filter_map(|it| {
+            Some((&it.spec.name, it.next_span_at(&self.wall, now)?.checked_sub(now)?))
+        });
         let (name, wait) = waiting.next()?;
         let others = Names::from_iter(waiting.map(|(name, _)| name)).list();
         Some(format!(

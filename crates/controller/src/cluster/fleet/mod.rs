@@ -27,6 +27,7 @@ use std::ops::{Bound, Deref, DerefMut};
 use std::time::Duration;
 
 use driftwood_protocol::control::Incarnation;
+use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use self::catalog::{Catalog, Standing};
@@ -62,6 +63,8 @@ pub struct Fleet {
     survivors: BTreeMap<Site, usize>,
     /// When the leader or some executor last wrote to the checkpoint store.
     store_written_at: Duration,
+    /// What the dates in records go by.
+    pub wall: WallClock,
 }
 
 /// The executors.
@@ -70,6 +73,7 @@ impl Fleet {
         let (executors, programs, packed, names, catalog, indexes, extent, store_written_at) =
             Default::default();
         Self {
+            wall: WallClock::default(),
             executors,
             programs,
             packed,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery, millis};
 use driftwood_protocol::long_sleep::Disuse;
+use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{
     Boot, Checkpoint, ClockShift, History, Position, ProgramId, Spec, Watermarks,
 };
@@ -211,9 +212,15 @@ impl Program {
     }
 
     /// Whether its last incarnation ended in this way, and less than so long ago.
-    pub fn came_here_within(&self, time: Duration, ending: Ending, now: Duration) -> bool {
+    pub fn came_here_within(
+        &self,
+        time: Duration,
+        ending: Ending,
+        wall: &WallClock,
+        now: Duration,
+    ) -> bool {
         let last = self.record.past.last().filter(|last| last.ending == ending);
-        last.is_some_and(|last| millis(now).saturating_sub(last.ended_at_ms) < millis(time))
+        last.is_some_and(|last| now < wall.moment_of(last.ended_at_ms, now) + time)
     }
 
     pub fn is_checkpoint_saved(&self) -> bool {
@@ -276,6 +283,7 @@ impl Program {
         (executor, watermarks): (String, Watermarks),
         kept: Range<Position>,
         ending: Ending,
+        wall: &WallClock,
         now: Duration,
     ) {
         self.lose_owner();
@@ -287,7 +295,12 @@ impl Program {
         if std::mem::take(&mut self.wrote_nothing) {
             history.drop_empty_span(*epoch);
         }
-        past.push(PastIncarnation { epoch: *epoch, executor, ended_at_ms: millis(now), ending });
+        past.push(PastIncarnation {
+            epoch: *epoch,
+            executor,
+            ended_at_ms: wall.date_ms(now),
+            ending,
+        });
         past.drain(..past.len().saturating_sub(PAST_INCARNATIONS_MAX));
     }
 

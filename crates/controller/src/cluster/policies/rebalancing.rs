@@ -57,12 +57,14 @@ impl Rebalancer {
 }
 
 /// An operator's own choice of executor holds for a while.
-pub fn is_free_to_move(program: &Program, now: Duration) -> bool {
-    program.may_move(now) && !program.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, now)
+pub fn is_free_to_move(program: &Program, fleet: &Fleet, now: Duration) -> bool {
+    program.may_move(now)
+        && !program.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, &fleet.wall, now)
 }
 
 fn easiest_move(from: &Executor, to: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
-    let mut free = Vec::from_iter(fleet.each(from.owned()).filter(|it| is_free_to_move(it, now)));
+    let mut free =
+        Vec::from_iter(fleet.each(from.owned()).filter(|it| is_free_to_move(it, fleet, now)));
     free.sort_by_key(|it| (it.placement_failure.is_some(), !it.record.standbys.contains(&to.boot)));
     let needs = || Needs { only: Some(to.boot), ..Needs::at_worst(Fitness::Good) };
     Proposal::some_of(free.into_iter().map(|it| Wish::to_move(it, Ending::Rebalanced, needs())), 1)

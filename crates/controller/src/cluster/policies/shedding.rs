@@ -85,7 +85,8 @@ fn moves_for_cpu(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
     let running = Vec::from_iter(running);
     let bytes = source.vitals.memory_bytes / running.len().max(1) as u64;
     let free = running.iter().filter(|it| {
-        it.may_move(now) && !it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, now)
+        it.may_move(now)
+            && !it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, &fleet.wall, now)
     });
     Proposal::some_of(
         free.map(|it| wish(it, bytes, true)),

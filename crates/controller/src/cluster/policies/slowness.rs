@@ -46,8 +46,9 @@ pub fn is_worth_a_failover(slow: &Executor, fleet: &Fleet, now: Duration) -> boo
             || fleet.standbys_of(program).any(|(host, it)| it.is_ready() && host.is_eligible())
     };
     // A program that uses up a quota wherever it goes must not bring down one executor after another.
-    let may_be_the_cause =
-        |it: &Program| it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, now);
+    let may_be_the_cause = |it: &Program| {
+        it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, &fleet.wall, now)
+    };
     let running = || fleet.each(slow.owned()).filter(|it| it.activity == Activity::Running);
     running().next().is_some() && running().all(|it| has_heir(it) && !may_be_the_cause(it))
 }

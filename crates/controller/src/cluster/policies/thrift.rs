@@ -25,7 +25,8 @@ impl Thrift {
             return None;
         }
         self.next_at = now + EVERY;
-        let free = |it| fleet.each(Executor::owned(it)).filter(|it| is_free_to_move(it, now));
+        let free =
+            |it| fleet.each(Executor::owned(it)).filter(|it| is_free_to_move(it, fleet, now));
         let priced = fleet.executors().values().filter(|it| it.price() > 0 && it.is_eligible());
         // Only an empty machine can be given back, so among equals the emptiest goes first.
         let source = priced

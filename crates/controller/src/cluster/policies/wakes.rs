@@ -63,7 +63,8 @@ impl Wakes {
     ) -> Option<(&'a Program, Duration)> {
         let asked = self.queue.iter().map(|&(since, id)| (id, now.saturating_sub(since)));
         let due = fleet.timers().map_while(|&(at, id)| Some((id, clock.checked_sub(at)?)));
-        let alarms = fleet.alarms().map_while(|&(at, id)| Some((id, now.checked_sub(at)?)));
+        let date = Duration::from_millis(fleet.wall.date_ms(now));
+        let alarms = fleet.alarms().map_while(|&(at, id)| Some((id, date.checked_sub(at)?)));
         asked
             .chain(due)
             .chain(alarms)

@@ -1,5 +1,9 @@
 //! The tokens that operators have made. Their secrets follow from their ids, and are kept nowhere.
 
+use std::time::Duration;
+
+use driftwood_protocol::wall_clock::WallClock;
+
 use crate::manifest::check_name;
 use crate::records::to_json;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unauthorized};
@@ -8,6 +12,8 @@ use crate::view::{Grant, Refusal, Token, TokenRequest, TokenRole};
 /// They are one record.
 const BYTES_MAX: usize = 256 << 10;
 const NAME_BYTES_MAX: usize = 100;
+/// Unless its room is needed. The clock by which it has expired may be wrong, and about to be corrected.
+const EXPIRED_KEPT_FOR: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub struct Tokens(Vec<Token>);
@@ -35,7 +41,13 @@ impl Tokens {
         }
     }
 
-    pub fn create(&mut self, id: String, asked: TokenRequest, now_ms: u64) -> Result<(), Refusal> {
+    pub fn create(
+        &mut self,
+        id: String,
+        asked: TokenRequest,
+        wall: &WallClock,
+        now: Duration,
+    ) -> Result<(), Refusal> {
         if self.0.iter().any(|it| it.id == id) {
             return Ok(());
         }
@@ -51,9 +63,15 @@ impl Tokens {
             return Err(Invalid
                 .because(format!("a token's name is one line of up to {NAME_BYTES_MAX} bytes")));
         }
+        let now_ms = wall.date_ms(now);
         let expires_at_ms = ttl_ms.map(|ms| now_ms.saturating_add(ms));
-        let mut all = Vec::from_iter(self.0.iter().filter(|it| !has_expired(it, now_ms)).cloned());
+        let is_old = |at_ms| wall.has_passed(EXPIRED_KEPT_FOR, at_ms, now);
+        let mut all = self.0.clone();
+        all.retain(|it| !it.expires_at_ms.is_some_and(is_old));
         all.push(Token { id, name, role, apps, created_at_ms: now_ms, expires_at_ms });
+        if to_json(&all).len() > BYTES_MAX {
+            all.retain(|it| !has_expired(it, now_ms));
+        }
         if to_json(&all).len() > BYTES_MAX {
             return Err(Conflict.because("there is no room for another token").help("revoke some"));
         }

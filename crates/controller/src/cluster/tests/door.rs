@@ -175,7 +175,9 @@ fn a_reservation_goes_once_it_is_used_or_its_tickets_have_expired() {
     assert_eq!(count(&world), 1);
     world.now += secs(3_600);
     world.elect();
-    world.pass(secs(1));
+    world.pass(secs(3_599));
+    assert_eq!(count(&world), 1, "the new leader's clock may merely be ahead");
+    world.pass(secs(2));
     assert_eq!(count(&world), 0);
 }
 

@@ -6,6 +6,7 @@ mod backups;
 mod changes;
 mod chaos;
 mod children;
+mod clocks;
 mod commands;
 mod consoles;
 mod custody;

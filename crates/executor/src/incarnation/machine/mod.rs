@@ -334,6 +334,7 @@ impl Incarnation {
                 self.format_level = level;
                 self.command(Command::FormatLevel(level));
             }
+            Mail::WallClockSet => self.handle_wall_clock_set(),
             Mail::Query(request, query) => self.ask(request, query),
             // The driver has taken it.
             Mail::Feed(_) => {}
@@ -483,6 +484,16 @@ impl Incarnation {
     }
 
     /// Sends a command to the worker, if there is one that has been restored and may still run.
+    /// Only its host can tell when a guest is due now. A sleeper's deadline follows from `booted_at`.
+    fn handle_wall_clock_set(&mut self) {
+        if let State::Live(live) = &mut self.state
+            && live.timer().is_some()
+        {
+            live.activity = Activity::Busy;
+            self.actions.push_back(Action::Command(Command::Run));
+        }
+    }
+
     fn command(&mut self, command: Command) {
         if matches!(self.state, State::Agreeing(_) | State::Live(_)) {
             self.actions.push_back(Action::Command(command));

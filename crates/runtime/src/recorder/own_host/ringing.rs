@@ -27,7 +27,8 @@ impl Recorder {
     }
 
     pub(super) fn fire_alarms(&mut self) {
-        if self.next_alarm().is_none_or(|(_, alarm)| alarm.due_ms > self.wall_ms()) {
+        let may_wait = |it: &Alarm| it.due_ms > self.wall_ms() && !self.was_wall_set_forward();
+        if self.next_alarm().is_none_or(|(_, alarm)| may_wait(alarm)) {
             return;
         }
         self.refresh_clock(true);
@@ -59,6 +60,13 @@ impl Recorder {
 
     pub(super) fn set_alarm(&mut self, id: &str, Alarm { due_ms, path, cron }: &Alarm) {
         self.admit_own(Record::SetAlarm { id, due_ms: *due_ms, path, cron: cron.as_deref() });
+    }
+
+    /// The [deadline](Self::alarm_deadline) is then too late, until the guest's clock has been refreshed.
+    fn was_wall_set_forward(&self) -> bool {
+        let Mode::Live(live) = &self.mode else { return false };
+        let (wall_ns, uptime_ns) = (nanos(live.world.wall()), nanos(live.world.uptime()));
+        self.state.host.clock.wall_jump_ns(uptime_ns, wall_ns) > WALL_JUMP_NS.cast_signed()
     }
 
     pub(super) fn wall_ms(&self) -> u64 {

@@ -1,0 +1,56 @@
+//! Wall clocks that are set forward or back, and time that passes without a leader.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::millis;
+
+use super::world::*;
+use crate::cluster::{Command, Job};
+use crate::view::{Drain, TokenRequest, TokenRole};
+
+const DAY: Duration = Duration::from_hours(24);
+
+fn create_token(world: &mut World, id: &str, ttl: Duration) {
+    let ttl_ms = Some(millis(ttl));
+    let asked = TokenRequest { role: TokenRole::Read, apps: [].into(), name: None, ttl_ms };
+    world.command(Command::CreateToken(id.into(), asked)).unwrap();
+}
+
+#[test]
+fn tokens_alarms_and_events_go_by_the_wall_clock_once_it_has_been_corrected() {
+    let mut world = World::with_programs(2, 2, 1);
+    create_token(&mut world, "1", secs(300));
+    world.put_away_until("p0", millis(world.now + secs(300)));
+    world.cluster.set_wall(world.now + secs(600), world.now);
+    world.pass(secs(1));
+    assert!(world.cluster.grant_of("1").is_err());
+    assert!(!world.is_away("p0"));
+    world.start("p1").unwrap();
+    let date_ms = millis(world.now + secs(600));
+    assert_eq!(world.cluster.events_after(0).pop().unwrap().at_ms, date_ms);
+}
+
+#[test]
+fn a_clock_that_is_ahead_for_a_while_deletes_nothing_and_shortens_no_drain() {
+    let mut world = World::new(2, 2);
+    create_token(&mut world, "1", secs(3_600));
+    let forgetting = Job::ForgetLog(world.nodes["e1"].hello.boot);
+    world.kill(&["e1"]);
+    world.pass(secs(1));
+    world.boot("e1", "r1");
+    let drain = Drain { deadline_ms: Some(600_000), force: false };
+    world.command(Command::Drain("a0".into(), drain)).unwrap();
+
+    world.cluster.set_wall(world.now + DAY, world.now);
+    create_token(&mut world, "2", DAY);
+    world.pass(secs(120));
+    world.boot("e2", "r0");
+    world.pass(secs(1));
+    assert!(!world.jobs.contains(&forgetting));
+    assert!(matches!(world.nodes["a0"].settings.drain_within_ms, Some(470_000..=480_000)));
+
+    world.cluster.set_wall(world.now, world.now);
+    world.pass(secs(1_000));
+    assert!(world.cluster.grant_of("1").is_ok());
+    assert!(world.jobs.contains(&forgetting));
+}
