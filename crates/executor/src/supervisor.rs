@@ -9,9 +9,10 @@ use driftwood_journal::Journal;
 use driftwood_protocol::audit::Check;
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
-    micros,
+    micros, millis,
 };
 use driftwood_protocol::link::ToAnchor;
+use driftwood_protocol::long_sleep::SleepTime;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
@@ -74,6 +75,8 @@ pub struct Supervisor {
     usage: UsageMeter,
     forgotten: Forgotten,
     wall: WallClock,
+    /// What a leader last said of long sleepers' clock, and when.
+    sleep_time: Option<(SleepTime, Duration)>,
     needs_seal: bool,
     next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
@@ -109,6 +112,7 @@ impl Supervisor {
             usage: UsageMeter::default(),
             forgotten: Forgotten::default(),
             wall: WallClock::default(),
+            sleep_time: None,
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
@@ -183,6 +187,7 @@ impl Supervisor {
             Order::ReadConsole { request, program, from } => {
                 self.post(program, Mail::Query(request, Query::Console(from)));
             }
+            Order::KeepTime(time) => self.sleep_time = Some((time, self.now())),
             Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {
                 if let Some(slot) = self.slots.get(&program) {
@@ -200,6 +205,12 @@ impl Supervisor {
 
     /// A new leader may not ask about every program for some seconds.
     pub fn handle_connected(&self) {
+        self.report(self.sleep_time.map(|(SleepTime { tag, ms }, heard_at)| {
+            Report::TimeKept(SleepTime {
+                tag,
+                ms: ms.saturating_add(millis(self.now() - heard_at)),
+            })
+        }));
         self.report_modules();
         self.report(self.roster.urgent_reports());
     }

@@ -22,7 +22,7 @@ use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Standbys};
 use crate::inquiry::{Fate, Inquiry};
-use crate::long_sleep::{Disuse, ModuleUse, Resting};
+use crate::long_sleep::{Disuse, ModuleUse, Resting, SleepTime};
 use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
@@ -274,6 +274,8 @@ pub enum Order {
     Credentials(EncryptedCredentials),
     /// The answer to `Errand`, for that anchor.
     ErrandDone(Boot, Box<ErrandDone>),
+    /// From level 3 on: count on from this, and tell each new leader how far it has come.
+    KeepTime(SleepTime),
 }
 
 /// One life of a program on one executor.
@@ -439,6 +441,8 @@ pub enum Report {
     CredentialsPassed(CredentialsVersion),
     /// From level 3 on: this anchor has no leader, and asks through us. Answered by `ErrandDone`.
     Errand(Boot, Box<Errand>),
+    /// On a new connection: the last `KeepTime`, and all the time since.
+    TimeKept(SleepTime),
 }
 
 /// An executor's health.

@@ -51,3 +51,12 @@ pub enum ModuleUse {
     /// Only long sleepers use it. Unload it. If room is short, drop any copy once the store's has been read.
     StoreOnly,
 }
+
+/// The time by the clock that long sleepers' timers go by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SleepTime {
+    /// Names a stretch in which that clock has lost no time that any sleeper's record depends on.
+    pub tag: u64,
+    /// It is at least this late.
+    pub ms: u64,
+}

@@ -59,6 +59,9 @@ pub struct Catalog {
     pub quotas: BTreeMap<String, Quota>,
     pub edition: Edition,
     pub clock_ms: u64,
+    /// By how much long sleepers' clock was ahead of that, from level 3 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sleep_lead_ms: Option<u64>,
     pub next_id: ProgramId,
 }
 

@@ -162,6 +162,7 @@ impl Cluster {
             quotas: self.settings.record().quotas.clone(),
             edition: self.settings.record().edition,
             clock_ms: millis(self.settings.clock(self.now)),
+            sleep_lead_ms: self.settings.record().sleep_clock.map(|it| it.lead_ms),
             next_id: self.fleet.next_id(),
         })
     }

@@ -83,6 +83,7 @@ impl Cluster {
         }
         match report.clipped() {
             Report::Vitals(vitals) => self.handle_vitals(boot, vitals),
+            Report::TimeKept(time) => self.handle_time_kept(time),
             Report::Status(incarnation, status) if self.fleet.is_current(boot, incarnation) => {
                 self.handle_status(boot, incarnation.program, status);
             }
@@ -267,7 +268,7 @@ impl Cluster {
         }
     }
 
-    fn order_all(&mut self, orders: &[Order]) {
+    pub(super) fn order_all(&mut self, orders: &[Order]) {
         for session in self.fleet.executors().values().filter_map(|it| it.presence.session) {
             self.outputs.extend(orders.iter().map(|order| Output::Order(session, order.clone())));
         }

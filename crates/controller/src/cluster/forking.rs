@@ -20,7 +20,7 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(Goal::Live(id));
         }
-        let (question, clock) = (self.leader.rng.random(), self.settings.clock(self.now));
+        let (question, clock) = (self.leader.rng.random(), self.sleep_clock());
         let parent = self.named_program(name)?;
         check_namespace(&fork.name, &parent.spec.app)?;
         self.check_quota(&parent.spec.app, 1, parent.spec.memory_bytes)?;

@@ -3,7 +3,7 @@
 //! A wake only gives the program an owner, which takes it over as it would any sleeper. Whether the guest
 //! then runs is the owner's decision, so a wake that comes too soon fires no timer.
 
-use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::control::{Incarnation, Order, millis};
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::timeouts::STALLED_AFTER;
@@ -55,10 +55,12 @@ impl Cluster {
             return self.reassign(id, None);
         }
         self.settings.save_clock(self.now, &mut self.unsaved);
-        let long_sleep = LongSleep::new(resting, self.settings.clock(self.now), self.now_ms());
+        self.claim_sleep_clock();
+        let clock_ms = millis(self.settings.clock(self.now)) + 1;
+        let long_sleep = LongSleep::new(resting, self.sleep_clock(), self.now_ms());
         self.fleet.change(id, |program| {
             program.begin_long_sleep(long_sleep);
-            program.note_idle_since(long_sleep.since_ms);
+            program.note_idle_since(clock_ms);
         });
         self.review_standbys(id);
     }
@@ -80,7 +82,7 @@ impl Cluster {
 
     /// Call it whenever an executor may have room for another.
     pub(super) fn wake_those_due(&mut self) {
-        let clock = self.settings.clock(self.now);
+        let clock = self.sleep_clock();
         while !self.awaits_arrivals() {
             self.policies.wakes.forget_woken(&self.fleet);
             let next = self.policies.wakes.next(&self.fleet, self.now, clock);
@@ -96,7 +98,7 @@ impl Cluster {
         let program = self.fleet.long_sleeper(id).ok_or(WhyNot::NotFree)?;
         let owner = self.place(&wakes::wish(program, only))?;
         StopPoint::Waking.reach("");
-        let clock = self.settings.clock(self.now);
+        let clock = self.sleep_clock();
         let is_awaited = self.policies.wakes.is_queued(id);
         self.fleet.change(id, |program| {
             program.end_long_sleep(clock);
@@ -107,7 +109,7 @@ impl Cluster {
     }
 
     pub(super) fn wake_problem(&self) -> Option<String> {
-        let clock = self.settings.clock(self.now);
+        let clock = self.sleep_clock();
         let next = self.policies.wakes.next(&self.fleet, self.now, clock);
         let (program, waited) = next.filter(|(_, waited)| *waited >= STALLED_AFTER)?;
         let why = self.place(&wakes::wish(program, None)).err()?;

@@ -67,6 +67,7 @@ mod saving;
 mod secrets;
 mod sessions;
 mod settings;
+mod sleep_clock;
 mod standbys;
 mod teams;
 #[cfg(test)]
@@ -289,6 +290,7 @@ pub struct Cluster {
     progressed: bool,
 
     settings: ClusterSettings,
+    timekeeping: sleep_clock::Timekeeping,
     keys: Keys,
     census_list: Option<keys::CensusList>,
     secrets: secrets::ClusterSecrets,
@@ -326,6 +328,7 @@ impl Cluster {
         Self {
             settings: ClusterSettings::new(Settings::default(), leader.format, now),
             keys: Keys::new(None, &mut leader),
+            timekeeping: Default::default(),
             census_list: None,
             restatements: Restatements::new(leader.policy.restated_per_tick),
             detector: Detector::new(leader.policy.evict_after, now),
@@ -430,6 +433,7 @@ impl Cluster {
     fn tick(&mut self) {
         self.detect_failures();
         self.review_executors();
+        self.tick_sleep_clock();
         if !self.policies.victims.is_in_head_start(self.now) {
             self.restate_some();
             self.tell_carriers();

@@ -62,7 +62,7 @@ pub fn cannot_fork(parent: &Program, why: &str) -> Refusal {
 }
 
 impl PendingFork {
-    /// `clock` is the cluster's.
+    /// `clock` is long sleepers'.
     pub fn new(
         fork: Fork,
         question: u64,

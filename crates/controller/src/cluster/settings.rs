@@ -11,7 +11,7 @@ use driftwood_protocol::{FormatLevel, FormatRange};
 
 use super::unsaved::Unsaved;
 use crate::backup::Catalog;
-use crate::records::{Key, Pinned, Settings};
+use crate::records::{Key, Pinned, Settings, SleepClock};
 use crate::view::RefusalKind::Conflict;
 use crate::view::{Quota, Refusal};
 
@@ -61,7 +61,7 @@ impl ClusterSettings {
         }
     }
 
-    /// The [cluster's clock](Settings::clock_ms), by which long sleepers sleep.
+    /// The [cluster's clock](Settings::clock_ms), by which lifetimes run out.
     pub fn clock(&self, now: Duration) -> Duration {
         Duration::from_millis(self.record.clock_ms) + now.saturating_sub(self.clock_set_at)
     }
@@ -73,6 +73,11 @@ impl ClusterSettings {
             self.clock_set_at += Duration::from_millis(passed_ms);
             unsaved.urgently(Key::Settings);
         }
+    }
+
+    pub fn set_sleep_clock(&mut self, clock: SleepClock, unsaved: &mut Unsaved) {
+        self.record.sleep_clock = Some(clock);
+        unsaved.urgently(Key::Settings);
     }
 
     pub fn shift_deadlines(&mut self, by_ms: i64, unsaved: &mut Unsaved) {
@@ -290,6 +295,8 @@ impl ClusterSettings {
     /// Long sleepers' records count by the original's clock, and modules' names by its edition.
     pub fn restore(&mut self, catalog: &Catalog, now: Duration, unsaved: &mut Unsaved) {
         (self.record.clock_ms, self.clock_set_at) = (catalog.clock_ms, now);
+        self.record.sleep_clock =
+            catalog.sleep_lead_ms.map(|lead_ms| SleepClock { tag: 0, lead_ms });
         self.record.edition = catalog.edition;
         // A quota that this cluster was given is the later word.
         for (app, quota) in catalog.quotas.clone() {

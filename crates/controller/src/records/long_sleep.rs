@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// Time enough to wake 100,000 programs.
 const ALARM_LEAD_MS_MAX: u64 = 120_000;
 
-/// Times are by the [cluster's clock](super::Settings::clock_ms), which never gains on real time.
+/// Times are by the [`SleepClock`], which never gains on real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LongSleep {
     pub resting: Resting,
@@ -43,4 +43,12 @@ impl LongSleep {
         let slept = clock.saturating_sub(Duration::from_millis(self.since_ms));
         self.resting.uptime_ns.saturating_add(u64::try_from(slept.as_nanos()).unwrap_or(u64::MAX))
     }
+}
+
+/// The clock that long sleepers' timers go by: the cluster's, and the time which that has lost between leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SleepClock {
+    /// Only a [reading](driftwood_protocol::long_sleep::SleepTime) with this tag may set it forward.
+    pub tag: u64,
+    pub lead_ms: u64,
 }

@@ -48,7 +48,7 @@ pub use self::app::App;
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
-pub use self::long_sleep::LongSleep;
+pub use self::long_sleep::{LongSleep, SleepClock};
 pub use self::reservation::{NameDigest, Reservation};
 pub use self::revisions::Revisions;
 pub use self::value::{
@@ -212,6 +212,9 @@ pub struct Settings {
     /// A leader of 0.4.0 drops this, and then counts those times as it always did.
     #[serde(default)]
     pub breaks: Breaks,
+    /// From level 3 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sleep_clock: Option<SleepClock>,
     #[serde(default)]
     pub edition: driftwood_protocol::edition::Edition,
     /// By app.

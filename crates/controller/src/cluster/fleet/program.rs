@@ -325,7 +325,7 @@ impl Program {
         *unused_since_ms = is_idle.then(|| unused_since_ms.unwrap_or(clock_ms));
     }
 
-    /// `clock` is the cluster's.
+    /// `clock` is long sleepers'.
     pub fn end_long_sleep(&mut self, clock: Duration) {
         let ProgramRecord { long_sleep, history, .. } = &mut self.record;
         history.latest.slept_until_ns = long_sleep.take().map(|it| it.uptime_ns(clock));

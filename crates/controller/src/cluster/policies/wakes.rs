@@ -54,7 +54,7 @@ impl Wakes {
         }
     }
 
-    /// The next to wake, and how long it has waited. `clock` is the cluster's.
+    /// The next to wake, and how long it has waited. `clock` is long sleepers'.
     pub fn next<'a>(
         &self,
         fleet: &'a Fleet,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::millis;
+use driftwood_protocol::control::{Order, Report, millis};
+use driftwood_protocol::long_sleep::SleepTime;
 
 use super::world::*;
 use crate::cluster::{Command, Job};
@@ -53,4 +54,45 @@ fn a_clock_that_is_ahead_for_a_while_deletes_nothing_and_shortens_no_drain() {
     world.pass(secs(1_000));
     assert!(world.cluster.grant_of("1").is_ok());
     assert!(world.jobs.contains(&forgetting));
+}
+
+/// What `e0` would tell a new leader, so long after it last heard from this one.
+fn time_kept(world: &World, outage: Duration) -> Report {
+    let mut orders = world.nodes["e0"].received.iter().rev();
+    let told = orders.find_map(|it| if let Order::KeepTime(it) = it { Some(*it) } else { None });
+    let SleepTime { tag, ms } = told.unwrap();
+    Report::TimeKept(SleepTime { tag, ms: ms + millis(outage) })
+}
+
+#[test]
+fn an_outage_of_the_controllers_counts_for_a_long_sleepers_timer_and_not_for_a_lifetime() {
+    let mut world = World::with_programs(2, 2, 2);
+    super::revisions::deploy_with(&mut world, "[lifetime]\nidle = '5m'");
+    world.put_away("p0", Some(660));
+    world.put_away("p1", None);
+    world.pass(secs(30));
+    let kept = time_kept(&world, secs(600));
+    world.now += secs(600);
+    world.elect();
+    ["e0", "e1"].into_iter().for_each(|name| world.report(name, kept.clone()));
+    world.pass(ms(29_900));
+    assert!(world.is_away("p0"));
+    world.pass(secs(2));
+    assert!(!world.is_away("p0") && world.is_away("p1"));
+}
+
+#[test]
+fn a_late_word_of_an_outage_makes_no_timer_early_that_was_set_after_it() {
+    let mut world = World::with_programs(2, 2, 1);
+    let kept = time_kept(&world, secs(600));
+    world.now += secs(600);
+    world.elect();
+    world.pass(secs(2));
+    world.put_away("p0", Some(60));
+    for _ in 0..2 {
+        world.report("e0", kept.clone());
+        world.pass(secs(2));
+        assert!(world.is_away("p0"));
+        world.elect();
+    }
 }
