@@ -123,6 +123,40 @@ fn the_times_that_a_schedule_missed_in_an_outage_fire_once() {
 }
 
 #[test]
+fn a_day_must_match_both_fields_if_either_begins_with_a_star() {
+    for (cron, first, after_40_days) in [
+        ("0 0 */2 * TUE", "01-19", "03-09"),
+        (" 0 0 0 1-7 *  */7", "02-07", "03-07"),
+        ("0 0 */2 * SAT-SUN", "01-17", "02-27"),
+        ("0 0 */2 * +TUE", "01-19", "03-09"),
+        ("0 0 */10 * *", "01-21", "03-01"),
+        ("0 0 */10 * ?", "01-21", "03-01"),
+        ("0 0 * * */7", "01-17", "02-28"),
+        ("0 0 17 * TUE", "01-17", "03-02"),
+    ] {
+        let guest = &mut ScriptedGuest::new();
+        for day in [first, after_40_days] {
+            set(guest, "a", &json!({"cron": cron, "path": "/"}).to_string());
+            let at = format!("2027-{day}T00:00:00Z");
+            let alarm = json!({"id": "a", "at": at, "path": "/", "cron": cron});
+            assert_eq!(ask(guest, "GET /alarms/a", "").1, alarm);
+            guest.crash(40 * 24 * 60 * MINUTE);
+            assert_eq!(rings(guest), ["a"]);
+        }
+    }
+}
+
+#[test]
+fn an_alarm_fires_while_the_program_has_all_the_connections_that_it_may() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "a", NINE);
+    assert_eq!(std::iter::from_fn(|| guest.connect("cache:6379").ok()).count(), 256);
+    guest.world.advance(61 * MINUTE);
+    assert_eq!(rings(guest), ["a"]);
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
 fn a_crowd_of_alarms_leaves_room_for_users_and_is_listed_in_pages() {
     let guest = &mut ScriptedGuest::new();
     let ids = Vec::from_iter((100..300).map(|id| id.to_string()));

@@ -1,18 +1,17 @@
 //! `/alarms`: setting, listing and deleting them.
 
 use chrono::{DateTime, SecondsFormat};
-use croner::parser::CronParser;
 use driftwood_http::{Notice, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::cron::{as_given, next_time, to_stored};
 use super::{Answer, Recorder, bad_request};
 use crate::host::Alarm;
 use crate::record::Record;
 
 const ID_BYTES_MAX: usize = 200;
 const PATH_BYTES_MAX: usize = 2048;
-const CRON_BYTES_MAX: usize = 400;
 /// They are in every checkpoint.
 pub(crate) const ALARMS_BYTES_MAX: usize = 8 << 20;
 /// A page is one record.
@@ -43,11 +42,16 @@ impl Recorder {
         }
         let alarms = &self.state.host.alarms;
         let earlier = alarms.get(id);
-        let due_ms = match (&at, &cron, earlier) {
-            (Some(at), None, _) => parse_time(at)?,
+        let (due_ms, cron) = match (&at, &cron, earlier) {
+            (Some(at), None, _) => (parse_time(at)?, None),
             // Code that sets its schedule at every start must not skip a time that fell in its upgrade.
-            (None, Some(_), Some(earlier)) if earlier.cron == cron => earlier.due_ms,
-            (None, Some(cron), _) => next_time(cron, self.wall_ms()).map_err(bad_request)?,
+            (None, Some(_), Some(earlier)) if earlier.cron.as_deref().map(as_given) == cron => {
+                (earlier.due_ms, earlier.cron.clone())
+            }
+            (None, Some(given), _) => {
+                let cron = to_stored(given).map_err(bad_request)?;
+                (next_time(&cron, self.wall_ms()).map_err(bad_request)?, Some(cron))
+            }
             _ => return Err(bad_request("an alarm has either `at` or `cron`")),
         };
         let alarm = Alarm { due_ms, path, cron };
@@ -102,7 +106,7 @@ fn describe(id: &str, Alarm { due_ms, path, cron }: &Alarm) -> Value {
     let at = DateTime::from_timestamp_millis(due_ms.cast_signed());
     let at = at.map(|at| at.to_rfc3339_opts(SecondsFormat::AutoSi, true));
     let mut description = json!({"id": id, "at": at, "path": path});
-    cron.iter().for_each(|cron| description["cron"] = json!(cron));
+    cron.iter().for_each(|cron| description["cron"] = json!(as_given(cron)));
     description
 }
 
@@ -115,19 +119,4 @@ fn parse_time(text: &str) -> Result<u64, Notice> {
     })?;
     let has_rest = !at.timestamp_subsec_nanos().is_multiple_of(1_000_000);
     Ok(u64::try_from(at.timestamp_millis() + i64::from(has_rest)).unwrap_or(0))
-}
-
-/// The first time after `now_ms` that `cron` names.
-pub(super) fn next_time(cron: &str, now_ms: u64) -> Result<u64, String> {
-    if cron.len() > CRON_BYTES_MAX || !cron.is_ascii() {
-        return Err("`cron` has up to 400 characters of ASCII".into());
-    }
-    let pattern = CronParser::builder().sloppy_ranges(true).build().parse(cron);
-    let pattern = pattern.map_err(|why| format!("`cron` is not like `0 9 * * MON-FRI`: {why}"))?;
-    let now = DateTime::from_timestamp((now_ms / 1000).cast_signed(), 0).unwrap_or_default();
-    let next = pattern.find_next_occurrence(&now, false);
-    Ok(next
-        .map_err(|_| "`cron` names no time that is yet to come")?
-        .timestamp_millis()
-        .cast_unsigned())
 }

@@ -4,6 +4,7 @@
 //! library, and reword any message, and old journals still replay.
 
 mod alarm_routes;
+mod cron;
 mod ringing;
 
 use driftwood_http::{Headers, Notice, Request, Response, StatusCode};

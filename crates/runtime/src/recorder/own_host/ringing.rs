@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use super::alarm_routes::next_time;
+use super::cron::next_time;
 use crate::format::{self, Convert, Malformed, stored};
 use crate::host::{Alarm, Arrival, Instant};
 use crate::record::Record;

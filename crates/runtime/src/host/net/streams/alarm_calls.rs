@@ -8,9 +8,11 @@ use crate::host::net::stream::{Place, Stream};
 const CALLS_MAX: usize = 64;
 
 impl Streams {
+    /// Users may hold every stream for as long as they like, so a call needs no room among those. It buffers
+    /// nothing but its request.
     pub fn takes_alarm(&self) -> bool {
         let calls = self.all.values().filter(|it| matches!(it.place, Place::Alarm));
-        !self.refusing && !self.is_full() && calls.count() < CALLS_MAX
+        !self.refusing && calls.count() < CALLS_MAX
     }
 
     /// The input is left open, since many servers cancel a request whose client has finished.
