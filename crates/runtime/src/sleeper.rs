@@ -22,6 +22,7 @@ pub struct Sleeper {
     timer: Option<Duration>,
     alarm: Option<Duration>,
     streams: RestingStreams,
+    has_outdated_streams: bool,
     movable_answers: Vec<Boot>,
     console: RestingConsole,
 }
@@ -37,6 +38,7 @@ impl Sleeper {
             uptime: Duration::from_nanos(host.clock.uptime_of(host.clock.now())),
             timer: idle.timer_ns.map(Duration::from_nanos),
             alarm: host.next_alarm().map(|(_, alarm)| Duration::from_millis(alarm.due_ms)),
+            has_outdated_streams: host.has_outdated_streams(spec),
             movable_answers: host.net.movable_answers().map(|(anchor, _)| anchor).collect(),
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
@@ -97,6 +99,11 @@ impl Sleeper {
     /// Whether it has a stream that waits for an anchor to be opened at.
     pub fn awaits_route(&self) -> bool {
         self.streams.awaits_route
+    }
+
+    /// Whether it has a connection or an effect whose rule its spec has changed, or no longer has.
+    pub fn has_outdated_streams(&self) -> bool {
+        self.has_outdated_streams
     }
 
     /// Whether its effects and outgoing connections wait for its release.

@@ -7,10 +7,22 @@ use serde::de::DeserializeOwned;
 use super::{Grants, Host, InvalidArrival};
 use crate::format::{self, Convert, Malformed, stored};
 
+fn rules_of(spec: &Spec) -> Vec<EgressRule> {
+    [&spec.egress[..], &[EgressRule::new(Target::own_host())]].concat()
+}
+
 impl Host {
+    /// Whether going live with `spec` would break a connection or an effect, or put it under other terms.
+    pub fn has_outdated_streams(&self, spec: &Spec) -> bool {
+        let mut next = Grants::default();
+        next.set(rules_of(spec));
+        let is_outdated = |rule| next.in_place_of(rule).as_ref() != Some(rule);
+        next.rules != self.grants.rules && self.net.streams.rules().any(is_outdated)
+    }
+
     /// The record that gives the guest its spec's egress rules and its own host, unless it has them.
     pub fn new_egress(&self) -> Option<Vec<u8>> {
-        let rules = [&self.spec.egress[..], &[EgressRule::new(Target::own_host())]].concat();
+        let rules = rules_of(&self.spec);
         let encode = || format::encode::<Vec<stored::EgressRule>>(&rules.store());
         (self.grants.rules != rules).then(encode)
     }

@@ -241,6 +241,19 @@ fn what_waits_for_absent_users_goes_to_new_code_in_chunks_that_the_journal_takes
 }
 
 #[test]
+fn a_sleeper_is_needed_for_new_rules_only_if_they_change_one_that_it_uses() {
+    let mut guest = ScriptedGuest::new();
+    guest.connect("cache:6379").unwrap();
+    for is_needed in [false, false, true] {
+        guest.spec.egress.remove(0);
+        assert_eq!(guest.sleeper().unwrap().has_outdated_streams(), is_needed);
+    }
+    guest.crash(std::time::Duration::ZERO);
+    guest.run_until_idle();
+    assert!(!guest.sleeper().unwrap().has_outdated_streams(), "it could never sleep again");
+}
+
+#[test]
 fn an_effect_gets_no_further_attempt_once_its_rule_has_other_terms() {
     for (host, retry, is_sent_again) in [
         ("model:80", Retry::Default, true),

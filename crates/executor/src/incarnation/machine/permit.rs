@@ -35,9 +35,10 @@ impl Incarnation {
         }
     }
 
-    /// Whether a sleeper has yet to hear of its hold or its release, or of a change among the anchors.
+    /// Whether a sleeper has yet to hear of its hold or its release, or of a change of its rules or anchors.
     pub(super) fn is_needed(&self, asleep: &Asleep) -> bool {
         asleep.sleeper.is_held() != self.permit.hold.is_held()
+            || asleep.sleeper.has_outdated_streams()
             || asleep.is_affected_by(&self.anchors)
     }
 

@@ -1,13 +1,21 @@
 //! Streams that the program loses by its operator's doing: their rule has gone, or it is a fork.
 
 use driftwood_protocol::stream::{Failure, Opening, Receiver};
-use driftwood_protocol::{Boot, Frame};
+use driftwood_protocol::{Boot, EgressRule, Frame};
 
 use super::{Key, Streams};
 use crate::host::Grants;
 use crate::host::net::stream::Place;
 
 impl Streams {
+    /// The rule of each outgoing connection and effect.
+    pub fn rules(&self) -> impl Iterator<Item = &EgressRule> {
+        self.all.values().filter_map(|stream| match stream.opening.as_deref()? {
+            Opening::Raw(rule) | Opening::Effect { rule, .. } => Some(rule),
+            _ => None,
+        })
+    }
+
     /// Puts each stream under the rule that `grants` has for it, and breaks those that have none.
     pub(in crate::host::net) fn regrant(&mut self, grants: &Grants) {
         let mut revoked = Vec::new();
