@@ -342,11 +342,17 @@ impl Cluster {
                 None
             }
         };
+        let refusal = cannot("no executor may take it");
         let begun = match is_long_sleeper {
-            true => self.wake(id, destination),
+            true => self.wake(id, destination).map(|()| self.note_migration(id)),
             false => self.grant(&requests::migration(program, destination)).map(drop),
         };
-        begun.map_err(|why| Pending.because(format!("the move waits, since {why}")))?;
+        begun.map_err(|why| match why.is_lasting() {
+            true => Conflict
+                .because(format!("{refusal}, since {why}"))
+                .help("uncordon, undrain or start another executor"),
+            false => Pending.because(format!("the move waits, since {why}")),
+        })?;
         Err(Pending.because("the move has begun"))
     }
 

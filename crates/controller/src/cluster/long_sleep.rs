@@ -108,6 +108,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// An operator has chosen the executor that it was woken on. No incarnation has ended to show that.
+    pub(super) fn note_migration(&mut self, id: ProgramId) {
+        let now_ms = self.now_ms();
+        self.fleet.change(id, |it| it.record.migrated_asleep = Some((it.record.epoch, now_ms)));
+    }
+
     pub(super) fn wake_problem(&self) -> Option<String> {
         let clock = self.sleep_clock();
         let next = self.policies.wakes.next(&self.fleet, self.now, clock);

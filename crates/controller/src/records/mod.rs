@@ -319,6 +319,10 @@ pub struct ProgramRecord {
     /// It says nothing of the present incarnation, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unused_since_ms: Option<u64>,
+    /// The epoch for which `migrate` woke it from a long sleep, and the date. A leader of 0.4.0 drops this,
+    /// and may then move it as it always did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migrated_asleep: Option<(Epoch, u64)>,
 }
 
 impl ProgramRecord {

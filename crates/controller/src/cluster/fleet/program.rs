@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_protocol::control::{Incarnation, Outcome, Recovery, millis};
+use driftwood_protocol::control::{Incarnation, Outcome, Recovery};
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{
@@ -223,6 +223,13 @@ impl Program {
         last.is_some_and(|last| now < wall.moment_of(last.ended_at_ms, now) + time)
     }
 
+    /// The date at which an operator moved it to where it is, if one did.
+    pub fn migrated_at_ms(&self) -> Option<u64> {
+        let awake = self.record.past.last().filter(|last| last.ending == Ending::Migrated);
+        let asleep = self.record.migrated_asleep.filter(|(epoch, _)| *epoch == self.record.epoch);
+        awake.map(|last| last.ended_at_ms).or(asleep.map(|(_, at_ms)| at_ms))
+    }
+
     pub fn is_checkpoint_saved(&self) -> bool {
         let latest = &self.record.history.latest.checkpoint;
         self.saved.as_ref().is_some_and(|saved| saved.history.latest.checkpoint == *latest)
@@ -314,7 +321,7 @@ impl Program {
     pub fn begin_long_sleep(&mut self, long_sleep: LongSleep) {
         let checkpoint = std::mem::take(&mut self.record.history).latest.checkpoint;
         self.record.history.latest.checkpoint = checkpoint;
-        self.record.long_sleep = Some(long_sleep);
+        (self.record.long_sleep, self.record.migrated_asleep) = (Some(long_sleep), None);
         (self.placement_failure, self.give_ups, self.refusals) = (None, None, None);
     }
 

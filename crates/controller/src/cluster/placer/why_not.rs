@@ -83,6 +83,14 @@ impl WhyNot {
         }
     }
 
+    /// Whether only an operator could make an executor fit for it, so that waiting is of no use.
+    pub fn is_lasting(&self) -> bool {
+        use Fitness::{Cordoned, Drained, Draining};
+        let lasts =
+            |it| matches!(it, Obstacle::IsOwner | Obstacle::Unfit(Cordoned | Draining | Drained));
+        matches!(self, Self::Nobody(all) if !all.is_empty() && all.iter().all(|(it, _)| lasts(*it)))
+    }
+
     /// Whether some executor works and stays, so that it is room that is lacking, and not executors.
     pub fn is_for_lack_of_room(&self) -> bool {
         let works = |it: &Obstacle| !matches!(it, Obstacle::Unfit(it) if *it > Fitness::CutOff);

@@ -58,8 +58,8 @@ impl Rebalancer {
 
 /// An operator's own choice of executor holds for a while.
 pub fn is_free_to_move(program: &Program, fleet: &Fleet, now: Duration) -> bool {
-    program.may_move(now)
-        && !program.came_here_within(MIGRATION_HOLDS_FOR, Ending::Migrated, &fleet.wall, now)
+    let holds = |at_ms| now < fleet.wall.moment_of(at_ms, now) + MIGRATION_HOLDS_FOR;
+    program.may_move(now) && !program.migrated_at_ms().is_some_and(holds)
 }
 
 fn easiest_move(from: &Executor, to: &Executor, fleet: &Fleet, now: Duration) -> Proposal {

@@ -200,3 +200,29 @@ fn the_last_executor_of_one_zone_in_two_is_drained_only_by_force() {
     world.command(Command::Drain("e0".into(), Drain { force: true, ..Drain::default() })).unwrap();
     assert_eq!(world.load("e1"), 2);
 }
+
+#[test]
+fn a_long_sleeper_stays_for_an_hour_on_the_dear_executor_that_it_was_migrated_to() {
+    let mut world = World::with_programs(2, 2, 1);
+    join(&mut world, "e-dear", "r0", costing(1_000_000));
+    world.put_away("p0", None);
+    world.command(migrate("p0", "e-dear")).unwrap();
+    world.elect();
+    pass(&mut world, 3_500);
+    assert_eq!(world.owner("p0"), "e-dear");
+    pass(&mut world, 200);
+    assert_ne!(world.owner("p0"), "e-dear");
+}
+
+#[test]
+fn a_move_that_only_cordons_are_in_the_way_of_is_refused_at_once() {
+    let mut world = World::with_programs(3, 3, 1);
+    for name in ["e1", "e2"] {
+        world.command(Command::Cordon(name.into())).unwrap();
+    }
+    let refusal = world.command(Command::Migrate("p0".into(), Default::default())).unwrap_err();
+    assert!(
+        refusal.kind == RefusalKind::Conflict && refusal.error.contains("cordoned"),
+        "{refusal}"
+    );
+}
