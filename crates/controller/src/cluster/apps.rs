@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_protocol::naming::NAME_BYTES_MAX;
 use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 
@@ -133,6 +134,13 @@ impl Apps {
     }
 }
 
+/// Refuses an app of which not every name could be started.
+pub fn check_can_start(app: &App) -> Result<(), Refusal> {
+    let name = format!("{}/{}", app.manifest.name, "\"".repeat(NAME_BYTES_MAX));
+    let env = [(Spec::NAME_VARIABLE.into(), name.clone())].into();
+    specify(app, &Start { name, env, ..Start::default() }).map(drop)
+}
+
 fn respecify(deployed: &App, old: &Spec) -> Result<Spec, Refusal> {
     let mut env = old.env.clone();
     env.retain(|name, _| old.own_env.contains(name));
@@ -162,8 +170,12 @@ fn specify(deployed: &App, start: &Start) -> Result<Spec, Refusal> {
         egress: manifest.egress,
     };
     if to_json(&spec).len() > SPEC_BYTES_MAX {
-        let error = format!("the environment and arguments are over {SPEC_BYTES_MAX} bytes");
-        let help = "put bulky data in the manifest's `files`, or send it to the program's URL";
+        let error = format!(
+            "a program's environment, arguments and {} egress rules would take over {SPEC_BYTES_MAX} bytes",
+            spec.egress.len()
+        );
+        let help = "put bulky data in the manifest's `files`, or send it to the program's URL; \
+                    a rule takes about 130 bytes, and one with a wildcard can replace many";
         return Err(Invalid.because(error).help(help));
     }
     Ok(spec)

@@ -32,6 +32,7 @@ impl Cluster {
             return Err(Pending.because(COLLECTED_MEANWHILE));
         }
         self.unused_modules.handle_deployed(&app.module);
+        super::apps::check_can_start(&app)?;
         self.check_name_is_distinct(&app.manifest.name)?;
         self.bind_secrets(&app.manifest)?;
         let (name, module) = (app.manifest.name.clone(), app.module.clone());

@@ -94,9 +94,10 @@ impl Cluster {
             Key::Secrets => (Some(self.leader.encrypt(self.secrets.record())), Copy::Unneeded),
             Key::NextId => (Some(encode(format, &self.fleet.next_id())), Copy::Unneeded),
             Key::Settings => (Some(encode(format, self.settings.record())), Copy::Format(format)),
-            Key::App(name) => {
-                (self.apps.revisions(name).ok().map(|it| self.leader.encrypt(it)), Copy::Unneeded)
-            }
+            Key::App(name) => (
+                self.apps.revisions(name).ok().map(|it| self.leader.encrypt_compactly(it)),
+                Copy::Unneeded,
+            ),
             &Key::Reservation(name) => {
                 (self.door.reservations.get(name).map(|it| encode(format, it)), Copy::Unneeded)
             }

@@ -3,11 +3,12 @@
 use driftwood_protocol::{ModuleHash, Spec};
 use serde::{Deserialize, Serialize};
 
+use super::compression::compress;
 use super::{App, to_json};
 
 const REVISIONS_MAX: usize = 10;
-/// Keeps the record well within one commit.
-const BYTES_MAX: usize = 384 << 10;
+/// Compressed, as it is stored. That is within one commit, and more than ten manifests can hold.
+const BYTES_MAX: usize = 704 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revisions {
@@ -60,7 +61,7 @@ impl Revisions {
         let number = self.iter().map(|it| it.number).fold(0, u64::max) + 1;
         self.back_to = Some(self.current.number);
         self.make_current(Revision { number, deployed_at_ms: Some(at_ms), app });
-        while (self.others.len() >= REVISIONS_MAX || to_json(self).len() > BYTES_MAX)
+        while (self.others.len() >= REVISIONS_MAX || compress(&to_json(self)).len() > BYTES_MAX)
             && !self.others.is_empty()
         {
             let oldest = self.others.iter().position(|it| Some(it.number) != self.back_to);

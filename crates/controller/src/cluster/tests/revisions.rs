@@ -65,12 +65,12 @@ fn a_module_stays_in_the_store_but_is_not_loaded_while_only_a_past_revision_has_
 }
 
 #[test]
-fn fewer_revisions_are_kept_of_a_large_manifest() {
+fn ten_revisions_fit_one_commit_though_json_doubles_their_size() {
     let mut world = World::with_programs(1, 1, 0);
     for number in 2..=12 {
         deploy_with(&mut world, &format!("args = ['{number}{}']", "\"".repeat(60_000)));
     }
-    assert_eq!(numbers(&world), [10, 11, 12]);
+    assert_eq!(numbers(&world), Vec::from_iter(3..=12));
 }
 
 #[test]
@@ -97,4 +97,26 @@ fn an_upgrade_that_keeps_the_code_changes_only_limits_and_rules() {
         (&before.module, &before.args, &before.uid)
     );
     assert_eq!((after.memory_bytes, after.egress.len()), (5 << 20, 1));
+}
+
+#[test]
+fn ten_revisions_of_the_largest_manifest_are_kept() {
+    use rand::distr::{Alphanumeric, SampleString};
+    let mut world = World::new(1, 1);
+    for _ in 0..11 {
+        let prompt = Alphanumeric.sample_string(&mut world.cluster.leader.rng, 65_000);
+        deploy_with(&mut world, &format!("env = {{ PROMPT = '{prompt}' }}"));
+    }
+    world.elect();
+    assert_eq!(numbers(&world), Vec::from_iter(3..=12));
+}
+
+#[test]
+fn a_manifest_that_could_start_no_program_replaces_no_deployment() {
+    let mut world = World::new(1, 1);
+    let rules = (0..1_200).map(|it| format!("[[egress]]\nto = 'https://d{it}.example.com'\n"));
+    let manifest = format!("name = 'chat'\nmodule = 'chat.wasm'\n{}", String::from_iter(rules));
+    let app = App { manifest: manifest.parse().unwrap(), module: ModuleHash("one".into()) };
+    assert!(world.command(Command::Deploy(app)).unwrap_err().error.contains("1200 egress rules"));
+    world.start("p").unwrap();
 }
