@@ -15,6 +15,7 @@ mod guard;
 mod listing;
 mod logs;
 mod machines;
+mod malformed;
 mod proof;
 mod replay;
 mod restores;
@@ -29,7 +30,7 @@ mod transport;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
@@ -116,6 +117,7 @@ pub fn router(
         .route("/healthz", get(routes::health).layer(Extension(api)))
         .merge(dashboard::router())
         .fallback(async || RefusalKind::NotFound.because("the API has no such path"))
+        .layer(map_response(malformed::as_refusal))
 }
 
 impl IntoResponse for Refusal {

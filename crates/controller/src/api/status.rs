@@ -46,6 +46,7 @@ pub(super) async fn of_leader(
 }
 
 /// Only a leader knows what an issued token is good for. Without its word, one is told only the kinds.
+/// With no leader it may have been revoked, and is told only that there is none, as `/healthz` tells anybody.
 pub(super) async fn complete(State(api): State<Api>, request: Request, next: Next) -> Response {
     if request.headers().contains_key(FORWARDED_HEADER) {
         return next.run(request).await;
@@ -64,6 +65,7 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
         || StatusView::default().caused_by(ProblemKind::NoLeader.of([NO_LEADER.into()]));
     let of_stores = match is_clusters_token || is_vouched {
         true => of_stores,
+        false if status.is_none() => Vec::new(),
         false => StatusView::default().caused_by(of_stores).without_names().problem_details,
     };
     Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()

@@ -1,12 +1,13 @@
 //! Every route that the leader answers, with what it asks of its caller.
 
 use axum::extract::DefaultBodyLimit;
+use axum::middleware::map_request;
 use axum::routing::{MethodRouter, delete, get, post, put};
 
 use super::guard::Reach::{self, Apps, Cluster, Conversation, Past};
 use super::{
-    UPLOAD_BYTES_MAX, backups, deploy, listing, logs, machines, replay, restores, revisions,
-    routes, status, teams,
+    UPLOAD_BYTES_MAX, backups, deploy, listing, logs, machines, malformed, replay, restores,
+    revisions, routes, status, teams,
 };
 use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
@@ -27,19 +28,20 @@ pub fn status_and_listing() -> [Route; 2] {
 #[rustfmt::skip]
 pub fn others() -> Vec<Route> {
     let large = |route: MethodRouter| route.layer(DefaultBodyLimit::max(UPLOAD_BYTES_MAX));
+    let bare = |route: MethodRouter| route.route_layer(map_request(malformed::refuse_body));
     vec![
         ("/v1/apps", get(routes::apps), Read, Apps, &[]),
         ("/v1/apps", large(post(deploy::deploy)), Deploy, Apps, &[]),
-        ("/v1/apps/{name}", delete(routes::remove_app), Deploy, Apps, &[]),
+        ("/v1/apps/{name}", bare(delete(routes::remove_app)), Deploy, Apps, &[]),
         ("/v1/apps/{name}/revisions", get(revisions::list), Read, Apps, &[]),
         ("/v1/programs", post(routes::start), Start, Apps, &[]),
         ("/v1/programs/{name}", get(routes::inspect), Read, Apps, ID),
-        ("/v1/programs/{name}", delete(routes::remove), Start, Apps, ID),
-        ("/v1/programs/{name}/stop", post(routes::stop), Start, Apps, ID),
+        ("/v1/programs/{name}", bare(delete(routes::remove)), Start, Apps, ID),
+        ("/v1/programs/{name}/stop", bare(post(routes::stop)), Start, Apps, ID),
         ("/v1/programs/{name}/retry", post(routes::retry), Start, Apps, ID),
         ("/v1/programs/{name}/fork", post(routes::fork), Start, Apps, ID),
         ("/v1/programs/{name}/release", post(routes::release), Start, Apps, ID),
-        ("/v1/programs/{name}/rotate-url", post(routes::rotate_url), Start, Apps, ID),
+        ("/v1/programs/{name}/rotate-url", bare(post(routes::rotate_url)), Start, Apps, ID),
         ("/v1/programs/{name}/tickets", post(routes::ticket), Start, Apps, ID),
         ("/v1/programs/{name}/copy", post(routes::copy), Start, Conversation, ID),
         ("/v1/programs/{name}/streams", get(routes::streams), Start, Apps, ID),
@@ -52,20 +54,20 @@ pub fn others() -> Vec<Route> {
         ("/v1/secrets", get(routes::secrets), Deploy, Apps, &[]),
         // `start` is enough for one program's own.
         ("/v1/secrets/{name}", put(routes::set_secret), Start, Apps, &["app", "host", "program", "id"]),
-        ("/v1/secrets/{name}", delete(routes::remove_secret), Start, Apps, &["program", "id"]),
+        ("/v1/secrets/{name}", bare(delete(routes::remove_secret)), Start, Apps, &["program", "id"]),
         ("/v1/events", get(routes::events), Read, Cluster, &["after"]),
         ("/v1/nodes", get(routes::nodes), Read, Apps, &[]),
-        ("/v1/nodes/{name}", delete(routes::forget), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}", bare(delete(routes::forget)), Admin, Cluster, &[]),
         ("/v1/nodes/{name}/drain", post(routes::drain), Admin, Cluster, &[]),
-        ("/v1/nodes/{name}/undrain", post(routes::undrain), Admin, Cluster, &[]),
-        ("/v1/nodes/{name}/cordon", post(machines::cordon), Admin, Cluster, &[]),
-        ("/v1/nodes/{name}/uncordon", post(machines::uncordon), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/undrain", bare(post(routes::undrain)), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/cordon", bare(post(machines::cordon)), Admin, Cluster, &[]),
+        ("/v1/nodes/{name}/uncordon", bare(post(machines::uncordon)), Admin, Cluster, &[]),
         ("/v1/capacity", get(machines::capacity), Read, Cluster, &[]),
         ("/v1/certificates/{host}", post(machines::enrol), Join, Cluster, &[]),
-        ("/v1/format/raise", post(routes::raise_format), Admin, Cluster, &[]),
-        ("/v1/store/claim", post(routes::claim_store), Admin, Cluster, &[]),
+        ("/v1/format/raise", bare(post(routes::raise_format)), Admin, Cluster, &[]),
+        ("/v1/store/claim", bare(post(routes::claim_store)), Admin, Cluster, &[]),
         ("/v1/backups/{id}", put(backups::begin), Admin, Cluster, &[]),
-        ("/v1/backups/{id}", delete(backups::end), Admin, Cluster, &[]),
+        ("/v1/backups/{id}", bare(delete(backups::end)), Admin, Cluster, &[]),
         ("/v1/backups/{id}/renew", post(backups::renew), Admin, Cluster, &[]),
         ("/v1/backups/{id}/programs/{from}", get(backups::programs), Admin, Cluster, &[]),
         ("/v1/backups/{id}/catalog", get(backups::catalog), Admin, Cluster, &[]),
@@ -79,11 +81,11 @@ pub fn others() -> Vec<Route> {
         ("/v1/restores/{id}/catalog", large(put(restores::catalog)), Admin, Cluster, &[]),
         ("/v1/restores/{id}/finish", post(restores::finish), Admin, Cluster, &[]),
         ("/v1/keys", get(routes::keys), Admin, Cluster, &[]),
-        ("/v1/keys/rotate", post(routes::rotate_key), Admin, Cluster, &[]),
-        ("/v1/keys/retire", post(routes::retire_keys), Admin, Cluster, &[]),
+        ("/v1/keys/rotate", bare(post(routes::rotate_key)), Admin, Cluster, &[]),
+        ("/v1/keys/retire", bare(post(routes::retire_keys)), Admin, Cluster, &[]),
         ("/v1/tokens", get(teams::tokens), Admin, Cluster, &[]),
         ("/v1/tokens", post(teams::create_token), Admin, Cluster, &[]),
-        ("/v1/tokens/{id}", delete(teams::revoke_token), Admin, Cluster, &[]),
+        ("/v1/tokens/{id}", bare(delete(teams::revoke_token)), Admin, Cluster, &[]),
         ("/v1/audit", get(teams::audit), Admin, Cluster, &["after"]),
         ("/v1/quotas", get(teams::quotas), Read, Apps, &[]),
         ("/v1/quotas/{app}", put(teams::set_quota), Admin, Cluster, &[]),

@@ -19,7 +19,7 @@ use super::fleet::Program;
 use super::goals::Goal;
 use super::keys::CensusList;
 use super::{Census, Cluster, Expected, Output, RequestId, millis};
-use crate::manifest::{check_env, check_env_fits, check_program_name};
+use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
@@ -340,7 +340,7 @@ impl Cluster {
         name: &str,
         request: Option<&String>,
     ) -> Result<Option<ProgramId>, Refusal> {
-        check_program_name(name)?;
+        check_new_program_name(name)?;
         if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
             return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
         }

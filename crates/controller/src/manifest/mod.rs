@@ -212,6 +212,17 @@ pub fn check_program_name(name: &str) -> Result<(), Refusal> {
     }
 }
 
+/// Clients take `.` and `..` out of a path, even if they are encoded, so no address could have such a name.
+/// A program that has one from 0.4.0 can still be stopped and removed.
+pub(crate) fn check_new_program_name(name: &str) -> Result<(), Refusal> {
+    match name.split_once('/') {
+        Some((_, "." | "..")) => {
+            Err(invalid("the NAME in APP/NAME cannot be `.` or `..`".to_owned()))
+        }
+        _ => check_program_name(name),
+    }
+}
+
 /// Refuses variables that a program would not get as their author means them.
 pub fn check_env(env: &BTreeMap<String, String>) -> Result<(), Refusal> {
     check_env_fits(env)?;

@@ -246,6 +246,52 @@ async fn an_issued_token_is_told_only_the_kinds_of_problem_unless_a_leader_vouch
 }
 
 #[tokio::test]
+async fn with_no_leader_a_revoked_token_is_told_nothing_of_the_stores() {
+    let rig = Rig::new();
+    let (leader, url) = serve_with(&rig, "c0", Arc::default(), Some("journal-1 is down")).await;
+    let root = client(&[&url]);
+    let reader = token(&root, Read, &[]).await;
+    root.revoke_token(&reader.details.id).await.unwrap();
+    leader.task.abort();
+    let status = Client::new(vec![url], Some(reader.token)).status().await.unwrap();
+    assert!(matches!(&status.problems[..], [it] if it.starts_with("no controller leads")));
+}
+
+#[tokio::test]
+async fn a_malformed_call_does_nothing_and_gets_a_refusal_in_json() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    for (request, expected) in [
+        (r#"POST /v1/programs/p/stop {"id": 999}"#, 400),
+        (r#"POST /v1/programs {"app": "chat", "name": "chat/.."}"#, 400),
+        ("DELETE /v1/programs/p?id=x", 400),
+        ("GET /v1/audit?after=x", 400),
+        ("PATCH /v1/programs/p", 405),
+    ] {
+        let (status, answer) = call(&url, "token", request).await;
+        assert!(
+            status == expected && answer.contains(r#"{"kind":"invalid""#),
+            "{request} {answer}"
+        );
+    }
+    assert_eq!(root.inspect("p").await.unwrap().program.outcome, None);
+    assert_eq!(call(&url, "token", "POST /v1/programs/p/stop {}").await.0, 200);
+}
+
+#[tokio::test]
+async fn an_audit_entry_has_the_whole_call_for_the_longest_name() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    begin_chat(&root).await;
+    let program = root.start(start("chat", &format!("chat/{}", "é".repeat(100)))).await.unwrap();
+    root.stop(&program).await.unwrap();
+    assert!(root.audit(0).await.unwrap().pop().unwrap().call.ends_with("/stop?id=2"));
+}
+
+#[tokio::test]
 async fn the_audit_log_has_readings_of_the_stores_and_each_copy_into_a_program() {
     let rig = Rig::new();
     let (_leader, url) = serve(&rig, "c0", Arc::default()).await;

@@ -6,7 +6,7 @@ use driftwood_protocol::ticket::{IssuedTicket, Terms, Ticket};
 
 use crate::cluster::Cluster;
 use crate::cluster::goals::Goal;
-use crate::manifest::{Create, check_program_name};
+use crate::manifest::{Create, check_new_program_name};
 use crate::records::{Key, Reservation};
 use crate::view::Refusal;
 use crate::view::RefusalKind::Pending;
@@ -17,7 +17,7 @@ impl Cluster {
         name: String,
         terms: Terms,
     ) -> Result<Goal, Refusal> {
-        check_program_name(&name)?;
+        check_new_program_name(&name)?;
         let app = name.split_once('/').and_then(|(app, _)| self.apps.deployed().get(app));
         let create = app.map(|it| it.manifest.ingress.create);
         let ticket = match (self.program_named(&name), create) {

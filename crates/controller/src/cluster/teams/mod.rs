@@ -18,6 +18,9 @@ use super::goals::Goal;
 use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
 use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Start, Token};
 
+/// Enough for any route with the longest name, each byte of which may be encoded as three.
+const CALL_BYTES_MAX: usize = 1_000;
+
 #[derive(Default)]
 pub struct Teams {
     pub tokens: tokens::Tokens,
@@ -126,7 +129,7 @@ impl Cluster {
             at_ms: self.now_ms(),
             token: caller.token.clone().unwrap_or_else(|| "cluster".into()),
             token_name: caller.token.as_ref().and_then(|id| self.teams.tokens.name_of(id)),
-            call: format!("{:.400}", caller.call),
+            call: caller.call[..caller.call.floor_char_boundary(CALL_BYTES_MAX)].to_owned(),
             subject: caller
                 .subject
                 .get()
