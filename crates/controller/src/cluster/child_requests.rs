@@ -65,6 +65,9 @@ impl Request<'_> {
                 "since a fork, the child `{name}` that this program remembers is another's; \
                  `DELETE /{name}` frees the name for a new child, and leaves that one alone"
             ))),
+            (Standing::Vacant, ChildAction::Find) if self.precedes(self.last_removal(parent)) => {
+                Err(NotFound.because(format!("`{name}` was removed after this call was made")))
+            }
             (Standing::Vacant, ChildAction::Find) => {
                 Err(NotFound.because(format!("`{name}` has not been started")))
             }

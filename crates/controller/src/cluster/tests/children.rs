@@ -201,3 +201,16 @@ fn a_childs_name_may_be_as_long_as_any_other() {
         assert_eq!(answer, ChildAnswer::Is(ProgramId(number)));
     }
 }
+
+#[test]
+fn a_call_that_its_childs_removal_has_overtaken_is_told_so() {
+    let mut world = with_parent();
+    ask(&mut world, 1, start());
+    ask(&mut world, 3, ChildAction::Remove);
+    for (number, why) in [(2, "was removed after this call"), (4, "has not been started")] {
+        let answer = ask(&mut world, number, ChildAction::Find);
+        assert!(
+            matches!(&answer, ChildAnswer::Refused { status: 404, message } if message.contains(why))
+        );
+    }
+}
