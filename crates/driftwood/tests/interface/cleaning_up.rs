@@ -30,11 +30,21 @@ fn a_bulk_command_acts_on_what_its_selector_matches_and_on_nothing_else() -> Res
     {
         refusal(&cluster, nothing);
     }
+    assert!(refusal(&cluster, &["stop", "--app", "porbe"]).contains("there is no app `porbe`"));
+    assert!(
+        refusal(&cluster, &["cordon", "x", "executor-0"]).contains("not done for x, executor-0")
+    );
     assert!(refusal(&cluster, &["rm", "-l", "tier=2"]).contains("1 could not be removed"));
 
     User::connect(&cluster.program("c")?, "anchor-0")?.send("exit 3")?;
     await_state(&cluster, "c", "failed")?;
-    assert!(cluster.cli(&["retry", "--app", "probe"])?.starts_with("retried 1 program; 3 had"));
+    for (quota, why) in [("3", "`c`: that would take"), ("4", "`c` has failed again")] {
+        cluster.cli(&["quota", "set", "probe", "--programs", quota])?;
+        let retry = cluster.command().args(["retry", "--app", "probe"]).output()?;
+        let said = String::from_utf8(retry.stdout)?;
+        assert!(!retry.status.success() && said.starts_with(why), "{said}");
+        assert!(said.contains("retried 0 programs; 3 had"), "{said}");
+    }
     assert_eq!(cluster.cli(&["stop", "-l", "team=red", "-l", "tier=1"])?, "stopped 2 programs\n");
     assert_eq!(cluster.cli(&["rm", "--state", "exited"])?, "removed 2 programs\n");
     assert_eq!(names(&cluster, "")?, "bc");

@@ -85,7 +85,7 @@ fn a_panic_is_a_failure_whose_state_and_evidence_outlast_a_retry_and_a_stop() ->
     };
     check_evidence()?;
     assert_eq!(cluster.program("a")?.epoch, program.epoch, "it was tried again unasked");
-    assert!(cluster.cli(&["retry", "a"])?.contains("a failed"));
+    assert!(refusal(&cluster, &["retry", "a"]).contains("`a` has failed again"));
     cluster.cli(&["stop", "a"])?;
     assert_eq!(cluster.program("a")?.epoch, program.epoch + 1);
     check_evidence()
@@ -114,7 +114,10 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
     user.send("hoard 100")?;
     assert_eq!(user.close_code()?, 1011);
     await_state(&cluster, "a", "failed")?;
-    cluster.cli(&["retry", "a"])?;
+    // It may be live for a moment.
+    if let Err(error) = cluster.cli(&["retry", "a"]) {
+        assert!(error.to_string().contains("`a` has failed again"), "{error}");
+    }
     await_state(&cluster, "a", "failed")?;
     assert!(cluster.cli(&["inspect", "a"])?.contains("raise `memory`"));
 

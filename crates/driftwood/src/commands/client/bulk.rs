@@ -1,8 +1,9 @@
 //! `driftwood stop`, `retry` and `rm`, of one program or of all that a selector matches.
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind};
+use driftwood_protocol::control::Outcome;
 use futures::{TryStreamExt, stream};
 use serde::Serialize;
 
@@ -45,7 +46,9 @@ impl Args {
         match (verb, &name) {
             (Verb::Stop, Some(name)) => format.print(&client.stop(name).await?, sentence),
             (Verb::Retry, Some(name)) => {
-                format.print(&client.retry(&client.inspect(name).await?.program).await?, sentence)
+                let program = client.retry(&client.inspect(name).await?.program).await?;
+                format.print(&program, sentence)?;
+                check_recovered(&program).map_err(|it| anyhow!(naming(&program, it)))
             }
             (Verb::Remove, Some(name)) => match client.remove(name).await {
                 Ok(()) => Ok(()),
@@ -63,6 +66,7 @@ impl Verb {
         query: ProgramQuery,
         format: Format,
     ) -> anyhow::Result<()> {
+        check_app(client, query.app.as_deref()).await?;
         let (past, needless) = match self {
             Self::Stop => ("stopped", "had ended already"),
             Self::Retry => ("retried", "had neither failed nor diverged"),
@@ -71,7 +75,9 @@ impl Verb {
         let (mut tally, progress) = (Tally::default(), spinner(format!("{past} 0")));
         let pages = client.programs(ProgramQuery { urls: Some(false), ..query });
         let programs = pages.map_ok(|page| stream::iter(page.into_iter().map(Ok))).try_flatten();
-        let outcomes = programs.map_ok(async |it| Ok::<_, Refusal>(self.apply(client, &it).await));
+        let outcomes = programs.map_ok(async |it| {
+            Ok::<_, Refusal>(self.apply(client, &it).await.map_err(|why| naming(&it, why)))
+        });
         let listed = (outcomes.try_buffer_unordered(AT_ONCE).try_for_each(|outcome| {
             match outcome {
                 Ok(true) => tally.done += 1,
@@ -102,10 +108,36 @@ impl Verb {
                 client.stop(program).await.map(|_| true)
             }
             (Self::Retry, ProgramState::Failed | ProgramState::Diverged) => {
-                client.retry(program).await.map(|_| true)
+                check_recovered(&client.retry(program).await?).map(|()| true)
             }
             (Self::Remove, _) => client.remove(program).await.map(|()| true),
             _ => Ok(false),
         }
     }
+}
+
+/// A mistyped app must not pass for one that has no programs left to do.
+pub async fn check_app(client: &Client, app: Option<&str>) -> Result<(), Refusal> {
+    match app {
+        Some(app) => client.revisions(app).await.map(drop),
+        None => Ok(()),
+    }
+}
+
+/// Not every refusal says which program it is about.
+pub fn naming(program: &ProgramView, refusal: Refusal) -> Refusal {
+    let name = format!("`{}`", program.name);
+    match refusal.error.starts_with(&name) {
+        true => refusal,
+        false => Refusal { error: format!("{name}: {}", refusal.error), ..refusal },
+    }
+}
+
+fn check_recovered(retried: &ProgramView) -> Result<(), Refusal> {
+    let ProgramView { name, state, outcome, .. } = retried;
+    let Some(Outcome::Failed(why) | Outcome::Diverged(why)) = outcome else { return Ok(()) };
+    let why = why.lines().next().unwrap_or_default();
+    Err(RefusalKind::Conflict
+        .because(format!("`{name}` has {state} again: {why}"))
+        .help(format!("see `driftwood inspect {name}`")))
 }

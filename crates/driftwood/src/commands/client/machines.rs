@@ -1,5 +1,6 @@
 //! `driftwood cordon`, `uncordon` and `capacity`.
 
+use anyhow::Context;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{Capacity, parse_selectors};
 use indicatif::HumanBytes;
@@ -27,8 +28,9 @@ impl Executors {
             self.nodes.extend(matching.map(|it| it.name));
             anyhow::ensure!(!self.nodes.is_empty(), "no executor has those labels");
         }
-        for node in self.nodes {
-            client.set_cordon(&node, is_cordoned).await?;
+        for (done, node) in self.nodes.iter().enumerate() {
+            let rest = || format!("not done for {}", self.nodes[done..].join(", "));
+            client.set_cordon(node, is_cordoned).await.with_context(rest)?;
             let state = if is_cordoned { "is cordoned" } else { "is not cordoned" };
             emit(format!("{node} {state}\n").as_bytes())?;
         }

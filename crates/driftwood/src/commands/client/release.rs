@@ -2,9 +2,10 @@
 
 use anyhow::ensure;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramQuery, RefusalKind, Release};
+use driftwood_controller::view::{ProgramQuery, Refusal, RefusalKind, Release};
 use futures::{TryStreamExt, stream};
 
+use super::bulk::{check_app, naming};
 use super::programs::sentence;
 use crate::commands::print::{Format, counted, spinner};
 
@@ -37,12 +38,7 @@ impl Args {
         if let Some(name) = &self.name {
             return self.format.print(&client.release(name, release).await?, sentence);
         }
-        if let Some(app) = &self.app {
-            ensure!(
-                client.apps().await?.iter().any(|it| it.name == *app),
-                "there is no app `{app}`"
-            );
-        }
+        check_app(client, self.app.as_deref()).await?;
         let query =
             ProgramQuery { app: self.app.clone(), urls: Some(false), ..ProgramQuery::default() };
         let pages = client.programs(query);
@@ -53,21 +49,27 @@ impl Args {
                     "{} stays held, as it was in the original; release it by name",
                     program.name
                 );
-                return Ok(None);
+                return Ok(Ok(None));
             }
-            match client.release(&program, release).await {
+            Ok::<_, Refusal>(match client.release(&program, release).await {
                 Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
-                released => released.map(Some),
-            }
+                released => released.map(Some).map_err(|why| naming(&program, why)),
+            })
         });
-        let mut releases = std::pin::pin!(releases.try_buffered(AT_ONCE));
         let (mut count, mut listed, progress) = (0, Vec::new(), spinner("released 0".into()));
-        while let Some(released) = releases.try_next().await? {
+        let mut errors = Vec::new();
+        let all_found = (releases.try_buffered(AT_ONCE).try_for_each(|outcome| {
+            let released = outcome.map_err(|it| errors.push(it.error)).unwrap_or_default();
             count += usize::from(released.is_some());
             listed.extend(released.filter(|_| self.format.is_json()));
             progress.set_message(format!("released {count}"));
-        }
+            std::future::ready(Ok(()))
+        }))
+        .await;
         drop(progress);
-        self.format.print(&listed, |_| format!("released {}\n", counted(count, "program")))
+        self.format.print(&listed, |_| format!("released {}\n", counted(count, "program")))?;
+        errors.extend(all_found.err().map(|it| format!("the rest: {it}")));
+        ensure!(errors.is_empty(), "these could not be released:\n{}", errors.join("\n"));
+        Ok(())
     }
 }
