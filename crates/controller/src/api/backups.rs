@@ -5,6 +5,7 @@ use axum::extract::{Path, Query};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use driftwood_protocol::{Boot, Position, ProgramId};
+use futures::stream::BoxStream;
 use http::Method;
 use serde::Deserialize;
 
@@ -106,8 +107,29 @@ impl Client {
         self.get(&format!("/v1/journal/{}/end", log.0)).await
     }
 
+    /// An object of about so many `bytes`, in order. Unlike [`Self::object`], it may have any size.
+    pub fn object_in_pieces<'a>(
+        &'a self,
+        key: &'a str,
+        bytes: u64,
+    ) -> BoxStream<'a, Result<Bytes, Refusal>> {
+        if bytes <= PIECE_BYTES as u64 {
+            return Box::pin(futures::stream::once(self.object(key)));
+        }
+        let next = move |from: Option<u64>| async move {
+            let Some(from) = from else { return Ok(None) };
+            let (size, piece) = self.piece(key, from).await?;
+            if piece.is_empty() {
+                return Err(Conflict.because(format!("`{key}` ends early")));
+            }
+            let rest = Some(from + piece.len() as u64).filter(|it| *it < size);
+            Ok(Some((piece, rest)))
+        };
+        Box::pin(futures::stream::try_unfold(Some(0), next))
+    }
+
     /// The size of an object, and some of its bytes from an offset on.
-    pub(crate) async fn piece(&self, key: &str, from: u64) -> Result<(u64, Bytes), Refusal> {
+    async fn piece(&self, key: &str, from: u64) -> Result<(u64, Bytes), Refusal> {
         let path = format!("/v1/pieces/{key}?from={from}");
         let (head, bytes) = self.call(Method::GET, &path, Bytes::new()).await?.into_parts();
         let size = head.headers.get(SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());

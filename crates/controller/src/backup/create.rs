@@ -237,11 +237,7 @@ async fn read_entries(
 }
 
 async fn read_object(client: Client, wanted: Wanted) -> Result<Option<Object>, Refusal> {
-    let contents = match wanted.bytes() > PIECE_BYTES as u64 {
-        true => read_pieces(&client, wanted.key()).await,
-        false => client.object(wanted.key()).await.map(|whole| vec![whole]),
-    };
-    match contents {
+    match client.object_in_pieces(wanted.key(), wanted.bytes()).try_collect().await {
         Ok(contents) => Ok(Some((wanted, contents))),
         // Nothing may be left to repair it from. The restored cluster rebuilds it or reports it, as this one does.
         Err(Refusal { kind: NotFound | Conflict, .. }) if matches!(wanted, Wanted::Console(_)) => {
@@ -251,20 +247,5 @@ async fn read_object(client: Client, wanted: Wanted) -> Result<Option<Object>, R
             "the cluster repairs its store by itself: see `driftwood status`, and try again",
         )),
         Err(refusal) => Err(refusal),
-    }
-}
-
-async fn read_pieces(client: &Client, key: &str) -> Result<Vec<Bytes>, Refusal> {
-    let (mut pieces, mut from) = (Vec::new(), 0);
-    loop {
-        let (size, piece) = client.piece(key, from).await?;
-        if piece.is_empty() {
-            return Err(Conflict.because(format!("`{key}` ends early")));
-        }
-        from += piece.len() as u64;
-        pieces.push(piece);
-        if from == size {
-            return Ok(pieces);
-        }
     }
 }

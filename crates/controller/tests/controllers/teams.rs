@@ -292,6 +292,18 @@ async fn an_audit_entry_has_the_whole_call_for_the_longest_name() {
 }
 
 #[tokio::test]
+async fn no_answer_holds_the_whole_of_a_large_object() {
+    use futures::TryStreamExt;
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (root, key) = (client(&[&url]), "programs/1/large");
+    let whole = Vec::from_iter((0..=250).cycle().take(9 << 20));
+    rig.store.put(key, whole.clone().into()).await.unwrap();
+    let pieces: Vec<_> = root.object_in_pieces(key, 9 << 20).try_collect().await.unwrap();
+    assert!(pieces.len() == 3 && pieces.concat() == whole);
+}
+
+#[tokio::test]
 async fn the_audit_log_has_readings_of_the_stores_and_each_copy_into_a_program() {
     let rig = Rig::new();
     let (_leader, url) = serve(&rig, "c0", Arc::default()).await;

@@ -1,7 +1,7 @@
 //! Fetches a program's past through the API: what a failover would read from the stores.
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{ProgramState, Refusal};
 use driftwood_executor::decode_entry;
@@ -9,6 +9,7 @@ use driftwood_image::Image;
 use driftwood_protocol::control::{Assignment, Incarnation};
 use driftwood_protocol::{Lineage, ProgramId, Spec};
 use driftwood_runtime::{Code, Program};
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 
 use crate::commands::print::spinner;
@@ -80,7 +81,11 @@ async fn fetch(
 
 async fn layers(client: &Client, id: ProgramId, lineage: &Lineage) -> Result<Vec<Bytes>, Refusal> {
     let layers = lineage.checkpoint.layers.iter();
-    try_join_all(layers.map(async |layer| client.object(&layer.key(id)).await)).await
+    try_join_all(layers.map(async |layer| {
+        let key = layer.key(id);
+        client.object_in_pieces(&key, layer.bytes).try_collect().await.map(BytesMut::freeze)
+    }))
+    .await
 }
 
 async fn tail(client: &Client, program: ProgramId, lineage: &Lineage) -> anyhow::Result<Tail> {

@@ -55,8 +55,15 @@ impl Args {
 }
 
 /// The program and the path there. A local path that looks like these can be written with `./`.
+///
+/// A name may have `:/` in it, as a URL does, so the colon before a program's own directory is preferred.
 fn in_program(argument: &str) -> Option<(&str, &str)> {
-    let colon = argument.find(":/").filter(|_| !argument.starts_with(['/', '.']))?;
+    let colons = || argument.match_indices(":/").map(|(at, _)| at);
+    let top = |at: usize| argument[at + 2..].split('/').next();
+    let colon = (colons().find(|&at| matches!(top(at), Some("workspace" | "tmp"))))
+        .or_else(|| colons().find(|&at| !argument[at..].starts_with("://")))
+        .or_else(|| colons().last())
+        .filter(|_| !argument.starts_with(['/', '.']))?;
     Some((&argument[..colon], &argument[colon + 1..]))
 }
 
@@ -68,4 +75,20 @@ fn own_name(source: &str) -> Option<&str> {
 /// Whether it names something inside a directory.
 fn is_plain(name: &str) -> bool {
     !matches!(name, "" | "." | "..") && !name.contains(['/', '\0'])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_and_a_path_may_each_have_a_colon_and_a_slash() {
+        for name in ["p", "app/https://login.example.com/users/42", "app/https://workspace/tmp"] {
+            for path in ["/workspace", "/tmp/a:/workspace", "/workspace/http://a", "//tmp/a", "/"] {
+                assert_eq!(in_program(&format!("{name}:{path}")), Some((name, path)));
+            }
+        }
+        assert_eq!(in_program("app/c:/d:/tmp/a"), Some(("app/c:/d", "/tmp/a")));
+        assert_eq!(in_program("./p:/workspace"), None);
+    }
 }
