@@ -21,11 +21,14 @@ it has its programs work their deadlines out again. The hard part is what a *wro
 | `[lifetime]`, long sleepers' timers, timeouts | Steady | Nothing changes. |
 | The stamps that make a command run once | None | They are serials of the audit log. |
 
+With that alone the reproduction still failed: the expired token worked until the very moment of the correction. A ttl is a length of time, so from level 3 on it is also counted
+on [long sleepers' clock](a-long-sleepers-timer-lost-each-outage.md), and a token ends by whichever comes first.
+
 **Rejected.** At first the executor only ran the program again. That rang an alarm which the step had made due, and left a later one late, since the guest's own clock had not been refreshed.
 Letting the one clock jump would have set off every timeout at once. Deleting expired tokens in each tick would keep a clock that is set back from reviving them,
 but one that is ahead for a moment would then destroy every token that has a ttl.
 
-**Cost.** Those four kinds of record stay for up to their grace, an hour at most, after each change of leader. While the leader's clock is behind, tokens last longer by as much.
+**Cost.** Those four kinds of record stay for up to their grace, an hour at most, after each change of leader. Below format level 3, while the leader's clock is behind, tokens last longer by as much.
 
-**Tests.** `tokens_alarms_and_events_go_by_the_wall_clock_once_it_has_been_corrected`, `a_clock_that_is_ahead_for_a_while_deletes_nothing_and_shortens_no_drain`,
+**Tests.** `a_token_does_not_outlive_its_ttl_under_a_leader_whose_clock_is_behind`, `tokens_alarms_and_events_go_by_the_wall_clock_once_it_has_been_corrected`, `a_clock_that_is_ahead_for_a_while_deletes_nothing_and_shortens_no_drain`,
 `an_alarm_follows_a_clock_that_was_set_forward_and_fires_no_second_time_if_that_is_undone`.

@@ -192,11 +192,11 @@ impl Cluster {
                 self.begin(request, *command)
             }
             Command::By(caller, command) => self.begin_for(request, &caller, *command),
-            Command::CreateToken(id, asked) => self
-                .teams
-                .tokens
-                .create(id, asked, &self.fleet.wall, self.now)
-                .map(|()| self.save(Key::Tokens)),
+            Command::CreateToken(id, asked) => {
+                let clock = self.claim_sleep_clock().then(|| self.sleep_clock());
+                self.teams.tokens.create(id, asked, &self.fleet.wall, self.now, clock)?;
+                Ok(self.save(Key::Tokens))
+            }
             Command::RevokeToken(id) => {
                 self.teams.tokens.revoke(&id).map(|()| self.save(Key::Tokens))
             }

@@ -89,6 +89,9 @@ pub struct Token {
     pub created_at_ms: u64,
     /// When it stops working.
     pub expires_at_ms: Option<u64>,
+    /// The same by a clock that nobody can set back, from level 3 on. It is stored, and never shown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) runs_out_ms: Option<u64>,
 }
 
 /// The answer to `POST /v1/tokens`.

@@ -151,11 +151,12 @@ impl Cluster {
     }
 
     pub fn grant_of(&self, token: &str) -> Result<Grant, Refusal> {
-        self.teams.tokens.grant_of(token, self.now_ms())
+        self.teams.tokens.grant_of(token, self.now_ms(), self.sleep_clock())
     }
 
     pub fn tokens(&self) -> Vec<Token> {
-        self.teams.tokens.record().to_vec()
+        let shown = |it: &Token| Token { runs_out_ms: None, ..it.clone() };
+        self.teams.tokens.record().iter().map(shown).collect()
     }
 
     pub fn audit_entries(&self, after: u64) -> Vec<AuditEntry> {

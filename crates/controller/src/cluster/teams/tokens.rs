@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::control::millis;
 use driftwood_protocol::wall_clock::WallClock;
 
 use crate::manifest::check_name;
@@ -31,10 +32,14 @@ impl Tokens {
         self.0.iter().find(|it| it.id == id)?.name.clone()
     }
 
-    pub fn grant_of(&self, id: &str, now_ms: u64) -> Result<Grant, Refusal> {
+    /// A token ends at its date, or once long sleepers' `clock`, which never gains, has counted its ttl.
+    pub fn grant_of(&self, id: &str, now_ms: u64, clock: Duration) -> Result<Grant, Refusal> {
         match self.0.iter().find(|it| it.id == id) {
             None => Err(Unauthorized.because("this token has been revoked, or has expired")),
-            Some(it) if has_expired(it, now_ms) => {
+            Some(it)
+                if has_expired(it, now_ms)
+                    || it.runs_out_ms.is_some_and(|at| at < millis(clock)) =>
+            {
                 Err(Unauthorized.because("this token has expired"))
             }
             Some(it) => Ok(Grant { role: it.role, apps: it.apps.clone() }),
@@ -47,6 +52,7 @@ impl Tokens {
         asked: TokenRequest,
         wall: &WallClock,
         now: Duration,
+        clock: Option<Duration>,
     ) -> Result<(), Refusal> {
         if self.0.iter().any(|it| it.id == id) {
             return Ok(());
@@ -65,10 +71,11 @@ impl Tokens {
         }
         let now_ms = wall.date_ms(now);
         let expires_at_ms = ttl_ms.map(|ms| now_ms.saturating_add(ms));
+        let runs_out_ms = clock.zip(ttl_ms).map(|(clock, ms)| millis(clock).saturating_add(ms));
         let is_old = |at_ms| wall.has_passed(EXPIRED_KEPT_FOR, at_ms, now);
         let mut all = self.0.clone();
         all.retain(|it| !it.expires_at_ms.is_some_and(is_old));
-        all.push(Token { id, name, role, apps, created_at_ms: now_ms, expires_at_ms });
+        all.push(Token { id, name, role, apps, created_at_ms: now_ms, expires_at_ms, runs_out_ms });
         if to_json(&all).len() > BYTES_MAX {
             all.retain(|it| !has_expired(it, now_ms));
         }
@@ -77,6 +84,11 @@ impl Tokens {
         }
         self.0 = all;
         Ok(())
+    }
+
+    /// A restore replaces that clock.
+    pub fn forget_clock(&mut self) {
+        self.0.iter_mut().for_each(|it| it.runs_out_ms = None);
     }
 
     pub fn revoke(&mut self, id: &str) -> Result<(), Refusal> {

@@ -96,3 +96,16 @@ fn a_late_word_of_an_outage_makes_no_timer_early_that_was_set_after_it() {
         world.elect();
     }
 }
+
+#[test]
+fn a_token_does_not_outlive_its_ttl_under_a_leader_whose_clock_is_behind() {
+    let mut world = World::new(2, 2);
+    create_token(&mut world, "1", secs(30));
+    create_token(&mut world, "2", secs(61));
+    let kept = time_kept(&world, secs(60));
+    world.now += secs(60);
+    world.elect();
+    world.cluster.set_wall(world.now - secs(600), world.now);
+    world.report("e0", kept);
+    assert_eq!(["1", "2"].map(|id| world.cluster.grant_of(id).is_ok()), [false, true]);
+}
