@@ -6,6 +6,7 @@ mod quotas;
 mod receipts;
 mod scope;
 mod tokens;
+mod turns;
 
 use std::sync::OnceLock;
 
@@ -25,6 +26,7 @@ const CALL_BYTES_MAX: usize = 1_000;
 pub struct Teams {
     pub tokens: tokens::Tokens,
     pub audit_log: audit_log::AuditLog,
+    turns: turns::Turns,
 }
 
 /// Who has made a call to the API.

@@ -91,16 +91,25 @@ pub enum Course {
 }
 
 impl Cluster {
-    pub(super) fn course_of(&self, caller: &Caller, command: &Command) -> Result<Course, Refusal> {
+    pub(super) fn course_of(
+        &mut self,
+        caller: &Caller,
+        command: &Command,
+    ) -> Result<Course, Refusal> {
         let Some(target) = command.target() else { return Ok(Course::Begin) };
         let log = &self.teams.audit_log;
         let current = log.receipts().last_try(target)..=log.saved_serial();
         let begun = caller.id.and_then(|id| log.receipts().begun(target, id));
-        if caller.stamp.is_some_and(|it| !current.contains(&it)) {
-            // No further try would fare better.
-            if let (None, Command::On(id, command)) = (begun, command) {
-                self.check_name_is_its(*id, command)?;
-            }
+        let is_current = caller.stamp.is_none_or(|it| current.contains(&it));
+        // No further try would fare better.
+        if let (false, None, Command::On(id, command)) = (is_current, begun, command) {
+            self.check_name_is_its(*id, command)?;
+        }
+        let may_go_on = match caller.stamp.and(caller.id) {
+            Some(call) => self.teams.turns.admit(target, call, is_current, self.now),
+            None => is_current,
+        };
+        if !may_go_on {
             return Err(Refusal::stale());
         }
         match begun {

@@ -44,5 +44,6 @@ mod status;
 mod succession;
 mod takeover;
 mod tokens;
+mod turns;
 mod unreadable;
 mod world;
