@@ -1,5 +1,7 @@
 //! The routes from which a backup is read, and the client's calls to them.
 
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::IntoResponse;
@@ -29,6 +31,10 @@ pub async fn begin(Extension(api): Extension<Api>, Path(id): Path<String>) -> Do
 
 pub async fn renew(Extension(api): Extension<Api>, Path(id): Path<String>, body: Bytes) -> Done {
     api.carry_out(Command::Backup(BackupStep::Renew(id, parse(&body)?))).await
+}
+
+pub async fn freeze(Extension(api): Extension<Api>, Path(id): Path<String>, body: Bytes) -> Done {
+    api.carry_out(Command::Backup(BackupStep::Freeze(id, parse(&body)?))).await
 }
 
 pub async fn end(Extension(api): Extension<Api>, Path(id): Path<String>) -> Done {
@@ -89,6 +95,15 @@ impl Client {
 
     pub(crate) async fn renew_backup(&self, id: &str, what: Pinned) -> Result<(), Refusal> {
         self.call(Method::POST, &format!("/v1/backups/{id}/renew"), to_json(&what)).await.map(drop)
+    }
+
+    pub(crate) async fn freeze_families(
+        &self,
+        id: &str,
+        members: &BTreeSet<ProgramId>,
+    ) -> Result<(), Refusal> {
+        let path = format!("/v1/backups/{id}/freeze");
+        self.call(Method::POST, &path, to_json(members)).await.map(drop)
     }
 
     pub(crate) async fn end_backup(&self, id: &str) -> Result<(), Refusal> {

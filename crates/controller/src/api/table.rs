@@ -69,6 +69,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/backups/{id}", put(backups::begin), Admin, Cluster, &[]),
         ("/v1/backups/{id}", bare(delete(backups::end)), Admin, Cluster, &[]),
         ("/v1/backups/{id}/renew", post(backups::renew), Admin, Cluster, &[]),
+        ("/v1/backups/{id}/freeze", post(backups::freeze), Admin, Cluster, &[]),
         ("/v1/backups/{id}/programs/{from}", get(backups::programs), Admin, Cluster, &[]),
         ("/v1/backups/{id}/catalog", get(backups::catalog), Admin, Cluster, &[]),
         ("/v1/journal/{log}/end", get(backups::log_end), Admin, Cluster, &[]),

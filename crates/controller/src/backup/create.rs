@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_checkpoint::Error as StoreError;
 use driftwood_protocol::{Boot, Position, ProgramId};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
@@ -220,6 +221,10 @@ impl Original for Backup<'_> {
         let locate = |log| async move { self.client.log_end(log).await.map(|end| (log, end)) };
         stream::iter(logs).map(locate).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
     }
+
+    async fn freeze(&self, members: &BTreeSet<ProgramId>) -> Result<(), Refusal> {
+        self.client.freeze_families(self.archive.id(), members).await
+    }
 }
 
 type Object = (Wanted, Vec<Bytes>);
@@ -239,13 +244,38 @@ async fn read_entries(
 async fn read_object(client: Client, wanted: Wanted) -> Result<Option<Object>, Refusal> {
     match client.object_in_pieces(wanted.key(), wanted.bytes()).try_collect().await {
         Ok(contents) => Ok(Some((wanted, contents))),
-        // Nothing may be left to repair it from. The restored cluster rebuilds it or reports it, as this one does.
-        Err(Refusal { kind: NotFound | Conflict, .. }) if matches!(wanted, Wanted::Console(_)) => {
-            Ok(None)
-        }
+        Err(refusal) if may_leave_out(&wanted, &refusal) => Ok(None),
         Err(refusal) if matches!(refusal.kind, NotFound | Conflict) => Err(refusal.help(
             "the cluster repairs its store by itself: see `driftwood status`, and try again",
         )),
         Err(refusal) => Err(refusal),
+    }
+}
+
+/// Only a console that the store itself lacks, or has spoilt. Nothing may be left to repair that from,
+/// and the restored cluster rebuilds it or reports it, as this one does.
+fn may_leave_out(wanted: &Wanted, refusal: &Refusal) -> bool {
+    let Wanted::Console(key) = wanted else { return false };
+    // Other refusals are of the same kinds, so only the words tell.
+    [StoreError::NotFound, StoreError::Corrupt]
+        .iter()
+        .any(|loss| refusal.error == loss(key.clone()).to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_console_is_left_out_only_if_the_store_has_lost_it() {
+        let console = Wanted::Console("c".into());
+        // These are the words of 0.4.0's leader too.
+        let corrupt = Conflict.because("the checkpoint store's copy of `c` is corrupt");
+        let missing = NotFound.because("the checkpoint store has no object `c`");
+        assert!(may_leave_out(&console, &corrupt) && may_leave_out(&console, &missing));
+        assert!(!may_leave_out(&Wanted::Layer("c".into(), 1), &corrupt));
+        for kind in [Conflict, NotFound] {
+            assert!(!may_leave_out(&console, &kind.because("another cluster has answered")));
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! Copies each family of programs so that it agrees with itself.
 //!
 //! ```text
-//!   read its records ─▶ find where the parent's log ends ─▶ then its children's ─▶ … ─▶ read its records again
+//!   read its records ─▶ find where the parent's log ends ─▶ read them again ─▶ its children's ─▶ again ─▶ …
 //! ```
 //!
 //! An answer leaves a program only once its causes are durable, so a child then has every call that its
-//! parent remembers. If no member has come, gone or moved meanwhile, every child that it remembers is there too.
+//! parent remembers, wherever it has moved. If no member has come or gone meanwhile, every child that it
+//! remembers is there too. Otherwise the family is copied again, while the leader lets none come or go.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,14 +14,17 @@ use driftwood_protocol::{Boot, Position, ProgramId, Watermarks};
 
 use super::contents::{Page, SavedProgram};
 use crate::view::Refusal;
+use crate::view::RefusalKind::Conflict;
 
-/// A family that has changed so often in a row is copied as it is. No program may prevent a backup.
-const TRIES_MAX: usize = 100;
+/// More than a family has members, each of which may have been on its way out as it was frozen.
+const TRIES_MAX: usize = 1000;
 
 /// The cluster that is being backed up.
 pub trait Original {
     async fn page(&self, from: ProgramId) -> Result<Page, Refusal>;
     async fn log_ends(&self, logs: BTreeSet<Boot>) -> Result<BTreeMap<Boot, Position>, Refusal>;
+    /// Has the families of these programs, and no others, start and remove no children for a moment.
+    async fn freeze(&self, members: &BTreeSet<ProgramId>) -> Result<(), Refusal>;
 }
 
 #[derive(Default)]
@@ -30,6 +34,7 @@ pub struct Families {
     /// The programs from this one on were started after the backup began.
     first_new: Option<ProgramId>,
     failed_tries: usize,
+    has_frozen: bool,
 }
 
 /// Each member has the number of its ancestors.
@@ -43,7 +48,10 @@ impl Families {
         let Some(next_id) = page.next_id else { return Ok(page) };
         self.first_new.get_or_insert(next_id);
         self.leave_out_newcomers(&mut page, from);
-        self.copy_families(of, &page, from).await?;
+        let changed = self.copy_families(of, &page, from).await?;
+        if std::mem::replace(&mut self.has_frozen, !changed.is_empty()) || self.has_frozen {
+            of.freeze(&changed).await?;
+        }
 
         let has_changed =
             |it: &&SavedProgram| may_have_relatives(it) && !self.copied.contains_key(&it.spec.id);
@@ -54,6 +62,11 @@ impl Families {
             due.entry(program.spec.id).or_insert(program);
         }
         self.failed_tries = if due.is_empty() { self.failed_tries + 1 } else { 0 };
+        if self.failed_tries > TRIES_MAX {
+            return Err(Conflict
+                .because(format!("the family of program {end} kept changing while it was copied"))
+                .help("run the command again, nearer to the cluster"));
+        }
         Ok(Page { programs: due.into_values().collect(), relatives: Vec::new(), ..page })
     }
 
@@ -68,40 +81,36 @@ impl Families {
         });
     }
 
+    /// Returns the topmost members of those that have changed meanwhile, and are not copied.
     async fn copy_families(
         &mut self,
         of: &impl Original,
         page: &Page,
         from: ProgramId,
-    ) -> Result<(), Refusal> {
-        let mut families = self.families(page);
-        let mut logs = BTreeMap::<usize, BTreeSet<Boot>>::new();
-        for (depth, member) in families.values().flatten() {
-            if let Some(log) = member.record.owner() {
-                logs.entry(*depth).or_default().insert(log);
-            }
-        }
-        let mut ends = BTreeMap::new();
-        for (depth, logs) in logs {
-            ends.insert(depth, of.log_ends(logs).await?);
-        }
-        if !ends.is_empty() {
-            let mut again = of.page(from).await?;
-            self.leave_out_newcomers(&mut again, from);
-            let (later, has_given_up) = (self.families(&again), self.failed_tries >= TRIES_MAX);
-            families.retain(|founder, family| {
-                later.get(founder).is_some_and(|later| is_unchanged(family, later))
-                    || has_given_up && family.iter().any(|(_, it)| it.spec.id == from)
+    ) -> Result<BTreeSet<ProgramId>, Refusal> {
+        let (first, mut again) = (self.families(page), None);
+        let mut copies = BTreeMap::from_iter(first.keys().map(|founder| (*founder, Vec::new())));
+        for depth in 0.. {
+            let mut latest = self.families(again.as_ref().unwrap_or(page));
+            copies.retain(|id, _| latest.get(id).is_some_and(|it| is_unchanged(&first[id], it)));
+            latest.retain(|founder, family| {
+                family.retain(|(ancestors, _)| *ancestors == depth);
+                !family.is_empty() && copies.contains_key(founder)
             });
-        }
-        for (depth, member) in families.into_values().flatten() {
-            let mut member = member.clone();
-            if let Some(end) = member.record.owner().map(|log| ends[&depth][&log]) {
-                member.record.history.close(Position(0)..end, Watermarks::default());
+            if latest.is_empty() {
+                break;
             }
-            self.copied.insert(member.spec.id, member);
+            let logs = latest.values().flatten().filter_map(|(_, it)| it.record.owner()).collect();
+            let ends = of.log_ends(logs).await?;
+            for (founder, family) in latest {
+                let members = family.into_iter().map(|(_, member)| cut(member, &ends));
+                copies.entry(founder).or_default().extend(members);
+            }
+            self.leave_out_newcomers(again.insert(of.page(from).await?), from);
         }
-        Ok(())
+        let changed = first.into_keys().filter(|it| !copies.contains_key(it)).collect();
+        self.copied.extend(copies.into_values().flatten().map(|it| (it.spec.id, it)));
+        Ok(changed)
     }
 
     /// Those that have yet to be copied, by their topmost members.
@@ -119,6 +128,14 @@ impl Families {
     }
 }
 
+fn cut(program: &SavedProgram, ends: &BTreeMap<Boot, Position>) -> SavedProgram {
+    let mut program = program.clone();
+    if let Some(log) = program.record.owner() {
+        program.record.history.close(Position(0)..ends[&log], Watermarks::default());
+    }
+    program
+}
+
 fn parent(program: &SavedProgram) -> Option<ProgramId> {
     program.record.child_of.as_ref().map(|it| it.parent)
 }
@@ -130,7 +147,7 @@ fn may_have_relatives(program: &SavedProgram) -> bool {
 /// A child that has both come and gone shows in its parent's removals.
 fn is_unchanged<'a>(before: &Family<'a>, after: &Family<'a>) -> bool {
     let outline = |&(_, SavedProgram { spec, record, .. }): &(usize, &'a SavedProgram)| {
-        (record.incarnation(spec.id), record.owner(), &record.child_of, &record.removals)
+        (spec.id, &record.child_of, &record.removals)
     };
     before.iter().map(outline).eq(after.iter().map(outline))
 }
@@ -145,17 +162,19 @@ mod tests {
     use crate::records::{ChildName, ChildOf, ProgramRecord};
 
     /// It has one log, which grows with each call. `family` gives the ids of a parent and its children by then.
+    /// Each is in a new epoch whenever it is read.
     struct Scripted {
         calls: Cell<u64>,
+        frozen_at: Cell<Option<u64>>,
         family: fn(u64) -> Vec<u64>,
     }
 
-    fn program(id: u64) -> SavedProgram {
+    fn program(id: u64, epoch: Epoch) -> SavedProgram {
         let egress = vec![EgressRule::new("http://a.app.driftwood".parse().unwrap())];
         let name = ChildName { app: "a".into(), name: "kid".into() };
         let child_of = (id > 1).then_some(ChildOf { parent: ProgramId(1), name });
-        let mut record = ProgramRecord { child_of, ..ProgramRecord::default() };
-        record.history.open(Epoch(1), Boot(1), Position(0));
+        let mut record = ProgramRecord { child_of, epoch, ..ProgramRecord::default() };
+        record.history.open(epoch, Boot(1), Position(0));
         SavedProgram {
             spec: Spec { id: ProgramId(id), egress, ..Spec::default() },
             record,
@@ -166,8 +185,10 @@ mod tests {
     impl Original for Scripted {
         /// Each has one program.
         async fn page(&self, from: ProgramId) -> Result<Page, Refusal> {
-            let ids = (self.family)(self.calls.replace(self.calls.get() + 1));
-            let mut rest = ids.iter().filter(|id| **id >= from.0).map(|id| program(*id));
+            let now = self.calls.replace(self.calls.get() + 1);
+            let ids = (self.family)(self.frozen_at.get().unwrap_or(now));
+            let mut rest =
+                ids.iter().filter(|id| **id >= from.0).map(|id| program(*id, Epoch(now + 1)));
             Ok(Page {
                 programs: Vec::from_iter(rest.next()),
                 relatives: rest.clone().filter(|_| from.0 <= 1).collect(),
@@ -180,12 +201,20 @@ mod tests {
         async fn log_ends(&self, _: BTreeSet<Boot>) -> Result<BTreeMap<Boot, Position>, Refusal> {
             Ok([(Boot(1), Position(self.calls.replace(self.calls.get() + 1)))].into())
         }
+
+        async fn freeze(&self, members: &BTreeSet<ProgramId>) -> Result<(), Refusal> {
+            // A change that was under way still lands.
+            self.frozen_at.set(members.contains(&ProgramId(1)).then(|| self.calls.get() + 1));
+            Ok(())
+        }
     }
 
     /// The ids in the backup, and when each one's log was cut.
     async fn back_up(family: fn(u64) -> Vec<u64>) -> (Vec<u64>, Vec<u64>) {
-        let (original, mut families) =
-            (Scripted { calls: Cell::new(0), family }, Families::default());
+        let (original, mut families) = (
+            Scripted { calls: Cell::new(0), frozen_at: Cell::new(None), family },
+            Families::default(),
+        );
         let (mut all, mut next) = (Vec::new(), Some(ProgramId(0)));
         while let Some(from) = next {
             let page = families.page(&original, from).await.unwrap();
@@ -193,6 +222,8 @@ mod tests {
             next = page.next;
         }
         let cut = |it: &SavedProgram| it.record.history.latest.spans[0].to.unwrap().0;
+        assert_eq!(original.frozen_at.get(), None);
+        assert!(all[1..].iter().all(|child| child.record.epoch.0 > cut(&all[0])), "a stale record");
         all.iter().map(|it| (it.spec.id.0, cut(it))).unzip()
     }
 
@@ -202,8 +233,8 @@ mod tests {
             |_| vec![1, 2],
             |time| if time < 1 { vec![1] } else { vec![1, 2] },
             |time| if time < 1 { vec![1, 2] } else { vec![1, 3] },
-            |time| if time < 4 { vec![1, 2] } else { vec![1, 3] },
-            |time| if time < 4 { vec![1, 2] } else { vec![1] },
+            |time| if time < 5 { vec![1, 2] } else { vec![1, 3] },
+            |time| if time < 5 { vec![1, 2] } else { vec![1] },
         ];
         for family in stories {
             let (ids, cuts) = back_up(family).await;
@@ -213,7 +244,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_family_that_never_rests_does_not_prevent_a_backup() {
-        assert_eq!(back_up(|time| vec![1, 2 + time]).await.0.len(), 2);
+    async fn a_family_that_never_rests_is_copied_whole_at_the_second_try() {
+        let (ids, cuts) = back_up(|time| vec![1, 2 + time]).await;
+        assert_eq!(ids, [1, 2 + cuts[0]]);
+        assert!(cuts[0] < 6, "{cuts:?}");
     }
 }

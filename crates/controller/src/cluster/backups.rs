@@ -25,6 +25,8 @@ pub enum BackupStep {
     Begin(String),
     /// It is refused if anything may have been deleted since the beginning, from what was pinned.
     Renew(String, Pinned),
+    /// For a moment, start and remove no children in the families of these programs. It replaces the last list.
+    Freeze(String, BTreeSet<ProgramId>),
     /// Find out how far a log is durable. The answer is only `Done` if its executor has ended.
     Locate(Boot),
     End(String),
@@ -47,6 +49,10 @@ impl Cluster {
             BackupStep::Renew(id, what) => {
                 let what = self.pinned_by(&id)?.min(what);
                 self.settings.pin(id, what, self.now, &mut self.unsaved);
+            }
+            BackupStep::Freeze(id, members) => {
+                self.pinned_by(&id)?;
+                self.settings.freeze(id, members, self.now);
             }
             BackupStep::Locate(log) => return self.locate(request, log),
             BackupStep::End(id) => {
@@ -116,8 +122,9 @@ impl Cluster {
                 family = vec![program.id()];
             }
             // Its spec may be newer than its saved record.
-            let is_unsaved =
-                |it: &&Program| it.saved.is_some() && (it.is_spec_dirty || it.saving.is_some());
+            let is_unsaved = |it: &&Program| {
+                it.saved.is_some() && (it.is_spec_dirty || it.saving.is_some() && it.is_saving_spec)
+            };
             if let Some(unsaved) = self.fleet.each(&family).find(is_unsaved) {
                 if programs.is_empty() {
                     return Err(Pending.because(format!("`{}` is being saved", unsaved.spec.name)));

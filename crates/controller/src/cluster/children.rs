@@ -39,6 +39,8 @@ impl Cluster {
         let uid = self.surviving(parent)?.spec.uid.clone();
         let request = Request { child: &child, action, key, uid: &uid };
         match (self.decide(parent, &request, |it| Some(&it.record))?, action) {
+            (Step::Start | Step::Adopt(_) | Step::Remove(_), _)
+                if self.settings.is_frozen(|| self.families.family(parent), self.now) => {}
             (Step::Start, ChildAction::Start(env)) => self.start_child(parent, &request, env)?,
             (Step::Start, _) => unreachable!("only a start is decided so"),
             (Step::Keep(id), _) => self.change_record(id, |it| it.kept_by = Some(key.clone())),

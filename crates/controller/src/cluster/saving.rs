@@ -109,10 +109,8 @@ impl Cluster {
                 let Some(mut program) = self.fleet.program_mut(id) else { return Copy::Unneeded };
                 let program = &mut *program;
                 let record = (!program.removed).then_some(&program.record);
-                if std::mem::take(&mut program.is_spec_dirty)
-                    || program.removed
-                    || self.unsaved.is_outdated(key)
-                {
+                program.is_saving_spec = std::mem::take(&mut program.is_spec_dirty);
+                if program.is_saving_spec || program.removed || self.unsaved.is_outdated(key) {
                     let value = record.map(|_| self.leader.encrypt_compactly(&program.spec));
                     writes.push(Write { path: spec_path(id), value });
                 }

@@ -2,12 +2,12 @@
 //!
 //! Whatever changes the record also marks it as unsaved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
 use driftwood_protocol::timeouts::{ANNOUNCE_PORTS_EVERY, TICK};
-use driftwood_protocol::{FormatLevel, FormatRange};
+use driftwood_protocol::{FormatLevel, FormatRange, ProgramId};
 
 use super::unsaved::Unsaved;
 use crate::backup::Catalog;
@@ -30,6 +30,8 @@ const QUOTA_BYTES_MAX: usize = 74;
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// A backup whose command has been killed must not let the stores fill up.
 const FORGET_BACKUP_AFTER: Duration = Duration::from_mins(2);
+/// Nor keep parents waiting for their children.
+const THAW_AFTER: Duration = Duration::from_secs(10);
 
 pub struct ClusterSettings {
     record: Settings,
@@ -44,6 +46,8 @@ pub struct ClusterSettings {
     clock_set_at: Duration,
     /// When each of the record's backups was last heard of, or else when this term began.
     backups_heard: BTreeMap<String, Duration>,
+    /// Members of the families that each has frozen, and until when. A backup notices if a new leader thaws them.
+    frozen: BTreeMap<String, (BTreeSet<ProgramId>, Duration)>,
 }
 
 impl ClusterSettings {
@@ -58,6 +62,7 @@ impl ClusterSettings {
             node_forgotten_at: None,
             clock_set_at: now,
             backups_heard,
+            frozen: BTreeMap::new(),
         }
     }
 
@@ -272,9 +277,19 @@ impl ClusterSettings {
         }
     }
 
+    pub fn freeze(&mut self, backup: String, members: BTreeSet<ProgramId>, now: Duration) {
+        self.frozen.insert(backup, (members, now + THAW_AFTER));
+    }
+
+    pub fn is_frozen(&self, family: impl Fn() -> Vec<ProgramId>, now: Duration) -> bool {
+        let mut lists = self.frozen.values().filter(|(_, until)| now < *until);
+        lists.any(|(members, _)| family().iter().any(|it| members.contains(it)))
+    }
+
     /// Returns whether there was such a backup.
     pub fn unpin(&mut self, backup: &str, unsaved: &mut Unsaved) -> bool {
         self.backups_heard.remove(backup);
+        self.frozen.remove(backup);
         self.record.backups.remove(backup).inspect(|_| unsaved.urgently(Key::Settings)).is_some()
     }
 

@@ -59,6 +59,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("POST /v1/format/raise", Admin, false),
     ("PUT /v1/backups/x", Admin, false),
     ("POST /v1/backups/x/renew", Admin, false),
+    ("POST /v1/backups/x/freeze", Admin, false),
     ("GET /v1/backups/x/programs/0", Admin, false),
     ("GET /v1/backups/x/catalog", Admin, false),
     ("DELETE /v1/backups/x", Admin, false),
@@ -160,6 +161,7 @@ async fn no_route_acts_or_answers_for_a_token_that_was_revoked_before_its_body_c
         let (line, body): (_, Vec<u8>) = match line {
             "POST /v1/apps" => (line.into(), postcard::to_stdvec(&upload("n")).unwrap()),
             "POST /v1/tokens" => (line.into(), r#"{"role":"admin"}"#.into()),
+            "POST /v1/backups/x/freeze" => (line.into(), "[]".into()),
             "POST /v1/backups/x/renew" => (line.into(), r#""Store""#.into()),
             "POST /v1/restores/x/programs" => (line.into(), "[]".into()),
             "PUT /v1/restores/x/catalog" => {

@@ -33,6 +33,8 @@ pub struct Program {
     pub saved: Option<ProgramRecord>,
     /// As the commit in flight writes it.
     pub saving: Option<ProgramRecord>,
+    /// Whether a changed `spec` is written along with that.
+    pub is_saving_spec: bool,
     pub removed: bool,
     pub activity: Activity,
     /// When this leader last gave it an owner.
@@ -94,6 +96,7 @@ impl Program {
             record,
             saved: None,
             saving: None,
+            is_saving_spec: false,
             removed: false,
             activity: Activity::NotLive,
             assigned_at: Duration::ZERO,

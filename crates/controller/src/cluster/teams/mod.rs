@@ -63,7 +63,9 @@ impl Command {
             Self::Reserve(..)
             | Self::CountKeys
             | Self::ListStreams(_)
-            | Self::Backup(BackupStep::Renew(..) | BackupStep::Locate(_))
+            | Self::Backup(
+                BackupStep::Renew(..) | BackupStep::Freeze(..) | BackupStep::Locate(_),
+            )
             | Self::Restore(_, RestoreStep::Programs(_)) => false,
             Self::Copy(_, work) => changes_a_path(work),
             _ => true,

@@ -109,6 +109,7 @@ fn a_backup_is_given_only_what_is_saved() {
     let mut world = World::with_programs(1, 1, 2);
     world.backup_step(BackupStep::Begin(ID.into())).unwrap();
     world.is_metadata_down = true;
+    world.cluster.fleet.change(ProgramId(2), |it| it.is_spec_dirty = true);
     world.ask(Command::Stop("p1".into()));
     world.ask(start("p2"));
     let page = |from| {
@@ -116,6 +117,15 @@ fn a_backup_is_given_only_what_is_saved() {
         page.map(|it| (it.programs.len(), it.next)).map_err(|it| it.kind)
     };
     assert_eq!([1, 2, 3].map(page), [Ok((1, Some(ProgramId(2)))), Err(Pending), Ok((0, None))]);
+}
+
+#[test]
+fn a_backup_waits_for_no_commit_that_leaves_the_spec_as_it_is() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.backup_step(BackupStep::Begin(ID.into())).unwrap();
+    world.is_metadata_down = true;
+    world.ask(Command::Stop("p0".into()));
+    assert!(!world.cluster.backup_page(ID, ProgramId(1)).unwrap().programs[0].record.stopping);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use driftwood_protocol::errand::{Errand, ErrandDone};
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::world::*;
-use crate::cluster::{Command, Input, RestoreStep};
+use crate::cluster::{BackupStep, Command, Input, RestoreStep};
 use crate::records::App;
 
 /// `p0` may have children of its own app.
@@ -62,6 +62,29 @@ fn a_late_copy_of_a_request_neither_removes_nor_reaches_a_later_child_nor_revive
 
     ask(&mut world, 12, ChildAction::Remove);
     assert_ne!(ask(&mut world, 13, ChildAction::Find), later);
+}
+
+#[test]
+fn a_frozen_family_gains_and_loses_no_child_until_its_backup_thaws_it_or_falls_silent() {
+    let mut world = with_parent();
+    let step = |world: &mut World, step| world.command(Command::Backup(step)).unwrap();
+    let freeze =
+        |ids: &[u64]| BackupStep::Freeze("b".into(), ids.iter().map(|it| ProgramId(*it)).collect());
+    let waits = |world: &mut World, number, action| {
+        let began = world.cluster.now;
+        ask(world, number, action);
+        world.cluster.now > began + secs(5)
+    };
+    step(&mut world, BackupStep::Begin("b".into()));
+    for (number, action) in [(1, start()), (3, ChildAction::Remove)] {
+        step(&mut world, freeze(&[1]));
+        world.pass(secs(2));
+        assert!(!waits(&mut world, number - 1, ChildAction::Find));
+        assert!(waits(&mut world, number, action));
+    }
+    step(&mut world, freeze(&[1]));
+    step(&mut world, freeze(&[77]));
+    assert!(!waits(&mut world, 4, start()));
 }
 
 fn start() -> ChildAction {
