@@ -40,7 +40,7 @@ use crate::{
     Address, Bookie, BookieState, BootCount, Catalog, Error, LedgerId, Rack, ServedBoots, Version,
 };
 
-const ROOT: &str = "/ledgers";
+pub const ROOT: &str = "/ledgers";
 pub const INSTANCE: &str = "/ledgers/INSTANCEID";
 pub const AVAILABLE: &str = "/ledgers/available";
 pub const READ_ONLY: &str = "/ledgers/available/readonly";

@@ -36,7 +36,7 @@ pub mod view;
 
 pub use cluster::{Answer, Command, Policy};
 pub use controller::{Config, Controller, Stopped, Stores};
-pub use custody::{Bookie, MetadataDisks, SecondCluster, confirmed_generation};
+pub use custody::{Bookie, MetadataDisks, SecondCluster, confirmed_generation, note_disks};
 pub use handle::{Handle, Leadership};
 pub use leader_term::Failure;
 pub use leader_term::announce;

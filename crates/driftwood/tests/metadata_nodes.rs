@@ -693,3 +693,30 @@ fn a_write_that_the_leader_has_a_node_drop_is_left_in_no_snapshot_or_log() {
 fn a_snapshot_can_be_loaded_while_it_is_being_taken_again() {
     check_files("snapshot");
 }
+
+#[tokio::test]
+async fn a_node_that_is_refilled_notes_its_disk_as_the_clusters_own_with_no_controller() {
+    const KEY: &str = "store/generation";
+    let mut ensemble = Ensemble::new().await;
+    let [_, first, second] = ensemble.roles().await;
+    let disk = |ensemble: &Ensemble, node| {
+        let pid = ensemble.nodes.get::<usize>(node).unwrap().as_ref().unwrap().id();
+        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        command.split('\0').find_map(|it| it.strip_prefix("-Ddriftwood.disk=")).unwrap().to_owned()
+    };
+    let record = serde_json::json!({
+        "floor": 1, "disks": [disk(&ensemble, first)], "addresses": [], "noted": [], "is_behind": false,
+    });
+    let record = [&b"\x01"[..], record.to_string().as_bytes()].concat();
+    eventually("the record is written", async || {
+        let ops = vec![put(KEY, record.clone(), Expect::Absent)];
+        matches!(ensemble.client.commit(ops).await, Ok(_) | Err(Error::Conflict)).then_some(())
+    })
+    .await;
+    ensemble.kill(second);
+    ensemble.wipe(second);
+    ensemble.start(second, &[]);
+    ensemble.roles().await;
+    let record = eventually("a read", async || ensemble.client.get(KEY).await.ok()?).await;
+    assert!(String::from_utf8_lossy(&record.value).contains(&disk(&ensemble, second)));
+}

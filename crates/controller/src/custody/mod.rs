@@ -79,7 +79,7 @@ pub trait MetadataDisks: Send + Sync + 'static {
         false
     }
 
-    /// Every such node that has ever been started.
+    /// Every such node that has been started, and not retired.
     fn bookies(&self) -> BoxFuture<'_, Result<Vec<Bookie>, Failure>> {
         std::future::ready(Ok(Vec::new())).boxed()
     }
@@ -94,7 +94,7 @@ pub trait MetadataDisks: Send + Sync + 'static {
         std::future::ready(Ok(())).boxed()
     }
 
-    /// Lets journal nodes delete what the metadata has long failed to name.
+    /// Lets journal nodes delete what the metadata has long failed to name, and notes which nodes are away.
     fn vouch(&self) -> BoxFuture<'_, Result<(), Failure>> {
         std::future::ready(Ok(())).boxed()
     }
@@ -154,9 +154,16 @@ pub async fn raise(stores: &Stores, tag: Tag) -> Result<Raise, Failure> {
 /// Metadata nodes get new disks one at a time, and may do so between two raises or while the store is out.
 async fn follow_disks(stores: &Stores) -> Result<(), Failure> {
     let disks = disk_ids(stores.metadata_disks.as_ref()).await?;
-    let (mut record, expect) = load(&*stores.metadata).await?;
+    note_disks(&*stores.metadata, disks).await
+}
+
+/// Notes that `disks` serve the metadata together. If one is the cluster's own, then all are.
+///
+/// A metadata node calls this as it joins the others, since no controller may be running.
+pub async fn note_disks(metadata: &dyn Metadata, disks: Vec<String>) -> Result<(), Failure> {
+    let (mut record, expect) = load(metadata).await?;
     if record.follow(disks) {
-        save(&*stores.metadata, &record, expect).await?;
+        save(metadata, &record, expect).await?;
     }
     Ok(())
 }

@@ -45,6 +45,10 @@ struct Nodes {
 }
 
 impl Nodes {
+    fn catalogs(&self) -> impl Iterator<Item = &ZooKeeper> {
+        self.journal.iter().chain(self.store.as_ref().map(NamedLedgers::catalog))
+    }
+
     /// One item for each node that answers, with its disk's id if it gives one.
     async fn ask(&self, addresses: &[String]) -> Vec<Option<String>> {
         let network = &*self.security.server_network();
@@ -73,8 +77,7 @@ impl MetadataDisks for Nodes {
     fn bookies(&self) -> BoxFuture<'_, Result<Vec<Bookie>, Failure>> {
         async {
             let mut bookies = Vec::new();
-            let store = self.store.as_ref().map(NamedLedgers::catalog);
-            for catalog in self.journal.iter().chain(store) {
+            for catalog in self.catalogs() {
                 for Registration { address, made_in, seen_in } in catalog.registrations().await? {
                     bookies.push(Bookie { address, registered_in: made_in, seen_in });
                 }
@@ -102,8 +105,10 @@ impl MetadataDisks for Nodes {
 
     fn vouch(&self) -> BoxFuture<'_, Result<(), Failure>> {
         async {
-            let Some(journal) = &self.journal else { return Ok(()) };
-            Ok(journal.vouch().await?)
+            for catalog in self.catalogs() {
+                catalog.vouch().await?;
+            }
+            Ok(())
         }
         .boxed()
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod java;
+mod provenance;
 
 use std::fs;
 use std::future::poll_fn;

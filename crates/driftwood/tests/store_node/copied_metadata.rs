@@ -111,7 +111,12 @@ fn metadata_that_is_put_back_has_no_newer_file_deleted_until_the_store_is_claime
     assert_eq!(wait::for_value("a collection", wait::TIMEOUT, garbage)?, []);
     assert!(newer.exists());
 
-    NODES.iter().try_for_each(|node| await_count(&rig, node))?;
+    for node in NODES {
+        let log = cluster.dir().join(format!("logs/{node}.log"));
+        wait::until("its report", || {
+            Ok(fs::read_to_string(&log)?.contains("older than this disk"))
+        })?;
+    }
     cluster.cli(&["claim-store"])?;
     wait::until("a collection", || Ok(!newer.exists()))?;
     wait::until("custody", || Ok(!rig.problems()?.iter().any(|it| it.contains("claim-store"))))

@@ -21,19 +21,21 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use driftwood_controller::note_disks;
 use driftwood_metadata::{Metadata, ZooKeeper};
 use driftwood_protocol::ClusterId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::check::Damage;
 use super::config::Ensemble;
 use super::disk::Progress;
 use super::identity::{ask_peers, refuse_strangers};
-use super::peers::{POLL_EVERY, Peer, Rank};
+use super::peers::{POLL_EVERY, Peer, Rank, disk_of};
 use crate::security::Security;
 
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+const NOTE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The ground on which a node may vote.
 #[derive(Debug)]
@@ -89,10 +91,33 @@ pub(super) async fn wait(
     }
 }
 
+/// Has the metadata name `disk` as one of its own, so that the cluster never takes it for a copy.
+pub(super) async fn note_disk(ensemble: &Ensemble, disk: String, security: &Security) {
+    let (store, network) = (client_of(ensemble.others(), security), security.server_network());
+    let note = async {
+        loop {
+            let mut disks = vec![disk.clone()];
+            for peer in ensemble.others() {
+                disks.extend(disk_of(&*network, &peer).await.flatten());
+            }
+            if note_disks(&store, disks).await.is_ok() {
+                break;
+            }
+            sleep(POLL_EVERY).await;
+        }
+    };
+    // If one of the others has just failed, the quorum needs this node first.
+    if timeout(NOTE_TIMEOUT, note).await.is_err() {
+        warn!("cannot note this disk in the metadata; the leading controller will");
+    }
+}
+
+fn client_of(peers: [String; 2], security: &Security) -> ZooKeeper {
+    ZooKeeper::new(peers).expect("the ensemble's addresses were checked").with_tls(security.tls())
+}
+
 async fn commit_through(peers: [String; 2], security: &Security) {
-    let store = ZooKeeper::new(peers)
-        .expect("the ensemble's addresses were checked")
-        .with_tls(security.tls());
+    let store = client_of(peers, security);
     // Every read begins with a write through the quorum.
     while store.get("admission").await.is_err() {}
 }

@@ -140,6 +140,7 @@ impl Args {
                                 aside.display()
                             );
                         }
+                        admission::note_disk(ensemble, disk.id()?, security).await;
                         Sound::default()
                     }
                     Admission::AheadOf(peer) => {

@@ -25,8 +25,8 @@ pub async fn keep_counting(
     let mut last = fs::read_to_string(&file).ok().and_then(|text| decode(&text, address));
     loop {
         let raise = async {
-            let count = catalog.raise_count(cluster, address, last).await?;
-            last = Some(count);
+            last = catalog.raise_count(cluster, address, last).await?;
+            let Some(count) = last else { return Ok(()) };
             let (file, text) = (file.clone(), encode(count, address));
             anyhow::Ok(spawn_blocking(move || overwrite(&file, &text)).await??)
         };
