@@ -334,6 +334,7 @@ impl Anchor {
                     UplinkEvent::Connected => {
                         has_leader = true;
                         self.hub.switchboard().handle_new_leader();
+                        self.report_end_of_repeats(&report);
                     }
                     UplinkEvent::Disconnected => {
                         has_leader = false;
@@ -445,11 +446,18 @@ impl Anchor {
         if !round.witnessed.is_empty() {
             report(AnchorReport::Witness(round.witnessed));
         }
+        self.report_end_of_repeats(&report);
         round.forgotten.iter().for_each(|program| self.hub.directory.forget(*program));
         round.forgotten.into_iter().for_each(|program| self.hub.children.forget(program));
         let full = self.hub.switchboard().poll_turning_away();
         if !full.is_empty() {
             report(AnchorReport::TurningAway(full));
+        }
+    }
+
+    fn report_end_of_repeats(&self, report: impl Fn(AnchorReport)) {
+        if self.hub.switchboard().poll_end_of_repeats() {
+            report(AnchorReport::Witness(Vec::new()));
         }
     }
 

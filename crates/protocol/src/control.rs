@@ -726,6 +726,8 @@ pub enum AnchorReport {
     /// These programs are not attached. Answered by `Fates`.
     Inquire(Vec<Inquiry>),
     /// It has had output of these programs. Said at the first frame, and to each new leader a page at a time.
+    ///
+    /// An empty list says that all from before this connection have been named. 0.4.0 sends none.
     Witness(Vec<ProgramId>),
     /// These programs have no room for more users, and have turned some away. Sent in each
     /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.

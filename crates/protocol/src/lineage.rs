@@ -269,6 +269,11 @@ impl History {
         }
     }
 
+    /// Whether its next incarnation follows one whose records it replays.
+    pub fn has_predecessor(&self) -> bool {
+        self.latest.spans.iter().any(|span| span.to.is_some())
+    }
+
     /// Has the open spans begin no earlier than their log's `watermarks`.
     pub fn narrow(&mut self, Watermarks { latest, fallback }: Watermarks) {
         for (lineage, watermark) in self.lineages_mut().zip([latest, fallback]) {

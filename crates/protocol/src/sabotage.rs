@@ -39,6 +39,8 @@ pub enum Safeguard {
     SeekingWithoutPeers,
     /// A successor waits for the anchors that have told the leader of the program's output.
     ListedWitnesses,
+    /// It also waits for those that have yet to tell the leader all.
+    PossibleWitnesses,
     /// It also waits for those that its replay names.
     ReplayedWitnesses,
     /// An anchor seeks the programs of an executor that echoes no rounds.

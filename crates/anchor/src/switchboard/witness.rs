@@ -17,6 +17,8 @@ pub struct Unreported {
     waker: Option<Waker>,
     /// An earlier leader was told of these. A new one has failovers to attend to first.
     old: Vec<ProgramId>,
+    /// Whether the leader has yet to be told where those end.
+    is_repeating: bool,
 }
 
 impl Unreported {
@@ -38,6 +40,11 @@ impl Switchboard {
         take_last(&mut self.unreported.new, LIST_ITEMS_MAX)
     }
 
+    /// Returns true, once, when the leader has been given all that earlier ones were.
+    pub fn poll_end_of_repeats(&mut self) -> bool {
+        self.unreported.old.is_empty() && std::mem::take(&mut self.unreported.is_repeating)
+    }
+
     /// For an anchor that has lost the leader. An inquiry without peers says the same, and can be relayed.
     pub fn relay_witnessed(&mut self, programs: &[ProgramId]) {
         let inquiry = |&program: &ProgramId| {
@@ -53,6 +60,7 @@ impl Switchboard {
     pub(super) fn repeat_witnessed(&mut self) {
         let witnessed = self.programs.iter().filter(|(_, it)| it.used != Serials::default());
         self.unreported.old = witnessed.map(|(id, _)| *id).collect();
+        self.unreported.is_repeating = true;
     }
 }
 

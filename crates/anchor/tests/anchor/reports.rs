@@ -33,10 +33,15 @@ async fn a_new_leader_hears_of_no_sleeper_and_executors_relay_none() {
     let mut settings = settings();
     settings.executors.push(Boot(77));
     rig.change_leader(settings).await;
+    let mut ends_of_lists = 0;
     for _ in 0..200 {
-        let report = rig.next_report().await;
-        assert!(matches!(report, AnchorReport::Vitals { .. }), "nobody waits for these programs");
+        match rig.next_report().await {
+            AnchorReport::Vitals { .. } => {}
+            AnchorReport::Witness(programs) if programs.is_empty() => ends_of_lists += 1,
+            _ => panic!("nobody waits for these programs"),
+        }
     }
+    assert_eq!(ends_of_lists, 1);
     while let Ok(message) = link.from_anchor.try_recv() {
         assert!(matches!(message, FromAnchor::Pong(_)), "an executor was given something to relay");
     }

@@ -134,9 +134,10 @@ impl Cluster {
         let (spec, history) = (program.spec.clone(), record.history.clone());
         let standbys = self.fleet.standbys_of(program).map(|(executor, _)| executor);
         let holders = standbys.filter_map(|it| it.vitals.address.clone()).collect();
+        let unheard = self.anchors.possible_witnesses().filter(|_| history.has_predecessor());
         Assignment {
             permit: self.permit(spec.id, record),
-            witnesses: self.witnesses.of(spec.id),
+            witnesses: self.witnesses.of(spec.id, unheard),
             spec,
             epoch: record.epoch,
             history,

@@ -3,7 +3,7 @@
 //! A journal that has lost a program's first stream at an anchor no longer names that anchor, so the list
 //! must be kept outside it. It is not saved: anchors repeat it to each new leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Boot, ProgramId};
@@ -24,11 +24,10 @@ impl Witnesses {
         self.0.remove(&program);
     }
 
-    pub fn of(&self, program: ProgramId) -> Vec<Boot> {
-        self.0
-            .get(&program)
-            .filter(|_| !Safeguard::ListedWitnesses.is_disabled())
-            .cloned()
-            .unwrap_or_default()
+    /// The anchors that have named the program, and the `unheard` ones, which still may.
+    pub fn of(&self, program: ProgramId, unheard: impl Iterator<Item = Boot>) -> Vec<Boot> {
+        let listed = self.0.get(&program).filter(|_| !Safeguard::ListedWitnesses.is_disabled());
+        let unheard = unheard.filter(|_| !Safeguard::PossibleWitnesses.is_disabled());
+        Vec::from_iter(BTreeSet::from_iter(listed.into_iter().flatten().copied().chain(unheard)))
     }
 }

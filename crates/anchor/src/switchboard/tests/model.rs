@@ -37,6 +37,8 @@ enum Event {
     Effect,
     RotateUrl,
     NewLeader,
+    /// One that names only the witnesses that it has heard of.
+    NewLeaderOfLevel2,
     Move,
     Failover,
     /// All that the last incarnation made.
@@ -121,12 +123,14 @@ struct World {
     answer: Option<Fate>,
     /// Whether the leader lists the anchor as a witness.
     is_listed: bool,
-    /// Whether no round has begun since the leader changed.
+    /// Whether the leader waits for the end of the anchor's list.
     is_leader_new: bool,
     // What the properties look at.
     has_failed: bool,
     has_lost_records: bool,
     must_diverge: bool,
+    /// The run goes on after that, to see whether the replay is found out at all.
+    went_live_unchecked: bool,
     broken: Option<&'static str>,
     left: Bounds,
 }
@@ -168,12 +172,12 @@ impl World {
         let is_named = has_predecessor && host.serials != Serials::default();
         if host.has_effect
             || self.is_listed && !Safeguard::ListedWitnesses.is_disabled()
+            || has_predecessor && self.is_leader_new && !Safeguard::PossibleWitnesses.is_disabled()
             || is_named && !Safeguard::ReplayedWitnesses.is_disabled()
         {
             self.want(at);
         } else {
-            // Nobody knows of the anchor if the leader and all the journal's word of it are lost together.
-            self.check(!self.must_diverge || self.is_leader_new && !is_named, CHECKED_FIRST);
+            self.went_live_unchecked |= self.must_diverge;
         }
     }
 
@@ -292,7 +296,7 @@ impl World {
 
     fn round(&mut self) {
         let round = self.board.begin_round();
-        self.is_leader_new = false;
+        self.is_leader_new &= !self.board.poll_end_of_repeats();
         self.leader_lists(&round.witnessed);
         if let Some(it) = round.inquiries.first() {
             self.question = Some((it.url_generation, it.has_peers));
@@ -376,6 +380,7 @@ impl World {
             has_failed: false,
             has_lost_records: false,
             must_diverge: false,
+            went_live_unchecked: false,
             broken: None,
             left,
         };
@@ -390,7 +395,8 @@ impl World {
         let has_heir = running.is_some() && !self.executors[1 - self.owner].is_sealed;
         match step {
             Step::Event(_) if self.left.events == 0 => false,
-            Step::Event(Event::User | Event::NewLeader) | Step::ExecutorReads(_) => true,
+            Step::Event(Event::User | Event::NewLeader | Event::NewLeaderOfLevel2)
+            | Step::ExecutorReads(_) => true,
             Step::Event(Event::Thief) => self.url_generation > 0,
             Step::Event(Event::RotateUrl) => self.url_generation == 0,
             Step::Event(Event::Effect | Event::Store) => {
@@ -466,9 +472,10 @@ impl World {
                     self.flush(owner);
                 }
             }
-            Event::NewLeader => {
-                (self.is_listed, self.is_leader_new, self.question) = (false, true, None);
+            Event::NewLeader | Event::NewLeaderOfLevel2 => {
+                (self.is_listed, self.question) = (false, None);
                 self.board.handle_new_leader();
+                self.is_leader_new = !self.board.poll_end_of_repeats() && event == Event::NewLeader;
             }
             Event::Move => {
                 self.leave();
@@ -587,6 +594,7 @@ impl Model for Attaching {
             [User, Thief, Effect, RotateUrl, Store, Retry]
                 .into_iter()
                 .chain(faults)
+                .chain(self.story.map(|_| NewLeaderOfLevel2))
                 .map(Step::Event),
         );
         for step in [Step::AnchorReads, Step::ExecutorReads, Step::Redial] {
@@ -614,7 +622,12 @@ impl Model for Attaching {
                 vec![$(Property::always($name, |_, it| !matches!(it, State::Over(Some($name))))),*]
             };
         }
-        always![DIALLED_ONCE, REVOKED, SERVED, CHECKED, CHECKED_FIRST, FORGOTTEN]
+        let mut all = always![DIALLED_ONCE, REVOKED, SERVED, CHECKED, FORGOTTEN];
+        all.push(Property::always(
+            CHECKED_FIRST,
+            |_, it| !matches!(it, State::Running(world) if world.went_live_unchecked),
+        ));
+        all
     }
 }
 
@@ -628,7 +641,7 @@ impl Attaching {
 }
 
 /// Each safeguard, a property that needs it, and events in which that shows.
-const HAZARDS: [(Safeguard, &str, &[Event]); 11] = {
+const HAZARDS: [(Safeguard, &str, &[Event]); 12] = {
     use Event::*;
     [
         (Safeguard::AnchorFencing, SERVED, &[Effect, Move, User]),
@@ -637,13 +650,18 @@ const HAZARDS: [(Safeguard, &str, &[Event]); 11] = {
         (Safeguard::ForgettingBarrier, DIALLED_ONCE, &[Effect, Failover, Store]),
         (Safeguard::RetryFloor, DIALLED_ONCE, &[Effect, Fail, Retry]),
         (Safeguard::IngressFloor, SERVED, &[User, Store, User]),
-        (Safeguard::SeekingWithoutPeers, CHECKED, &[User, NewLeader, FailoverThatLosesRecords]),
+        (
+            Safeguard::SeekingWithoutPeers,
+            CHECKED,
+            &[User, NewLeaderOfLevel2, FailoverThatLosesRecords],
+        ),
+        (Safeguard::PossibleWitnesses, CHECKED_FIRST, &[User, NewLeader, FailoverThatLosesRecords]),
         (Safeguard::ListedWitnesses, CHECKED_FIRST, &[User, RotateUrl, FailoverThatLosesRecords]),
         (Safeguard::ListedWitnesses, CHECKED_FIRST, &[User, Store, User, FailoverThatLosesRecords]),
         (
             Safeguard::ReplayedWitnesses,
             CHECKED_FIRST,
-            &[User, User, NewLeader, FailoverThatLosesAUser],
+            &[User, User, NewLeaderOfLevel2, FailoverThatLosesAUser],
         ),
         (Safeguard::DoubtingLinks, SERVED, &[User, Move, Failover]),
     ]
@@ -651,8 +669,11 @@ const HAZARDS: [(Safeguard, &str, &[Event]); 11] = {
 
 #[test]
 fn no_order_of_steps_breaks_a_property() {
-    for (.., story) in HAZARDS {
-        assert_eq!(Attaching { story: Some(story), without: None }.check(), [].into());
+    for (safeguard, _, story) in HAZARDS {
+        // That one makes up for a leader of level 2, under which the replay is found out only later.
+        let is_late = safeguard == Safeguard::SeekingWithoutPeers;
+        let broken = Attaching { story: Some(story), without: None }.check();
+        assert!(broken.keys().eq(is_late.then_some(&CHECKED_FIRST)), "{broken:?}");
     }
 }
 

@@ -39,6 +39,8 @@ pub struct Anchor {
     turning_away: (Vec<ProgramId>, Duration),
     /// From the first to the last report of its latest unbroken series.
     heard: Range<Duration>,
+    /// The connection on which it has named every program whose output it has had.
+    named_all_in: Option<SessionId>,
 }
 
 impl Anchor {
@@ -57,6 +59,7 @@ impl Anchor {
             knows_it_drains: false,
             turning_away: Default::default(),
             heard: Range::default(),
+            named_all_in: None,
         }
     }
 
@@ -91,6 +94,13 @@ impl AnchorStates {
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
         self.all.values().filter_map(|anchor| anchor.presence.session)
+    }
+
+    /// Those that may have had any program's output, for all that the leader knows.
+    pub fn possible_witnesses(&self) -> impl Iterator<Item = Boot> {
+        let is_known =
+            |it: &Anchor| it.named_all_in.is_some() && it.named_all_in == it.presence.session;
+        self.all.iter().filter(move |(_, it)| !is_known(it)).map(|(boot, _)| *boot)
     }
 
     /// How long ago a user must have come for the leader to be sure to know, whichever anchor it came to.
@@ -128,6 +138,9 @@ impl AnchorStates {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
             AnchorReport::TurningAway(programs) => anchor.turning_away = (programs.clone(), now),
+            AnchorReport::Witness(programs) if programs.is_empty() => {
+                anchor.named_all_in = anchor.presence.session;
+            }
             _ => {}
         }
     }

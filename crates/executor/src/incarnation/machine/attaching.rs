@@ -20,16 +20,16 @@ pub struct Contacts {
     /// Those that its present worker attaches to, or else its next. The rest have sent nothing since an
     /// earlier attach, so a wake need not wait for them.
     active: BTreeSet<Boot>,
-    /// Whether it follows an incarnation whose records it replays. A new leader may not have heard from
-    /// that one's witnesses yet, so it also asks those that the replay names.
+    /// Whether it follows an incarnation whose records it replays. A new leader of 0.4.0 may not name
+    /// that one's witnesses, so it also asks those that the replay names.
     has_predecessor: bool,
 }
 
 impl Contacts {
     pub fn new(Assignment { history, witnesses, .. }: &Assignment) -> Self {
         let all = BTreeSet::from_iter(witnesses.iter().copied());
-        let has_predecessor = history.latest.spans.iter().any(|span| span.to.is_some())
-            && !Safeguard::ReplayedWitnesses.is_disabled();
+        let has_predecessor =
+            history.has_predecessor() && !Safeguard::ReplayedWitnesses.is_disabled();
         Self { active: all.clone(), all, has_predecessor }
     }
 
