@@ -11,7 +11,7 @@ use driftwood::node::membership::marks;
 use driftwood::node::metadata::mode;
 use driftwood_lab::Loopback;
 use driftwood_metadata::contract::{self, put, read_number};
-use driftwood_metadata::{Error, Expect, Metadata, ZooKeeper};
+use driftwood_metadata::{Error, Expect, Metadata, Version, ZooKeeper};
 use driftwood_net::Tcp;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
@@ -719,4 +719,21 @@ async fn a_node_that_is_refilled_notes_its_disk_as_the_clusters_own_with_no_cont
     ensemble.roles().await;
     let record = eventually("a read", async || ensemble.client.get(KEY).await.ok()?).await;
     assert!(String::from_utf8_lossy(&record.value).contains(&disk(&ensemble, second)));
+}
+
+/// ZooKeeper compares no count of -1, so the test need not make 2³² writes to get there.
+#[tokio::test]
+async fn of_two_writers_who_have_read_a_count_of_minus_one_only_the_first_succeeds() {
+    let ensemble = Ensemble::new().await;
+    let write = |expect| ensemble.client.commit(vec![put("lease", "x", expect)]);
+    let wrapped = eventually("the first has written", async || {
+        _ = write(Expect::Absent).await;
+        let version = ensemble.client.get("lease").await.ok()??.version;
+        let wrapped = Expect::Version(Version(version.0 | u64::from(u32::MAX)));
+        write(wrapped).await.ok().map(|_| wrapped)
+    })
+    .await;
+    let second =
+        async || Some(write(wrapped).await).filter(|it| !matches!(it, Err(Error::Unavailable(_))));
+    assert!(matches!(eventually("an answer", second).await, Err(Error::Conflict)));
 }

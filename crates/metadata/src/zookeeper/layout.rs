@@ -11,7 +11,7 @@
 //! is deleted and created anew, so a writer that was paused meanwhile would overwrite an unrelated
 //! value. Each creation therefore draws a random *generation*. A [`Version`] is the generation and
 //! the count, and every conditional write checks both, the generation by requiring its child znode
-//! to exist.
+//! to exist. ZooKeeper takes a count of -1 for "any", so a key is created anew before its count wraps to that.
 //!
 //! A [guarded](Op::PutGuarded) key needs none of that. Its generation is zero, and it has no child.
 
@@ -91,14 +91,20 @@ pub(super) fn add(multi: &mut MultiWriter<'_>, op: &Op) -> Result<Added, Error> 
     };
     let new_generation = || rand::random::<NonZeroU32>().get();
     let (steps, version) = match (op, existing) {
-        (Op::Put { value, .. }, None | Some(Existing::Guarded)) => {
-            if existing.is_some() {
-                multi.add_delete(&path, None)?;
-            }
+        (
+            Op::Put { value, .. },
+            None | Some(Existing::Guarded | Existing::Versioned { count: -2 | -1, .. }),
+        ) => {
+            let deletions = match existing {
+                None => 0,
+                Some(_) => {
+                    add(multi, &Op::Delete { key: op.key().into(), expect: op.expect() })?.steps
+                }
+            };
             let generation = new_generation();
             multi.add_create(&path, &data(generation, value), &persistent)?;
             multi.add_create(&generation_path(generation), &[], &persistent)?;
-            (2 + usize::from(existing.is_some()), pack(generation, 0))
+            (2 + deletions, pack(generation, 0))
         }
         (Op::Put { value, .. }, Some(Existing::Versioned { generation, count })) => {
             multi.add_check_version(&generation_path(generation), 0)?;
