@@ -16,7 +16,7 @@ use driftwood_net::Tcp;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -707,7 +707,7 @@ async fn a_node_that_is_refilled_notes_its_disk_as_the_clusters_own_with_no_cont
     let record = serde_json::json!({
         "floor": 1, "disks": [disk(&ensemble, first)], "addresses": [], "noted": [], "is_behind": false,
     });
-    let record = [&b"\x01"[..], record.to_string().as_bytes()].concat();
+    let record = format!("v1 {record}");
     eventually("the record is written", async || {
         let ops = vec![put(KEY, record.clone(), Expect::Absent)];
         matches!(ensemble.client.commit(ops).await, Ok(_) | Err(Error::Conflict)).then_some(())
@@ -736,4 +736,43 @@ async fn of_two_writers_who_have_read_a_count_of_minus_one_only_the_first_succee
     let second =
         async || Some(write(wrapped).await).filter(|it| !matches!(it, Err(Error::Unavailable(_))));
     assert!(matches!(eventually("an answer", second).await, Err(Error::Conflict)));
+}
+
+/// The address of a proxy that passes the answers of `server` on at 100 KB a second at most.
+async fn throttle(server: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let carry = async |near: TcpStream, server: String| {
+        let (mut requests, mut to_client) = near.into_split();
+        let (mut answers, mut to_server) = TcpStream::connect(server).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_server).await });
+        let mut piece = [0; 1000];
+        while let bytes @ 1.. = answers.read(&mut piece).await? {
+            to_client.write_all(&piece[..bytes]).await?;
+            sleep(Duration::from_millis(10)).await;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(carry(near, server.clone()));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_listing_that_arrives_slowly_is_not_taken_for_a_dead_server() {
+    let ensemble = Ensemble::new().await;
+    let keys = Vec::from_iter((0..1000).map(|it| format!("many/{it:0100}")));
+    for keys in keys.chunks(50) {
+        eventually("keys are written", async || {
+            let ops = keys.iter().map(|key| put(key, "", Expect::Absent)).collect();
+            matches!(ensemble.client.commit(ops).await, Ok(_) | Err(Error::Conflict)).then_some(())
+        })
+        .await;
+    }
+    let [_, follower, _] = ensemble.roles().await;
+    let slow = ZooKeeper::new([throttle(ensemble.addresses[follower].clone()).await]).unwrap();
+    assert_eq!(eventually("a listing", async || slow.list_keys("many").await.ok()).await, keys);
 }

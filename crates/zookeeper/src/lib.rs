@@ -157,6 +157,18 @@ impl Session {
         client: &Client,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
+        self.supervise_again(client, 0, request).await
+    }
+
+    /// The same for a request that has had so many `failures`. A long answer looks like silence until
+    /// it is whole, so each makes the session much slower to leave its server.
+    pub async fn supervise_again<T>(
+        &self,
+        client: &Client,
+        failures: u32,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let head_start = self.head_start * 8_u32.pow(failures.min(2));
         let mut state = client.state_watcher();
         let disconnected = async {
             if is_connected(client) {
@@ -167,7 +179,7 @@ impl Session {
             biased;
             outcome = timeout(REQUEST_TIMEOUT, request) => outcome.unwrap_or(Err(Error::Timeout)),
             () = disconnected => Err(Error::ConnectionLoss),
-            () = self.replace_if_silent(client) => Err(Error::ConnectionLoss),
+            () = self.replace_if_silent(client, head_start) => Err(Error::ConnectionLoss),
         };
         self.answers.fetch_add(outcome.is_ok().into(), Relaxed);
         // The lock is held for long only by one who is replacing the client anyway.
@@ -180,7 +192,7 @@ impl Session {
     }
 
     /// Returns once `client`'s server is silent, and another has taken its place.
-    async fn replace_if_silent(&self, client: &Client) {
+    async fn replace_if_silent(&self, client: &Client, head_start: Duration) {
         loop {
             let answers = self.answers.load(Relaxed);
             sleep(SLOW_AFTER).await;
@@ -194,7 +206,7 @@ impl Session {
             }
             let asked_at = Instant::now();
             let rival = async {
-                sleep(self.head_start).await;
+                sleep(head_start).await;
                 let rival = self.dial_all().await;
                 sleep(SERVER_SKEW).await;
                 rival

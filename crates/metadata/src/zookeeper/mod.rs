@@ -27,6 +27,14 @@ const READS_IN_FLIGHT: usize = 16;
 #[derive(Debug)]
 pub struct ZooKeeper {
     session: Session,
+    /// A listing is one answer of any length, which no commit should wait behind.
+    listings: Session,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Call {
+    ByKey,
+    Listing,
 }
 
 impl ZooKeeper {
@@ -34,13 +42,15 @@ impl ZooKeeper {
     pub fn new(servers: impl IntoIterator<Item = impl Into<String>>) -> Result<Self, Error> {
         let servers: Vec<String> = servers.into_iter().map(Into::into).collect();
         let refusal = Error::Invalid(format!("{servers:?} is not a list of HOST:PORT"));
-        Ok(Self { session: Session::new(servers).ok_or(refusal)? })
+        let sessions = Session::new(servers.clone()).zip(Session::new(servers));
+        sessions.map(|(session, listings)| Self { session, listings }).ok_or(refusal)
     }
 
     /// Speaks TLS, if given credentials.
     #[must_use]
     pub fn with_tls(self, tls: Option<&Credentials>) -> Self {
-        Self { session: self.session.with_tls(tls.map(Credentials::to_metadata_nodes)) }
+        let secure = |it: Session| it.with_tls(tls.map(Credentials::to_metadata_nodes));
+        Self { session: secure(self.session), listings: secure(self.listings) }
     }
 
     /// Keeps every client in this process, of this crate or another, away from ensembles in which
@@ -54,8 +64,12 @@ impl ZooKeeper {
         Requirement { path: layout::key_path(key), objection }.impose();
     }
 
-    async fn client(&self, deadline: Instant) -> Result<Client, Error> {
-        timeout_at(deadline, self.session.client()).await.map_err(|_| {
+    fn session(&self, kind: Call) -> &Session {
+        if kind == Call::Listing { &self.listings } else { &self.session }
+    }
+
+    async fn client(&self, kind: Call, deadline: Instant) -> Result<Client, Error> {
+        timeout_at(deadline, self.session(kind).client()).await.map_err(|_| {
             let servers = self.session.servers().join(", ");
             Error::Unavailable(format!("no quorum answers among {servers}"))
         })
@@ -65,31 +79,33 @@ impl ZooKeeper {
     /// to the server of `client`, which has passed a barrier.
     async fn read_values(
         &self,
+        kind: Call,
         client: &Client,
         keys: &[String],
     ) -> Result<Vec<Option<Versioned>>, Error> {
-        let read = |keys| self.session.supervise(client, get_many(client, keys));
+        let read = |keys| self.session(kind).supervise(client, get_many(client, keys));
         let reads: Vec<_> = keys.chunks(KEYS_PER_READ).map(read).collect();
         let found = stream::iter(reads).buffered(READS_IN_FLIGHT).try_concat().await;
         found.map_err(|error| unavailable(&error))
     }
 
     /// Runs `read` behind a barrier, again and again until it succeeds or the timeout passes.
-    async fn read<T, F>(&self, read: impl Fn(Client) -> F) -> Result<T, Error>
+    async fn read<T, F>(&self, kind: Call, read: impl Fn(Client) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, ZkError>>,
     {
         let deadline = Instant::now() + QUORUM_TIMEOUT;
+        let mut failed_listings = 0;
         loop {
-            let client = self.client(deadline).await?;
+            let client = self.client(kind, deadline).await?;
             let attempt = async {
                 barrier(&client).await?;
                 read(client.clone()).await
             };
-            match self.session.supervise(&client, attempt).await {
+            match self.session(kind).supervise_again(&client, failed_listings, attempt).await {
                 Ok(value) => return Ok(value),
                 Err(error) if Instant::now() >= deadline => return Err(unavailable(&error)),
-                Err(_) => {}
+                Err(_) => failed_listings += u32::from(kind == Call::Listing),
             }
         }
     }
@@ -99,12 +115,12 @@ impl ZooKeeper {
 impl Metadata for ZooKeeper {
     async fn get(&self, key: &str) -> Result<Option<Versioned>, Error> {
         validate_key(key)?;
-        self.read(|client| get(client, key)).await
+        self.read(Call::ByKey, |client| get(client, key)).await
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Versioned>, Error> {
         validate_key(key)?;
-        let client = self.client(Instant::now() + QUORUM_TIMEOUT).await?;
+        let client = self.client(Call::ByKey, Instant::now() + QUORUM_TIMEOUT).await?;
         match self.session.supervise(&client, get(client.clone(), key)).await {
             Ok(found) => Ok(found),
             Err(_) => self.get(key).await,
@@ -113,25 +129,25 @@ impl Metadata for ZooKeeper {
 
     async fn list(&self, dir: &str) -> Result<Vec<(String, Versioned)>, Error> {
         validate_key(dir)?;
-        let (client, keys) = self.read(|client| list_keys(client, dir)).await?;
-        let found = self.read_values(&client, &keys).await?;
+        let (client, keys) = self.read(Call::Listing, |client| list_keys(client, dir)).await?;
+        let found = self.read_values(Call::Listing, &client, &keys).await?;
         Ok(keys.into_iter().zip(found).filter_map(|(key, found)| Some((key, found?))).collect())
     }
 
     async fn list_keys(&self, dir: &str) -> Result<Vec<String>, Error> {
         validate_key(dir)?;
-        Ok(self.read(|client| list_keys(client, dir)).await?.1)
+        Ok(self.read(Call::Listing, |client| list_keys(client, dir)).await?.1)
     }
 
     async fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Versioned>>, Error> {
         keys.iter().try_for_each(|key| validate_key(key))?;
-        let client = self.read(|client| std::future::ready(Ok(client))).await?;
-        self.read_values(&client, keys).await
+        let client = self.read(Call::ByKey, |client| std::future::ready(Ok(client))).await?;
+        self.read_values(Call::ByKey, &client, keys).await
     }
 
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
         validate_commit(&ops)?;
-        let client = self.client(Instant::now() + QUORUM_TIMEOUT).await?;
+        let client = self.client(Call::ByKey, Instant::now() + QUORUM_TIMEOUT).await?;
         let outcome = self.session.supervise(&client, commit(&client, &ops)).await;
         outcome.map_err(|error| unavailable(&error))?.ok_or(Error::Conflict)
     }
