@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::bookies::Bookies;
 use crate::proto::acks_of;
 use crate::proto::ledger::Ledger;
-use crate::read::{Hedging, Source};
+use crate::read::{Check, Hedging, Source};
 use crate::scrub::Schedule;
 use crate::{Address, Bookie, Catalog, Copies, Error, LedgerId, Recent, Transport, Version};
 
@@ -27,6 +27,7 @@ pub struct Client {
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
     pub(crate) scrubs: Arc<Mutex<Schedule>>,
+    pub(crate) check: Option<Check>,
     bookie_list: Arc<Mutex<Option<BookieList>>>,
 }
 
@@ -39,14 +40,29 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, scrubs, bookie_list) = Default::default();
-        Self { catalog, copies: Copies::default(), bookies, hedging, sources, scrubs, bookie_list }
+        let (hedging, sources, scrubs, check, bookie_list) = Default::default();
+        Self {
+            catalog,
+            copies: Copies::default(),
+            bookies,
+            hedging,
+            sources,
+            scrubs,
+            check,
+            bookie_list,
+        }
     }
 
     /// Changes how many copies the ledgers get that this client creates.
     #[must_use]
     pub fn with_copies(self, copies: Copies) -> Self {
         Self { copies, ..self }
+    }
+
+    /// Has its reads pass over every copy of an entry that fails `check`.
+    #[must_use]
+    pub fn with_check(self, check: Check) -> Self {
+        Self { check: Some(check), ..self }
     }
 
     /// Deletes a ledger if it exists. Bookies free its space at their next collection.

@@ -54,6 +54,7 @@ pub use proto::quorum::Event;
 pub use proto::wire::MAX_PAYLOAD_BYTES;
 pub use proto::{Copies, LedgerId};
 pub use provenance::Registration;
+pub use read::Check;
 pub use recent::Recent;
 pub use repair::Repairs;
 pub use served::ServedBoots;

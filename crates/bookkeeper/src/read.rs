@@ -1,11 +1,13 @@
 //! Reading entries: several batches at a time, each from whichever bookie is quick to answer.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
@@ -30,6 +32,9 @@ const LONGEST_HEDGE: Duration = Duration::from_millis(500);
 const LAST_BOOKIE_TIMEOUT: Duration = Duration::from_millis(40);
 /// How long a bookie that failed or was overtaken is asked last.
 const SUSPECT_PERIOD: Duration = Duration::from_secs(10);
+
+/// Whether a payload can be that of the entry with a given number. A bookie can forge a checksum.
+pub type Check = Arc<dyn Fn(u64, Bytes) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// A ledger that is being read.
 pub struct Source {
@@ -144,6 +149,28 @@ impl Client {
         Ok(found)
     }
 
+    /// One bookie's entries up to the first that fails the check, or `None` if the very first does.
+    pub(crate) async fn read_copy(
+        &self,
+        bookie: &str,
+        id: LedgerId,
+        wanted: Range<u64>,
+        priority: Priority,
+    ) -> io::Result<Option<ReadOutcome>> {
+        let outcome = self.bookies.read(bookie, id, wanted, priority).await?;
+        let (Some(check), ReadOutcome::Found(entries)) = (&self.check, &outcome) else {
+            return Ok(Some(outcome));
+        };
+        let mut genuine = Vec::new();
+        for entry in entries {
+            if !check(entry.id, entry.payload.clone()).await {
+                break;
+            }
+            genuine.push(entry.clone());
+        }
+        Ok((!genuine.is_empty()).then_some(ReadOutcome::Found(genuine)))
+    }
+
     /// Some entries from the start of `wanted`. None only if the ledger is open and seems to end.
     pub(crate) async fn read_batch(
         &self,
@@ -160,10 +187,11 @@ impl Client {
         };
         let ask = |bookie| async move {
             let (asked_at, bookie): (_, &Address) = (Instant::now(), bookie);
-            (bookie, self.bookies.read(bookie, id, first..end, priority).await, asked_at.elapsed())
+            (bookie, self.read_copy(bookie, id, first..end, priority).await, asked_at.elapsed())
         };
         let (mut unasked, mut asked) = (order.iter().copied(), FuturesUnordered::new());
         let (mut silent, mut misses, mut failures) = (Vec::new(), 0, Vec::new());
+        let (mut is_forged, mut have_all_answered) = (false, true);
         let seems_to_end =
             |misses| ledger.closed_at().is_none() && misses > order.len() - ledger.acks();
         loop {
@@ -182,21 +210,33 @@ impl Client {
             silent.remove(place);
             let mut hedging = self.hedging.lock();
             match outcome {
-                Ok(ReadOutcome::Found(entries)) => {
+                Ok(None) => {
+                    is_forged = true;
+                    hedging.suspect(bookie);
+                    failures.push(format!("{bookie} has what this cluster did not write"));
+                }
+                Ok(Some(ReadOutcome::Found(entries))) => {
                     silent[..place].iter().for_each(|overtaken| hedging.suspect(overtaken));
                     hedging.handle_win(bookie, priority, latency);
                     return Ok(entries);
                 }
-                Ok(ReadOutcome::Missing) => {
+                Ok(Some(ReadOutcome::Missing)) => {
                     misses += 1;
                     failures.push(format!("{bookie} lacks it"));
                 }
-                Ok(ReadOutcome::Damaged) => failures.push(format!("it is damaged on {bookie}")),
+                Ok(Some(ReadOutcome::Damaged)) => {
+                    failures.push(format!("it is damaged on {bookie}"))
+                }
                 Err(error) => {
+                    have_all_answered = false;
                     hedging.suspect(bookie);
                     failures.push(format!("{bookie}: {error}"));
                 }
             }
+        }
+        if is_forged && have_all_answered && silent.is_empty() {
+            let reason = "an entry is damaged on every bookie, or was not written by this cluster";
+            return Err(Error::Unusable { ledger: id, reason });
         }
         if seems_to_end(misses) {
             return Ok(Vec::new());

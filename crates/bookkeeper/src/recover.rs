@@ -18,6 +18,8 @@ const ATTEMPTS: usize = 4;
 enum Answer {
     Fenced(Option<Entry>),
     Read(u64, ReadOutcome),
+    /// To a read from this entry on.
+    Forged(u64),
     /// To a read from this entry on, or to the fence.
     DiskError(Option<u64>),
 }
@@ -104,7 +106,7 @@ impl Client {
         changed: &[usize],
     ) -> Result<(u64, Vec<Entry>), Error> {
         let (first, members) = ledger.last_ensemble();
-        let mut recovery = Recovery::new(reliable, ledger.acks(), first);
+        let mut recovery = Recovery::new(reliable.clone(), ledger.acks(), first);
         changed.iter().for_each(|&member| recovery.handle_changed_disk(member));
         let (mut asked, mut failures) = (FuturesUnordered::new(), Vec::new());
         let copy_states = ledger.copy_states().unwrap_or_default();
@@ -115,10 +117,15 @@ impl Client {
                 _ => asked.push(self.ask(id, member, bookie, None)),
             }
         }
+        let mut forged = Vec::new();
         while let Some((member, answer)) = asked.next().await {
             match answer {
                 Ok(Answer::Fenced(last)) => recovery.handle_fenced(member, last.as_ref()),
                 Ok(Answer::Read(first, outcome)) => recovery.handle_read(member, first, outcome),
+                Ok(Answer::Forged(first)) => {
+                    forged.push(first);
+                    recovery.handle_read(member, first, ReadOutcome::Damaged);
+                }
                 Ok(Answer::DiskError(first)) => {
                     failures.push(format!("{}: its disk is damaged", members[member]));
                     failures.dedup();
@@ -130,6 +137,12 @@ impl Client {
                 }
             }
             match recovery.poll_outcome() {
+                // The check only chooses among copies. It may itself be misled, and so never ends a ledger.
+                Some(Outcome::Ends { entries, .. }) if forged.contains(&entries) => {
+                    let mut unchecked = self.clone();
+                    unchecked.check = None;
+                    return Box::pin(unchecked.find_end(id, ledger, reliable, changed)).await;
+                }
                 Some(Outcome::Ends { entries, tail }) => return Ok((entries, tail)),
                 Some(Outcome::Undecided) => break,
                 None => {}
@@ -166,8 +179,8 @@ impl Client {
         let answer = match read {
             None => self.bookies.fence(bookie, id).await.map(Answer::Fenced),
             Some(first) => {
-                let outcome = self.bookies.read(bookie, id, first..u64::MAX, Priority::High).await;
-                outcome.map(|outcome| Answer::Read(first, outcome))
+                let outcome = self.read_copy(bookie, id, first..u64::MAX, Priority::High).await;
+                outcome.map(|it| it.map_or(Answer::Forged(first), |it| Answer::Read(first, it)))
             }
         };
         match answer {

@@ -8,7 +8,9 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use driftwood_bookkeeper::{self as bookkeeper, Client, Copies, Event, Repairs, Writer, ZooKeeper};
+use driftwood_bookkeeper::{
+    self as bookkeeper, Check, Client, Copies, Event, Repairs, Writer, ZooKeeper,
+};
 use driftwood_tls::Credentials;
 use tracing::debug;
 use xxhash_rust::xxh3::xxh3_64;
@@ -57,6 +59,10 @@ impl Ledgers for BookKeeper {
         Ok(self.0.recover(number(id)).await?)
     }
 
+    async fn fence_checked(&self, id: LedgerId, check: Check) -> Result<u64, Error> {
+        Self(self.0.clone().with_check(check)).fence(id).await
+    }
+
     async fn fence_unwanted(&self, id: LedgerId) -> Result<u64, Error> {
         match self.fence(id).await {
             Err(_) if self.0.has_lost_its_disks(number(id)).await == Ok(true) => Ok(0),
@@ -69,6 +75,15 @@ impl Ledgers for BookKeeper {
             Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
             outcome => Ok(outcome?),
         }
+    }
+
+    async fn read_checked(
+        &self,
+        id: LedgerId,
+        entries: Range<u64>,
+        check: Check,
+    ) -> Result<Vec<Bytes>, Error> {
+        Self(self.0.clone().with_check(check)).read(id, entries).await
     }
 
     async fn delete(&self, id: LedgerId) -> Result<(), Error> {

@@ -3,7 +3,10 @@
 //! An entry is encrypted once, for its log and position, so it has the same bytes in every ledger
 //! that it is sent to.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use driftwood_bookkeeper::Check;
 use driftwood_encryption::{self as encryption, Keys, Place};
 use driftwood_protocol::{Boot, KeyId, Position};
 use tokio::task::coop::consume_budget;
@@ -46,6 +49,24 @@ pub async fn decrypt(
         consume_budget().await;
     }
     Ok(entries)
+}
+
+/// Refuses what the cluster has not written to the ledger of `log` that begins at `start`, if that is known.
+pub fn check(
+    keys: Keys,
+    log: Boot,
+    start: impl Future<Output = Option<Position>> + Clone + Send + Sync + 'static,
+) -> Check {
+    Arc::new(move |number, entry| {
+        let (keys, start) = (keys.clone(), start.clone());
+        Box::pin(async move {
+            let Some(start) = start.await.filter(|_| number >= header::ENTRIES) else {
+                return true;
+            };
+            let decrypted = decrypt(&keys, log, header::end(start, number), vec![entry]).await;
+            !matches!(decrypted, Err(Error::Corrupt(_)))
+        })
+    })
 }
 
 /// A writer never goes back to an older key, so the first entry that is left tells.

@@ -13,10 +13,12 @@ use driftwood_tls::Credentials;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
+use tracing::warn;
 
 use crate::chain::Chain;
 use crate::chains::Chains;
 use crate::outage::Outage;
+use crate::read::Choice;
 use crate::{
     BookKeeper, Error, Files, LedgerId, Ledgers, LogWriter, Redundancy, Rolling, ciphertext,
     journal_nodes, read, seal,
@@ -107,8 +109,18 @@ impl Journal {
     /// The log may be live. The caller must know that the range is durable: beyond that, this may
     /// return entries that a seal leaves out.
     pub async fn read(&self, log: Boot, range: Range<Position>) -> Result<Vec<Bytes>, Error> {
-        let entries = self.outage.watch(read::read(self, log, range.clone())).await?;
-        ciphertext::decrypt(&self.keys, log, range.start, entries).await
+        let range = &range;
+        let read = |choice| async move {
+            let entries = self.outage.watch(read::read(self, log, range.clone(), choice)).await?;
+            ciphertext::decrypt(&self.keys, log, range.start, entries).await
+        };
+        match read(Choice::Quickest).await {
+            Err(error @ Error::Corrupt(_)) => {
+                warn!(%error, "trying the journal's other copies");
+                read(Choice::Genuine).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// The oldest key that the log's entries are encrypted with, unless none was found.

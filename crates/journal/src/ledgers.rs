@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use driftwood_bookkeeper::Check;
 use driftwood_encryption::ciphertext_bytes;
 use driftwood_protocol::Boot;
 
@@ -62,6 +63,11 @@ pub trait Ledgers: Send + Sync + 'static {
     /// Stops the ledger's writer for good, and returns how many entries the ledger has.
     async fn fence(&self, id: LedgerId) -> Result<u64, Error>;
 
+    /// The same, but a store that copies the last entries prefers copies that pass `check`.
+    async fn fence_checked(&self, id: LedgerId, _check: Check) -> Result<u64, Error> {
+        self.fence(id).await
+    }
+
     /// The same for a ledger that is about to be deleted, so the count may be too low.
     async fn fence_unwanted(&self, id: LedgerId) -> Result<u64, Error> {
         self.fence(id).await
@@ -71,6 +77,16 @@ pub trait Ledgers: Send + Sync + 'static {
     ///
     /// It does not disturb the writer, and may return entries that are not durable yet.
     async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error>;
+
+    /// The same, but a store that keeps several copies passes over those that fail `check`.
+    async fn read_checked(
+        &self,
+        id: LedgerId,
+        entries: Range<u64>,
+        _check: Check,
+    ) -> Result<Vec<Bytes>, Error> {
+        self.read(id, entries).await
+    }
 
     /// Frees the ledger's space, if it exists. It must be fenced, or its writer done with it.
     async fn delete(&self, id: LedgerId) -> Result<(), Error>;

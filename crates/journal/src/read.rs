@@ -1,5 +1,6 @@
 //! Reading a range of positions from whichever ledgers hold them.
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,14 +9,23 @@ use driftwood_protocol::{Boot, Position};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chain::{Chain, Segment};
-use crate::{Error, Journal, LedgerId, header};
+use crate::{Error, Journal, LedgerId, ciphertext, header};
 
 const LEDGERS_IN_FLIGHT: usize = 4;
+
+/// Which copy of an entry is taken.
+#[derive(Clone, Copy)]
+pub enum Choice {
+    Quickest,
+    /// The quickest that can be decrypted, at the price of doing that twice.
+    Genuine,
+}
 
 pub async fn read(
     journal: &Journal,
     log: Boot,
     range: Range<Position>,
+    choice: Choice,
 ) -> Result<Vec<Bytes>, Error> {
     if range.is_empty() {
         return Ok(Vec::new());
@@ -23,10 +33,10 @@ pub async fn read(
     // A position holds the same bytes in every ledger, so an old chain can only fail to find it.
     let range = &range;
     let read = |chain: Arc<Chain>| async move {
-        match read_chain(journal, log, &chain, range.clone()).await {
+        match read_chain(journal, log, &chain, range.clone(), choice).await {
             Err(Error::Unavailable(_)) if chain.is_unsettled() => {
                 let settled = journal.settled(log, Chain::clone(&chain)).await;
-                read_chain(journal, log, &settled, range.clone()).await
+                read_chain(journal, log, &settled, range.clone(), choice).await
             }
             outcome => outcome,
         }
@@ -39,8 +49,10 @@ async fn read_chain(
     log: Boot,
     chain: &Chain,
     range: Range<Position>,
+    choice: Choice,
 ) -> Result<Vec<Bytes>, Error> {
-    let mut reader = Reader { journal, log, wanted: range, entries: Vec::new() };
+    let mut reader =
+        Reader { source: Source { journal, log, choice }, wanted: range, entries: Vec::new() };
     reader.read_finished(chain).await?;
     if reader.wanted.start >= chain.frontier() {
         // Whether a sealed log goes on into a second ledger is known only once it is settled.
@@ -60,9 +72,40 @@ async fn read_chain(
     }
 }
 
-struct Reader<'a> {
+#[derive(Clone, Copy)]
+struct Source<'a> {
     journal: &'a Journal,
     log: Boot,
+    choice: Choice,
+}
+
+impl Source<'_> {
+    /// Reads `positions` from the ledger with this `index`, which begins at `start`.
+    async fn read(
+        self,
+        index: u64,
+        start: Position,
+        positions: Range<Position>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let Self { journal: Journal { ledgers, keys, .. }, log, choice } = self;
+        let (id, entries) = (LedgerId { log, index }, entries_of(start, positions));
+        match choice {
+            Choice::Quickest => ledgers.read(id, entries).await,
+            Choice::Genuine => {
+                ledgers
+                    .read_checked(
+                        id,
+                        entries,
+                        ciphertext::check(keys.clone(), log, ready(Some(start))),
+                    )
+                    .await
+            }
+        }
+    }
+}
+
+struct Reader<'a> {
+    source: Source<'a>,
     /// What has not been read yet.
     wanted: Range<Position>,
     entries: Vec<Bytes>,
@@ -71,11 +114,11 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// Reads from finished ledgers, several at a time, up to the first entry that is missing.
     async fn read_finished(&mut self, chain: &Chain) -> Result<(), Error> {
-        let (ledgers, log) = (&self.journal.ledgers, self.log);
+        let source = self.source;
         let mut pieces = stream::iter(plan(chain.finished(), self.wanted.clone()))
-            .map(|(index, entries)| async move {
-                let found = ledgers.read(LedgerId { log, index }, entries.clone()).await?;
-                Ok::<_, Error>((found.len() as u64 == entries.end - entries.start, found))
+            .map(|(index, start, positions)| async move {
+                let found = source.read(index, start, positions.clone()).await?;
+                Ok::<_, Error>((found.len() as u64 == positions.end.0 - positions.start.0, found))
             })
             .buffered(LEDGERS_IN_FLIGHT);
         while let Some((is_whole, found)) = pieces.try_next().await? {
@@ -92,11 +135,12 @@ impl Reader<'_> {
         if self.wanted.is_empty() {
             return Ok(());
         }
-        let (ledgers, id) = (&*self.journal.ledgers, LedgerId { log: self.log, index });
+        let (ledgers, id) =
+            (&*self.source.journal.ledgers, LedgerId { log: self.source.log, index });
         if let Some(start) = header::read(ledgers, id).await?
             && start <= self.wanted.start
         {
-            self.keep(ledgers.read(id, entries_of(start, self.wanted.clone())).await?);
+            self.keep(self.source.read(index, start, self.wanted.clone()).await?);
         }
         Ok(())
     }
@@ -107,13 +151,16 @@ impl Reader<'_> {
     }
 }
 
-/// Which entries of which ledgers cover `wanted`, from its start up to the first gap.
-fn plan(finished: &[Segment], mut wanted: Range<Position>) -> Vec<(u64, Range<u64>)> {
+/// The ledgers that cover `wanted` up to the first gap: the index of each, its start, and its share.
+fn plan(
+    finished: &[Segment],
+    mut wanted: Range<Position>,
+) -> Vec<(u64, Position, Range<Position>)> {
     let mut pieces = Vec::new();
     for Segment { index, range } in finished {
         if !wanted.is_empty() && range.contains(&wanted.start) {
             let end = range.end.min(wanted.end);
-            pieces.push((*index, entries_of(range.start, wanted.start..end)));
+            pieces.push((*index, range.start, wanted.start..end));
             wanted.start = end;
         }
     }

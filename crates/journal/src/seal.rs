@@ -14,13 +14,13 @@
 //! Each step is idempotent, so any number of sealers may race, and any may die half way.
 
 use std::ops::Range;
-use std::pin::pin;
 
 use driftwood_protocol::{Boot, Position};
-use futures::future::{maybe_done, try_join_all};
+use futures::FutureExt;
+use futures::future::try_join_all;
 
 use crate::chain::{Chain, Segment};
-use crate::{Error, Journal, LedgerId, Ledgers, header};
+use crate::{Error, Journal, LedgerId, ciphertext, header};
 
 /// What becomes of the log's entries.
 #[derive(Clone, Copy)]
@@ -61,7 +61,7 @@ async fn freeze_and_fence(
     fate: Entries,
 ) -> Result<(Chain, Vec<Segment>), Error> {
     let fence_all = |open: &[u64]| {
-        let fence = |&index| fence(&*journal.ledgers, LedgerId { log, index }, fate);
+        let fence = |&index| fence(journal, LedgerId { log, index }, fate);
         try_join_all(open.iter().map(fence))
     };
     let peeked = journal.chains.peek(log).await?;
@@ -79,26 +79,27 @@ async fn freeze_and_fence(
 }
 
 /// Fences a ledger and returns the positions that it holds.
-async fn fence(ledgers: &dyn Ledgers, id: LedgerId, fate: Entries) -> Result<Segment, Error> {
+async fn fence(journal: &Journal, id: LedgerId, fate: Entries) -> Result<Segment, Error> {
+    let (ledgers, owned) = (&*journal.ledgers, journal.ledgers.clone());
+    // A spare has no header, and finding that out can take longer than its fence.
+    let early = async move { header::read(&*owned, id).await.ok().flatten() }.boxed().shared();
     let mut fencing = match fate {
-        Entries::Kept => ledgers.fence(id),
+        Entries::Kept => ledgers
+            .fence_checked(id, ciphertext::check(journal.keys.clone(), id.log, early.clone())),
         Entries::Unwanted => ledgers.fence_unwanted(id),
     };
-    // A spare has no header, and finding that out can take longer than its fence.
-    let mut early = pin!(maybe_done(header::read(ledgers, id)));
     let entries = tokio::select! {
         biased;
         entries = &mut fencing => entries?,
-        () = &mut early => fencing.await?,
+        _ = early.clone() => fencing.await?,
     };
     if entries <= header::ENTRIES {
         return Ok(Segment::empty(id.index));
     }
-    early.as_mut().await;
-    let start = match early.take_output() {
-        Some(Ok(Some(start))) => Some(start),
+    let start = match early.await {
+        Some(start) => Some(start),
         // The writer may have begun the ledger between that read and the fence.
-        _ => header::read(ledgers, id).await?,
+        None => header::read(ledgers, id).await?,
     };
     let lost = || Error::Unavailable(format!("the header of ledger {id} was not found"));
     let start = start.ok_or_else(lost)?;

@@ -96,6 +96,40 @@ async fn copies_that_go_bad_on_running_bookies_are_replaced_though_nobody_reads_
 }
 
 #[tokio::test(start_paused = true)]
+async fn forged_copies_are_passed_over_and_an_entry_is_corrupt_only_if_no_copy_can_be_good() {
+    for (seed, good) in (0..12).zip((0..3).cycle()) {
+        let (cluster, [journal, _]) = in_three_zones(3, seed);
+        commit(&mut journal.create(LOG).await.unwrap(), 0..600).await;
+        seal(journal.clone()).await;
+        assert!(is_green_after_repair(&journal).await);
+        (1..3).for_each(|it| cluster.bookies()[(good + it) % 3].forge(1 + seed * it as u64));
+        assert_holds(&journal, LOG, 0..600).await;
+
+        let (good, read) = (&cluster.bookies()[good], || journal.read(LOG, positions(0..600)));
+        good.kill();
+        assert!(matches!(read().await, Err(Error::Unavailable(_))), "in seed {seed}");
+        good.start();
+        good.forge(300);
+        assert!(matches!(read().await, Err(Error::Corrupt(_))), "in seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_spreads_no_forged_entry_and_cuts_off_none_that_fails_everywhere() {
+    for (seed, forgers) in (0..40).zip([0..1, 1..2, 2..3, 0..3].into_iter().cycle()) {
+        let (cluster, [journal, _]) = in_three_zones(3, seed);
+        let mut writer = journal.create(LOG).await.unwrap();
+        commit(&mut writer, 0..10).await;
+        assert!(is_green_after_repair(&journal).await);
+        cluster.bookies()[forgers.clone()].iter().for_each(|it| it.forge(1));
+        assert_eq!(in_time("a seal", seal(journal.clone())).await, positions(0..10));
+        if forgers.len() == 1 {
+            assert_holds(&journal, LOG, 0..10).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
     for seed in 0..20 {
         // The first and the last share a rack.

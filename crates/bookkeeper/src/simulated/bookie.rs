@@ -80,6 +80,20 @@ impl SimulatedBookie {
         }
     }
 
+    /// Changes the payloads of every ledger's entries from the number `first` on, and their checksums to match.
+    pub fn forge(&self, first: u64) {
+        for stored in self.host.lock().disk.entries_mut() {
+            let ledger = crate::LedgerId::new(bytes::Buf::get_u64(&mut stored.clone()));
+            let entry = crate::proto::entry::Entry::decode(ledger, stored.clone());
+            if let Some(mut entry) = entry.filter(|it| it.id >= first) {
+                entry.payload = entry.payload.iter().map(|byte| !byte).collect();
+                let mut header = Vec::new();
+                entry.encode_header(ledger, &mut header);
+                *stored = [&header[..], &entry.payload].concat().into();
+            }
+        }
+    }
+
     /// Copies the disk.
     pub fn back_up(&self) {
         let mut host = self.host.lock();
