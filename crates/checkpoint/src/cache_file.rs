@@ -7,14 +7,16 @@
 //! ```
 //!
 //! Driftwood 0.3.0 wrote the object itself in place of its ciphertext. The signed label at the end of
-//! every ciphertext tells the two apart.
+//! every ciphertext tells the two apart. Anybody can make such a file, so it counts only under a name that
+//! 0.3.0 could have given it.
 
 use std::io::{self, Write};
 
 use bytes::Buf;
 use driftwood_encryption::{self as encryption, Keys, Place, TRAILER_BYTES};
 use driftwood_image::{Corrupt, Encrypted, Source};
-use driftwood_protocol::KeyId;
+use driftwood_protocol::audit::Subject;
+use driftwood_protocol::{KeyId, Layer};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::Ciphertext;
@@ -49,6 +51,11 @@ pub(crate) fn open(
     let (end, stored) =
         (file.read(bytes.saturating_sub(TRAILER_BYTES)..bytes)?, file.clone().truncated(bytes));
     if !keys.is_ciphertext(&end).map_err(unopened)? {
+        // Modules and machine code prove themselves.
+        if matches!(Subject::of_key(key), Some(Subject::Program(_))) && !Layer::is_untagged_key(key)
+        {
+            return Err(Corrupt::Checksum);
+        }
         return verify(key, file).map(|()| (stored, None));
     }
     let key = keys.for_ranges(Place::Object(key), bytes, &end).map_err(unopened)?;

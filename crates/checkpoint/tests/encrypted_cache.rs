@@ -72,6 +72,24 @@ async fn a_plain_file_of_level_1_opens_and_is_then_encrypted() {
 }
 
 #[tokio::test]
+async fn a_plain_file_is_refused_under_any_name_that_level_1_gave_to_none() {
+    for (name, opens) in [
+        ("layer-00000001-0000000002", true),
+        ("layer-00000001-0000000002-0001000000000007", false),
+        ("part-1.2.7__", false),
+    ] {
+        let (dir, key) = (tempdir().unwrap(), format!("programs/1/{name}"));
+        let open = || Cache::open(&dir, Store::memory(), u64::MAX);
+        open().insert(&key, Bytes::from("genuine"), Trust::Verified).await;
+        let file = fs::read_dir(&dir).unwrap().next().unwrap().unwrap().path();
+        let elsewhere = tempdir().unwrap();
+        fs::create_dir_all(elsewhere.path().join("programs/1")).unwrap();
+        fs::copy(write_plain(elsewhere.path(), &key), file).unwrap();
+        assert!(open().verify(&key).await == opens.then(object), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_file_outlives_the_key_that_it_was_written_under_and_waits_for_one_that_is_not_here_yet()
 {
     let (dir, store, mut ring) = (tempdir().unwrap(), Store::memory(), rotated());

@@ -73,6 +73,11 @@ impl Layer {
         let untagged = format!("{}layer-{:08}-{:010}", program.prefix(), self.epoch.0, self.serial);
         if self.tag == Tag::NONE { untagged } else { format!("{untagged}-{}", self.tag) }
     }
+
+    /// Whether `key` is that of a layer with no tag.
+    pub fn is_untagged_key(key: &str) -> bool {
+        key.split_once("/layer-").is_some_and(|(_, numbers)| numbers.split('-').count() == 2)
+    }
 }
 
 /// A program's whole state at one moment.
