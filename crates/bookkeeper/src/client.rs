@@ -22,7 +22,8 @@ const BOOKIE_LIST_TTL: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) catalog: Arc<dyn Catalog>,
-    pub(crate) copies: Copies,
+    /// If it is not set, each ledger gets the number that is safest at the time.
+    pub(crate) copies: Option<Copies>,
     pub(crate) bookies: Arc<Bookies>,
     pub(crate) hedging: Arc<Mutex<Hedging>>,
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
@@ -41,22 +42,13 @@ impl Client {
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
         let (hedging, sources, scrubs, check, bookie_list) = Default::default();
-        Self {
-            catalog,
-            copies: Copies::default(),
-            bookies,
-            hedging,
-            sources,
-            scrubs,
-            check,
-            bookie_list,
-        }
+        Self { catalog, copies: None, bookies, hedging, sources, scrubs, check, bookie_list }
     }
 
-    /// Changes how many copies the ledgers get that this client creates.
+    /// Fixes how many copies the ledgers get that this client creates.
     #[must_use]
-    pub fn with_copies(self, copies: Copies) -> Self {
-        Self { copies, ..self }
+    pub fn with_copies(self, copies: impl Into<Option<Copies>>) -> Self {
+        Self { copies: copies.into(), ..self }
     }
 
     /// Has its reads pass over every copy of an entry that fails `check`.
@@ -79,6 +71,16 @@ impl Client {
         let accepted = FuturesUnordered::from_iter(calls).filter(|&accepts| ready(accepts));
         let acks = acks_of(ensemble.len());
         accepted.take(acks).count().await == acks
+    }
+
+    /// The most copies that a new ledger could get among `bookies`.
+    pub(crate) fn most_copies(&self, bookies: &[Bookie]) -> usize {
+        let has_five = bookies.len() >= Copies::Five.count();
+        self.copies.unwrap_or(if has_five { Copies::Five } else { Copies::Three }).count()
+    }
+
+    pub(crate) fn fewest_copies(&self) -> usize {
+        self.copies.unwrap_or(Copies::Three).count()
     }
 
     pub(crate) async fn ledger(&self, id: LedgerId) -> Result<(Ledger, Version), Error> {

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::Connection;
+use crate::proto::ensemble::Survey;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::{acks_of, placement};
 use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
@@ -56,43 +57,49 @@ impl Client {
 
     pub(crate) async fn assemble(&self, id: LedgerId) -> Result<Ensemble, Error> {
         let bookie_list = self.bookie_list().await?;
-        let (copies, acks) = (self.copies.count(), acks_of(self.copies.count()));
+        let (most, fewest) = (self.most_copies(&bookie_list), self.fewest_copies());
         // Twice as many are probed, so that a dead one needs no second round.
-        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(2 * copies).collect();
+        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(2 * most).collect();
         let willing = candidates.iter().filter(|bookie| bookie.state != BookieState::ReadOnly);
-        let mut answered = self.probe(id, willing.map(|bookie| &bookie.address).collect()).await;
-        if answered.len() < acks || candidates.len() < copies {
-            return Err(Error::Unavailable(format!(
-                "a ledger needs {copies} bookies, {acks} of them taking writes, but there are {} \
+        // Bookies that were retired stay on the list, and must not cost every ledger the grace.
+        let awaited = candidates.iter().filter(|it| it.is_writable()).count().clamp(fewest, most);
+        let mut answered = self.probe(id, willing.map(|it| &it.address).collect(), awaited).await;
+        let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
+        let survey =
+            Survey { ledger: id, bookies: &bookie_list, present: present.collect(), candidates };
+        let members = self.copies.map_or_else(|| survey.choose_safest(), |it| survey.choose(it));
+        let members = members.ok_or_else(|| {
+            Error::Unavailable(format!(
+                "a ledger needs {fewest} bookies, {} of them taking writes, but there are {} \
                  and {} do; start more journal nodes, or free their disks",
+                acks_of(fewest),
                 bookie_list.len(),
                 answered.len(),
-            )));
-        }
-        let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
-        let mut members: Vec<_> = placement::rank(id, &[], present).take(copies).collect();
-        // A bookie that is down is named all the same, so that repair knows where the copy goes.
-        members.extend(placement::rank(id, &members, candidates).take(copies - members.len()));
-        placement::deny_majorities(id, &mut members, acks, &bookie_list);
+            ))
+        })?;
         Ok(members.iter().map(|b| (b.address.clone(), answered.remove(&b.address))).collect())
     }
 
-    /// Connects to `bookies`, which are best first, waiting only briefly for the best.
-    async fn probe(&self, id: LedgerId, bookies: Vec<&Address>) -> BTreeMap<Address, Connection> {
-        let copies = self.copies.count();
+    /// Connects to `bookies`, which are best first, waiting only briefly for the `awaited` best.
+    async fn probe(
+        &self,
+        id: LedgerId,
+        bookies: Vec<&Address>,
+        awaited: usize,
+    ) -> BTreeMap<Address, Connection> {
         let mut probes = FuturesUnordered::new();
         for &bookie in &bookies {
             probes.push(async move { (bookie, self.bookies.probe(bookie, id).await) });
         }
         let (mut answered, mut deadline) = (BTreeMap::new(), None);
-        while !bookies.iter().take(copies).all(|&bookie| answered.contains_key(bookie)) {
+        while !bookies.iter().take(awaited).all(|&bookie| answered.contains_key(bookie)) {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, probes.next()).await.ok().flatten(),
                 None => probes.next().await,
             };
             let Some((bookie, probe)) = next else { break };
             answered.extend(probe.ok().map(|connection| (bookie.clone(), connection)));
-            if answered.len() >= acks_of(copies) {
+            if answered.len() >= acks_of(self.fewest_copies()) {
                 deadline.get_or_insert_with(|| Instant::now() + GRACE);
             }
         }

@@ -42,6 +42,7 @@ impl Client {
         while let Some((id, lookup)) = lookups.next().await {
             match lookup {
                 Ok(ledger) if needs_nothing(id, &ledger, &bookie_list) => {}
+                Ok(ledger) if self.is_as_good_as_it_gets(id, &ledger, &bookie_list) => {}
                 Err(Error::NoLedger(_)) => {}
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 _ => in_doubt.push(id),
@@ -84,11 +85,46 @@ impl Client {
             let doubted = members_in_doubt(&ledger, &bookie_list);
             let crowded = placement::crowded(id, members, &bookie_list);
             let doubted = doubted.into_iter().map(|member| &members[member]);
+            let has_enough = self.has_enough_copies(id, &ledger, &bookie_list);
             for bookie in doubted.chain(crowded.iter().map(|(_, to)| &to.address)) {
-                *missing.entry(bookie.clone()).or_default() += 1;
+                if !has_enough
+                    || bookie_list.iter().any(|it| it.address == *bookie && it.is_writable())
+                {
+                    *missing.entry(bookie.clone()).or_default() += 1;
+                }
             }
         }
         Ok(missing)
+    }
+
+    /// Whether nobody has asked for five copies, and the ledger is as safe as a whole one of three. What it
+    /// lacks on bookies that are gone is then not missed, since those may have been retired.
+    fn has_enough_copies(&self, id: LedgerId, ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
+        let (members, fewest) = (ledger.last_ensemble().1, self.fewest_copies());
+        if self.copies.is_some() || members.len() <= fewest {
+            return false;
+        }
+        let doubted = members_in_doubt(ledger, bookie_list);
+        let intact = bookie_list.iter().filter(|bookie| {
+            members
+                .iter()
+                .position(|it| *it == bookie.address)
+                .is_some_and(|it| !doubted.contains(&it))
+        });
+        let best = placement::rank(id, &[], intact.clone()).take(fewest);
+        let best = Vec::from_iter(best.map(|it| it.address.clone()));
+        let needed = if ledger.closed_at().is_some() { fewest } else { ledger.acks() + 1 };
+        intact.count() >= needed && placement::crowded(id, &best, bookie_list).is_empty()
+    }
+
+    /// Whether it is closed, has enough copies, and has one on every bookie that would take it.
+    fn is_as_good_as_it_gets(&self, id: LedgerId, ledger: &Ledger, bookie_list: &[Bookie]) -> bool {
+        let (members, doubted) = (ledger.last_ensemble().1, members_in_doubt(ledger, bookie_list));
+        let mut places = (bookie_list.iter().filter(|it| it.is_writable()))
+            .map(|bookie| members.iter().position(|it| *it == bookie.address));
+        ledger.closed_at().is_some()
+            && places.all(|place| place.is_some_and(|it| !doubted.contains(&it)))
+            && self.has_enough_copies(id, ledger, bookie_list)
     }
 
     /// Gives `target` every entry that it lacks. Returns `false` if it would not take them.

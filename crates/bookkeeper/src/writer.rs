@@ -244,11 +244,18 @@ async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
             let members = bookies.iter().filter(|it| members.contains(&&it.address));
             placement::spread(&Vec::from_iter(members))
         };
-        if reached.len() == members.len() && placement::crowded(id, members, &bookies).is_empty() {
-            pause = NEW_RACK_CHECK_PERIOD;
+        let is_whole =
+            reached.len() == members.len() && placement::crowded(id, members, &bookies).is_empty();
+        pause = if is_whole { NEW_RACK_CHECK_PERIOD } else { ENSEMBLE_CHECK_PERIOD };
+        let has_spare =
+            bookies.iter().any(|it| it.is_writable() && !reached.contains(&&it.address));
+        let may_gain = match is_whole {
+            true => has_spare && members.len() < client.most_copies(&bookies),
+            false => has_spare || reached.len() <= client.fewest_copies(),
+        };
+        if !may_gain {
             continue;
         }
-        pause = ENSEMBLE_CHECK_PERIOD;
         let Ok(ensemble) = client.assemble(id).await else { continue };
         let answered = ensemble.iter().filter_map(|(it, answer)| answer.is_some().then_some(it));
         if spread(&Vec::from_iter(answered)) > spread(&reached) {

@@ -30,14 +30,14 @@ impl BookKeeper {
     }
 }
 
-/// Where the journal nodes are listed, and how many copies new ledgers get, if `url` is
-/// `bk://HOST:PORT,...[?copies=5]`.
-pub fn journal_nodes(url: &str, tls: Option<&Credentials>) -> Option<(ZooKeeper, Copies)> {
+/// Where the journal nodes are listed, and how many copies new ledgers must get, if `url` is
+/// `bk://HOST:PORT,...[?copies=N]`.
+pub fn journal_nodes(url: &str, tls: Option<&Credentials>) -> Option<(ZooKeeper, Option<Copies>)> {
     let rest = url.strip_prefix("bk://")?;
     let (servers, copies) = match rest.split_once('?') {
-        None => (rest, Copies::default()),
-        Some((servers, "copies=3")) => (servers, Copies::Three),
-        Some((servers, "copies=5")) => (servers, Copies::Five),
+        None => (rest, None),
+        Some((servers, "copies=3")) => (servers, Some(Copies::Three)),
+        Some((servers, "copies=5")) => (servers, Some(Copies::Five)),
         Some(_) => return None,
     };
     Some((ZooKeeper::new(servers)?.with_tls(tls), copies))

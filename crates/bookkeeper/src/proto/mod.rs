@@ -1,5 +1,6 @@
 //! The formats and the decisions, with no sockets and no clock.
 
+pub mod ensemble;
 pub mod entry;
 pub mod ledger;
 pub mod pacing;
@@ -11,10 +12,9 @@ pub mod wire;
 use std::fmt;
 
 /// How many bookies a new ledger is written to. Each ledger keeps the number that it was made with.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Copies {
     /// One bookie may be faulty.
-    #[default]
     Three = 3,
     /// Two may be, for two thirds more traffic and disk. It is for clusters with so many bookies that
     /// one is often down while another restarts: see `journal/five-journal-copies.md`.

@@ -60,7 +60,7 @@ pub struct Stores {
     /// The metadata store: zk://HOST:PORT,HOST:PORT,... or file:///DIR
     #[arg(long, env = "DRIFTWOOD_METADATA", value_name = "URL")]
     pub metadata: String,
-    /// The journal: bk:// and the metadata nodes' addresses, optionally with ?copies=5; or file:///DIR
+    /// The journal: bk:// and the metadata nodes' addresses, optionally with ?copies=3 or 5; or file:///DIR
     #[arg(long, env = "DRIFTWOOD_JOURNAL", value_name = "URL")]
     pub journal: String,
     /// The checkpoint store: bk:// and the metadata nodes' addresses, optionally with ?copies=N;

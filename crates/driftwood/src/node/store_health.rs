@@ -32,7 +32,7 @@ const PROBE_KEY: &str = "probe";
 /// The servers behind one controller's stores. Embedded stores have none.
 pub struct StoreNodes {
     metadata: Vec<String>,
-    journal_nodes: Option<(ZooKeeper, Copies)>,
+    journal_nodes: Option<(ZooKeeper, Option<Copies>)>,
     journal: Journal,
     store: Store,
     store_address: Option<String>,
@@ -100,7 +100,7 @@ impl StoreNodes {
 
     async fn ask_journal(&self) -> Vec<Problem> {
         let Some((catalog, copies)) = &self.journal_nodes else { return Vec::new() };
-        let copies = copies.count();
+        let copies = copies.unwrap_or(Copies::Three).count();
         let probe_bookies = async {
             let answers = async |bookie: Bookie| (self.answers(&bookie).await, bookie);
             let bookies = timeout(TIMEOUT, catalog.bookies()).await.ok()?.ok()?;

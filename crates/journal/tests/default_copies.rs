@@ -1,0 +1,126 @@
+//! How many copies ledgers get if the journal's URL does not say, on simulated bookies in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_bookkeeper::simulated::Simulated;
+use driftwood_bookkeeper::{Copies, Rack};
+use driftwood_encryption::Keys;
+use driftwood_journal::contract::{assert_holds, commit, positions};
+use driftwood_journal::{BookKeeper, Journal, LogWriter, Redundancy};
+use driftwood_protocol::Boot;
+use tokio::time::sleep;
+
+const LOG: Boot = Boot(1);
+
+struct Rig {
+    cluster: Arc<Simulated>,
+    journal: Journal,
+}
+
+impl Rig {
+    /// Each letter is the rack of a bookie.
+    fn new(racks: &str, copies: Option<Copies>, seed: u64) -> Self {
+        let racks = racks.chars().map(|it| Rack { zone: None, name: it.into() });
+        let cluster = Simulated::in_racks(racks, seed);
+        let ledgers = Arc::new(BookKeeper::new(cluster.client().with_copies(copies)));
+        let metadata = Arc::new(driftwood_metadata::Memory::new());
+        Self { cluster, journal: Journal::new(ledgers, metadata, Keys::for_tests()) }
+    }
+
+    fn kill(&self, bookies: impl IntoIterator<Item = usize>) {
+        bookies.into_iter().for_each(|it| self.cluster.bookies()[it].kill());
+    }
+
+    async fn write(&self) -> LogWriter {
+        let mut writer = self.journal.create(LOG).await.unwrap();
+        commit(&mut writer, 0..10).await;
+        writer
+    }
+
+    async fn turns_green(&self) -> bool {
+        let mut repair = None;
+        for _ in 0..20 {
+            sleep(Duration::from_secs(3)).await;
+            repair = self.journal.repair().await.ok();
+        }
+        repair == Some(Redundancy::default())
+            && self.journal.missing_copies().await.unwrap().is_empty()
+    }
+
+    async fn seals_at(&self, end: u64) -> bool {
+        for _ in 0..10 {
+            if let Ok(kept) = self.journal.seal(LOG).await {
+                assert_eq!(kept, positions(0..end));
+                assert_holds(&self.journal, LOG, 0..end).await;
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn seals_after_two_faults(&self, down: usize, restarted: usize, end: u64) -> bool {
+        self.kill([down, restarted]);
+        self.cluster.bookies()[restarted].start();
+        self.seals_at(end).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_five_bookies_one_down_and_another_restarted_block_no_seal() {
+    for (seed, (down, restarted)) in (0..).zip((0..25).map(|n| (n / 5, n % 5))) {
+        let rig = Rig::new("aabbc", None, seed);
+        drop(rig.write().await);
+        assert!(rig.seals_after_two_faults(down, restarted, 10).await, "in seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bookie_that_is_down_counts_among_the_five() {
+    for (seed, down) in (0..12).zip((0..4).cycle()) {
+        let rig = Rig::new("abcde", None, seed);
+        rig.kill([4]);
+        drop(rig.write().await);
+        assert!(rig.seals_after_two_faults(down, (down + 1) % 4, 10).await, "in seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_goes_on_and_turns_green_as_its_cluster_shrinks_and_has_five_copies_once_that_grows()
+{
+    for seed in 0..10 {
+        let rig = Rig::new("abcde", None, seed);
+        let mut writer = rig.write().await;
+        for (gone, next) in [(4, 10), (3, 20), (2, 30)] {
+            rig.kill([gone]);
+            commit(&mut writer, next..next + 10).await;
+            assert_eq!(rig.turns_green().await, gone > 2, "in seed {seed}, without {gone}");
+        }
+        rig.cluster.bookies()[2].start();
+        assert!(rig.turns_green().await, "in seed {seed}");
+        rig.cluster.bookies().iter().for_each(|it| it.start());
+        assert!(rig.turns_green().await, "in seed {seed}");
+        commit(&mut writer, 40..50).await;
+        drop(writer);
+        assert!(rig.seals_after_two_faults(0, 1, 50).await, "in seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_loss_of_a_rack_blocks_a_seal_that_three_copies_would_allow() {
+    for racks in ["abcde", "aabbc", "aaabc", "aaaab", "aaabb", "aabcd", "aaaabc", "aabbcc"] {
+        for down in (0..1_u64 << racks.len()).filter(|it| it.count_ones() <= 3) {
+            for lost in "abc".chars() {
+                let seals = async |copies| {
+                    let rig = Rig::new(racks, copies, down);
+                    rig.kill((0..racks.len()).filter(|it| down >> it & 1 == 1));
+                    drop(rig.write().await);
+                    rig.kill(racks.match_indices(lost).map(|(it, _)| it));
+                    rig.seals_at(10).await
+                };
+                let (three, default) = (seals(Some(Copies::Three)).await, seals(None).await);
+                assert!(default || !three, "{racks} without {down:b}, and then rack {lost}");
+            }
+        }
+    }
+}
