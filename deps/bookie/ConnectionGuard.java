@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.auth.AuthCallbacks;
 import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
 import org.apache.bookkeeper.auth.BookieAuthProvider;
@@ -32,9 +33,12 @@ abstract class ConnectionGuard implements BookieAuthProvider.Factory {
     private static final int MAX_STRANGER_BYTES = 1024;
     /** One more ends the oldest. */
     private static final int MAX_STRANGERS = 2048;
+    /** BookKeeper remembers a deleted ledger's fence for seven days, by the same clock. */
+    private static final long LIFETIME_MS = TimeUnit.DAYS.toMillis(6);
 
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private BookieAuthProvider.Factory authentication;
+    private long lifetimeNs;
 
     /** Makes the handler of an authenticated connection. It sees plain bytes, in both directions. */
     abstract ChannelHandler newHandler();
@@ -48,6 +52,7 @@ abstract class ConnectionGuard implements BookieAuthProvider.Factory {
                 ? AuthProviderFactoryFactory.newBookieAuthProviderFactory(new ServerConfiguration())
                 : new BookieAuthZFactory();
         authentication.init(settings);
+        lifetimeNs = TimeUnit.MILLISECONDS.toNanos(settings.getLong("connectionLifetimeMs", LIFETIME_MS));
     }
 
     @Override
@@ -62,6 +67,7 @@ abstract class ConnectionGuard implements BookieAuthProvider.Factory {
             return authentication.newProvider(peer, verdict);
         }
         configure(channel);
+        channel.pipeline().addBefore(FRAME_DECODER, "lifetime", new Lifetime());
         Stranger stranger = new Stranger();
         channel.pipeline().addBefore(FRAME_DECODER, "guard", stranger);
         remember(channel);
@@ -125,6 +131,24 @@ abstract class ConnectionGuard implements BookieAuthProvider.Factory {
             return field.get(owner);
         } catch (ReflectiveOperationException error) {
             throw new IllegalStateException("this version of BookKeeper is not supported", error);
+        }
+    }
+
+    /**
+     * Takes nothing from a connection that may be older than a forgotten fence. A writer connects before its
+     * ledger exists, and never again, so it cannot outlast its fence whatever its own clock says.
+     */
+    private final class Lifetime extends ChannelInboundHandlerAdapter {
+        private final long openedNs = System.nanoTime();
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (System.nanoTime() - openedNs < lifetimeNs) {
+                context.fireChannelRead(message);
+            } else {
+                ((ByteBuf) message).release();
+                hangUp(context.channel());
+            }
         }
     }
 

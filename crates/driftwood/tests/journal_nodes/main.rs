@@ -564,6 +564,22 @@ async fn a_ledger_outlasts_its_grace_while_no_leader_vouches_for_the_metadata() 
     assert_orphan_is_kept(&cluster).await;
 }
 
+/// To the writer its ledger is seconds old, as if its clock had stood still for the bookies' six days.
+#[tokio::test]
+async fn bookies_stop_confirming_an_old_writers_entries_by_their_own_clocks() {
+    let cluster = Cluster::with_bookie_flags(&["--set=connectionLifetimeMs=3000"]).await;
+    let mut writer = cluster.client(&[]).create(LEDGER, "zombie").await.unwrap();
+    let refusal = async {
+        loop {
+            writer.append("entry".into());
+            if poll_fn(|cx| writer.poll_event(cx)).await == Event::Broken {
+                break;
+            }
+        }
+    };
+    in_time("a refusal", refusal).await;
+}
+
 /// As a leader with custody does.
 async fn while_vouching(cluster: &Cluster, work: impl Future) {
     let catalog = cluster.catalog();
