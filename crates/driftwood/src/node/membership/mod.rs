@@ -39,6 +39,13 @@ pub(super) struct Claim {
 }
 
 impl Claim {
+    /// A bookie's disk names its cluster twice. Ids are random, so two that differ in one digit were one.
+    fn is_damaged_twin_of(&self, twin: &Self) -> bool {
+        let [ours, theirs] = [self, twin].map(|it| it.cluster.to_string());
+        self.place == twin.place
+            && ours.bytes().zip(theirs.bytes()).filter(|(a, b)| a != b).count() == 1
+    }
+
     /// What is wrong, if the metadata store at `url` is that of `found`.
     fn mismatch(&self, url: &str, found: Option<ClusterId>) -> Option<String> {
         let Self { place, cluster } = self;
@@ -53,13 +60,19 @@ fn holds(found: Option<ClusterId>) -> String {
 }
 
 fn refuse_mismatch(claims: &[Claim], url: &str, found: Option<ClusterId>) -> anyhow::Result<()> {
-    claims.iter().find_map(|claim| claim.mismatch(url, found)).map_or(Ok(()), |mismatch| {
-        Err(failure(
-            mismatch,
-            "nothing has been changed: check the addresses and paths, and that every disk is \
+    let is_damaged = |claim: &Claim| {
+        claims.iter().any(|twin| Some(twin.cluster) == found && claim.is_damaged_twin_of(twin))
+    };
+    claims.iter().filter(|it| !is_damaged(it)).find_map(|claim| claim.mismatch(url, found)).map_or(
+        Ok(()),
+        |mismatch| {
+            Err(failure(
+                mismatch,
+                "nothing has been changed: check the addresses and paths, and that every disk is \
              mounted; to give a node to another cluster, delete its --dir",
-        ))
-    })
+            ))
+        },
+    )
 }
 
 /// The cluster of a node whose disk is only a cache, and which so carries on if that is broken.
@@ -144,4 +157,20 @@ pub(super) fn stay_with(ours: ClusterId) {
         (found != Some(ours))
             .then(|| format!("it {}, and this node belongs to cluster {ours}", holds(found)))
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_with_a_flipped_bit_in_one_of_its_two_ids_is_ours_and_half_of_anothers_is_not() {
+        const OURS: u64 = 0x1234_5678_9abc_def0;
+        let joins = |ids: [u64; 2]| {
+            let claims = ids.map(|id| Claim { place: "--dir d".into(), cluster: ClusterId(id) });
+            refuse_mismatch(&claims, "zk://m", Some(ClusterId(OURS))).is_ok()
+        };
+        assert!(joins([OURS, OURS ^ 4]) && joins([OURS ^ 1 << 60, OURS]));
+        assert!(!joins([OURS, !OURS]) && !joins([!OURS, !OURS ^ 4]) && !joins([OURS ^ 4; 2]));
+    }
 }
