@@ -83,6 +83,7 @@ use self::holder::Calls;
 pub use self::incarnation::{CheckpointLimits, TailLimit};
 pub use self::linux::Linux;
 pub use self::log::batch::{Chunk, decode as decode_entry};
+pub use self::memory::capacity_bytes as memory_capacity_bytes;
 use self::modules::Templates;
 pub use self::monitor::Monitor;
 pub use self::platform::Platform;

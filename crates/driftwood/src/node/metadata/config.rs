@@ -8,6 +8,7 @@ use std::process::Command;
 use anyhow::Context;
 use driftwood_tls::Credentials;
 
+use super::heap::Heap;
 use crate::report::failure;
 use crate::servers::zookeeper_tls;
 
@@ -50,7 +51,6 @@ struct Scale {
     writes_per_snapshot: u32,
 }
 
-const LARGEST_SMALL_HEAP_MIB: u32 = 1024;
 /// The load is light: favour a quick start and few threads.
 const SMALL: Scale = Scale {
     java_options: &["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"],
@@ -149,12 +149,12 @@ pub(super) fn apply(
     java: &mut Command,
     ensemble: &Ensemble,
     listen: SocketAddr,
-    heap_mib: u32,
+    heap: Heap,
     tls: Option<&Credentials>,
     dir: &Path,
 ) -> anyhow::Result<()> {
     let port = if tls.is_some() { "secureClientPort" } else { "clientPort" };
-    let scale = if heap_mib <= LARGEST_SMALL_HEAP_MIB { SMALL } else { LARGE };
+    let scale = if heap.is_for_large_tree { LARGE } else { SMALL };
     let mut lines = vec![
         SETTINGS.to_owned(),
         format!("initLimit={}", scale.init_ticks),
@@ -179,7 +179,7 @@ pub(super) fn apply(
     fs::write(&settings, lines.join("\n") + "\n")
         .and_then(|()| fs::write(dir.join("myid"), ensemble.id().to_string()))
         .with_context(|| format!("cannot write ZooKeeper's settings in {}", dir.display()))?;
-    java.args(scale.java_options).args(JAVA_OPTIONS).arg(format!("-Xmx{heap_mib}m"));
+    java.args(scale.java_options).args(JAVA_OPTIONS).arg(format!("-Xmx{}m", heap.mib));
     java.arg("driftwood.MetadataServer").arg(settings);
     Ok(())
 }

@@ -12,6 +12,7 @@ mod config;
 mod disk;
 mod files;
 mod fingerprint;
+mod heap;
 mod identity;
 mod mode;
 mod peers;
@@ -28,6 +29,7 @@ use self::check::{Damage, Sound};
 use self::config::Ensemble;
 use self::disk::{Disk, Progress};
 use self::fingerprint::DiskFingerprint;
+use self::heap::Heap;
 pub use self::mode::mode;
 use self::peers::Rank;
 pub use self::peers::cluster_of;
@@ -56,10 +58,10 @@ pub struct Args {
     // It brings back a quorum once no two sound nodes are left, and is for that one start.
     // See `journal/old-and-empty-metadata-disks.md`.
     trust_disk: bool,
-    /// The most memory for Java's heap. Give 4096 if store nodes keep over 5,000 programs: more
-    /// than 1024 also tunes ZooKeeper for a large tree
-    #[arg(long, value_name = "MIB", default_value_t = 1024)]
-    heap_mib: u32,
+    /// The most memory for Java's heap; more than 1024 also tunes ZooKeeper for a large tree
+    /// [default: half of the machine's, from 1024 to 16384]
+    #[arg(long, value_name = "MIB")]
+    heap_mib: Option<u32>,
 }
 
 impl Args {
@@ -71,10 +73,11 @@ impl Args {
         let (mut java, dir) =
             self.server.prepare(&Server::Metadata { address: ensemble.own() }, security)?;
         block_on(disk_space::wait(&dir))?;
-        let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), security))
+        let heap = Heap::choose(self.heap_mib, &Disk::new(&dir));
+        let cluster = block_on(self.get_ready(&ensemble, &Disk::new(&dir), heap, security))
             .with_context(|| format!("cannot start ZooKeeper in {}", dir.display()))?;
         java.args(peers::java_options(cluster, &Disk::new(&dir).id()?));
-        config::apply(&mut java, &ensemble, listen, self.heap_mib, security.tls(), &dir)?;
+        config::apply(&mut java, &ensemble, listen, heap, security.tls(), &dir)?;
         java.args(self.fingerprint().map(|fingerprint| fingerprint.note()));
         servers::exec(java)
     }
@@ -88,6 +91,7 @@ impl Args {
         &self,
         ensemble: &Ensemble,
         disk: &Disk,
+        heap: Heap,
         security: &Security,
     ) -> anyhow::Result<ClusterId> {
         // Holding the port also shows that no earlier ZooKeeper of this node is still running.
@@ -98,7 +102,7 @@ impl Args {
             .with_context(|| format!("cannot listen on {}", self.server.listen))?;
         let fingerprint = self.fingerprint();
         let written = fingerprint.as_ref().and_then(|it| it.recognise(disk));
-        let found = check::check(disk, written.filter(|_| !self.trust_disk), self.heap_mib)?;
+        let found = check::check(disk, written.filter(|_| !self.trust_disk), heap.mib)?;
         let rank = found.as_ref().map(|sound| Rank { progress: sound.progress, id: ensemble.id() });
         let network = &*security.server_network();
         let cluster = match identity::recall(disk)? {
