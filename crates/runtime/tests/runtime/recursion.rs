@@ -124,3 +124,32 @@ fn running_out_of_native_stack_is_a_trap_too() {
         matches!(&end, Err(Fault::Trap { reason, .. }) if reason.contains("exhausted"));
     assert!(is_overflow, "{end:?}");
 }
+
+/// The compiler keeps each product for its second use, so the frame is far larger than its count.
+#[test]
+#[should_panic(expected = "the replay")]
+fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_down() {
+    let store = |n: u32| {
+        format!(
+            "(v128.store (i32.const {}) (i32x4.mul (local.get $x) (v128.const i32x4 {n} 3 5 7)))",
+            1024 + 16 * n
+        )
+    };
+    let products = String::from_iter((0..700).map(store));
+    let code = guests::wat(&source(&format!(
+        "(func $down (local $x v128) (local.set $x (v128.load (i32.const 512))) {products} (call $level)
+            (if (i32.lt_u (global.get $levels) (i32.const 27000)) (then (call $down))) {products})"
+    )));
+    let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
+    loop {
+        match rig.step().expect("the first run") {
+            Step::Exited(_) => break,
+            Step::Blocked { .. } => {
+                save(&mut rig);
+                rig.world.advance(Duration::from_secs(1));
+            }
+            _ => {}
+        }
+    }
+    rig.replay_on(&code).expect("the replay");
+}
