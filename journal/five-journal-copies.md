@@ -20,7 +20,7 @@ rack losses would block some log. And copies knew racks, but not zones.
 - **Four of five after a power cut** would let a cluster start with a node missing. It is safe only if at most one disk has gone back, so we kept "all five".
 - **Four copies with three acknowledgements** also seal with two faulty nodes, but then confirm nothing.
 - **Two lazy replicas** would save syncs. Not built: one of the five is lazy.
-- It is off by default, since a small cluster rarely has two faulty journal nodes, and the journal is on every event's path.
+- It was off by default at first, since a small cluster rarely has two faulty journal nodes, and the journal is on every event's path.
 
 ## Zones
 
@@ -31,3 +31,25 @@ A zone that is down keeps its place in a new ledger if another would otherwise g
 
 A writer whose copies were in different racks stopped looking for a better ensemble. When the first nodes with a zone joined, its ledger counted as crowded, and `status` stayed red until it rolled by age.
 The test with real nodes found that. Writers now keep looking, every 20 s.
+
+## Five by default
+
+An independent check lost a rack while another journal node restarted, and users waited for the rack. So among five journal nodes, living or not, five copies are now the default.
+
+Counting the registered nodes is not enough, since five copies are sometimes worse than three:
+
+| Nodes | Five copies | Three |
+|---|---|---|
+| Five, of which two were retired | The next death blocks the seal | Bear it |
+| Five, of which three are down | No ledger can be made | Go on with two |
+| Three in one rack, and one in each of two more | That rack confirms alone, so its loss loses entries | Bear any rack |
+| Two, one and one in three racks, and one down | The loss of the first rack blocks the seal | Bear any rack |
+
+So each new ledger works out both ensembles from the nodes that have answered, and takes five unless the loss of some node, rack or zone would harm those more (`bookkeeper/src/proto/ensemble.rs`).
+A writer with three looks for five every 20 s while there is a spare node.
+
+Nothing removes a retired node from the list. With four nodes left, every ledger would have lacked a copy for good, and `status` would have turned red with the upgrade. So unless the URL asks for five, a ledger that is as safe as a
+whole one of three does not miss its copies on nodes that are gone.
+
+No format changes, and 0.4.0 seals and reads such ledgers. A leader of 0.4.0 does report the copy that is missing on a retired node. `crates/journal/tests/default_copies.rs` has the tests, one of which compares the default with three copies
+in eight layouts, with up to three nodes down and then a rack lost.

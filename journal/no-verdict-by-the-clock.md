@@ -62,3 +62,5 @@ while its connections to two bookies stay open. We found no way around the booki
 So it stays, and the architecture names it. The journal is one fence of three. The controller adopts nothing from a boot
 that is over, and an anchor refuses it once it has heard from any controller since the seal. For a peer to see the zombie's
 output, an anchor must also have been out of touch for that week.
+
+Later we found a way: [the bookie ends old connections](bugs/zombie-with-a-stopped-clock-outlasted-its-fence.md).

@@ -36,10 +36,10 @@ The replay also names anchors that served the program before a long sleep, so a 
 ## What is left
 
 A witness is late if the journal has lost every stream there, and the leader has changed, and the anchor has not yet repeated that program. That takes 2 s for 1,000 programs at an anchor. Its own question still finds the divergence, but perhaps
-after the program has served. 0.3.0 would have heard it first, so in this one case the check is still weaker. Closing it needs the first or the third option.
+after the program has served. 0.3.0 would have heard it first, so in this one case the check is still weaker. It was [closed later](bugs/successor-served-before-a-witness-was-heard.md), with the first option for just that time.
 
 ## The model
 
-It has a new property, "such a replay is found out before it goes live", which excuses only that case. Leaders now change, and a journal can lose just its last user. Without the leader's list, or without the replay's, the checker finds a run that breaks it.
+It has a new property, "such a replay is found out before it goes live", which at first excused that case. Leaders now change, and a journal can lose just its last user. Without the leader's list, or without the replay's, the checker finds a run that breaks it.
 The model's executors and leader are its own, so tests of the real ones go with it: `a_successor_finds_an_anchor_that_has_had_output_though_that_never_asks_for_it` and
 `a_successor_is_told_of_each_anchor_that_has_had_output_however_long_ago_and_of_no_other`. The run with any three events was not repeated.

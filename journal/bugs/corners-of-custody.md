@@ -23,10 +23,17 @@ That costs it a read and a question every second. Ignoring the disk behind a lon
 
 **Test.** `controllers_with_one_metadata_node_each_share_custody_and_a_copy_with_one_gets_none`.
 
+## A copy of 0.3.0's metadata used the original's journal nodes
+
+That release records no disks, so nothing showed that the metadata had moved. Metadata that has had programs and no generation now waits until one bookie has registered with it, which in an upgrade they all do.
+Waiting whenever there is no generation would have held up every new cluster too.
+
+**Test.** `metadata_from_before_generations_waits_for_one_bookie_and_a_new_cluster_for_none`.
+
 ## Not fixed
 
 Neither was reproduced.
 
 - **A copy of a cluster that still runs 0.3.0.** That release records neither generations nor disks. Until it writes to the store, the copy's metadata and store are byte for byte those of an ordinary upgrade, so a doubt would meet every upgrade too.
-  With journal nodes, their registrations could tell the two apart. That was not built, since metadata with no record of its disks is also every new cluster's.
+  That leaves the embedded journal.
 - **A file system that does not keep inode numbers** makes the embedded journal look swapped until its nodes restart. The inode is what tells the directory from a stand-in with the same files, and the mistake stops writes and loses none.
