@@ -10,7 +10,7 @@
 | Under a new leader, a successor serves before an anchor contradicts it | Fixed | [It asks every anchor that the leader has not heard out.](../bugs/successor-served-before-a-witness-was-heard.md) |
 | The journal loses synced entries that no living anchor has seen output of, and there is no verdict | No fix is possible | All that is left is [as if they had never been written](../bugs/disks-that-all-go-back.md). |
 | A zombie whose clock stood still for a week passes the journal's fence | Fixed | [Bookies end old connections.](../bugs/zombie-with-a-stopped-clock-outlasted-its-fence.md) |
-| A replay runs out of native stack where its run did not | NATIVE |
+| A replay runs out of native stack where its run did not | Fixed, but for the very edge of the stack | [It empties the stack where a capture could have.](../bugs/replay-ran-out-of-native-stack.md) |
 | The lease is not fenced at a count of -1 | Fixed | [It is created anew.](../bugs/lease-was-unfenced-at-a-count-of-minus-one.md) |
 | The good copies of a forged entry are not tried | Fixed | [Reads and seals pass over it.](../bugs/forged-entry-hid-its-good-copies.md) |
 | Stores that agree to can end a log early, or name an older checkpoint | No fix is possible | An older state carries the cluster's own signatures. It is [disks that all go back](../bugs/disks-that-all-go-back.md), on purpose. |

@@ -8,6 +8,9 @@ use super::Program;
 use crate::recorder::Surveyor;
 use crate::{Fault, Survey};
 
+/// About how much more native stack a replay may take than its recording did.
+const DEEP_STACK_BYTES: usize = 1 << 20;
+
 impl Program {
     /// Runs the guest through the next chunk, and checks that it does what it did the first time.
     /// Its output stays in its streams until [`Self::resync`] finds out who lacks it.
@@ -53,6 +56,10 @@ impl Program {
     /// If the program is live.
     pub fn begin_replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
         self.unless_faulted(|program| {
+            // The recorded run may have been saved here, and so have had all of the stack again.
+            if program.is_stopped_deep() {
+                program.unwind()?;
+            }
             let mut recorder = program.recorder.lock();
             recorder.interrupt = None;
             recorder.load_chunk(chunk)
@@ -74,6 +81,12 @@ impl Program {
                 Ok(Poll::Pending)
             }
         })
+    }
+
+    fn is_stopped_deep(&self) -> bool {
+        let recorder = self.recorder.lock();
+        let (highest, latest) = recorder.native_stack;
+        self.fault.is_none() && recorder.pause.is_some() && highest - latest > DEEP_STACK_BYTES
     }
 
     /// Whether the guest is at the end of the chunk. Fails if it has stopped short of that.

@@ -98,16 +98,23 @@ impl Program {
         MutexGuard::try_map(self.recorder.lock(), |it| memory(it.state.host.fs.pages()?)).ok()
     }
 
-    fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {
-        if !self.prepare_checkpoint() {
-            return Ok(None);
-        }
+    /// Moves the frames of a guest that is stopped at a host call off the native stack. It cannot tell.
+    pub(super) fn unwind(&mut self) -> Result<(), Fault> {
         if !self.guest.is_parked() {
             self.recorder.lock().interrupt = Some(Interrupt::Unwind);
             while !self.guest.is_parked() {
                 self.guest.run()?;
             }
         }
+        self.recorder.lock().native_stack = (0, 0);
+        Ok(())
+    }
+
+    fn capture(&mut self) -> Result<Option<Snapshot>, Fault> {
+        if !self.prepare_checkpoint() {
+            return Ok(None);
+        }
+        self.unwind()?;
         let mut recorder = self.recorder.lock();
         let files = recorder.state.host.fs.pages().map_or(Ok(None), Pages::capture)?;
         let heap = self.guest.capture(|guest| checkpoint::encode(&self.owner, guest, &recorder))?;

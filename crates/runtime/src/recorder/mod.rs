@@ -123,6 +123,8 @@ pub(crate) struct Recorder {
     pub surveyor: Option<Box<Surveyor>>,
     /// Where the replay is to leave the journal, and whether it has.
     pub cut: Option<(Cut, bool)>,
+    /// The highest address on the native stack of a host call since that was last emptied, and the latest.
+    pub native_stack: (usize, usize),
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -165,6 +167,7 @@ impl Recorder {
             compares_steps: false,
             surveyor: None,
             cut: None,
+            native_stack: (0, 0),
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -190,6 +193,8 @@ impl Recorder {
         call: impl FnOnce(&mut State) -> Poll<T>,
     ) -> Attempt<T> {
         self.last_import = import.name;
+        let here = (&raw const steps).addr();
+        self.native_stack = (self.native_stack.0.max(here), here);
         self.pause = match self.interrupt.take() {
             Some(Interrupt::Unwind) => return Attempt::Unwind,
             Some(Interrupt::Pause) => Some(Pause::Yielded),

@@ -127,7 +127,6 @@ fn running_out_of_native_stack_is_a_trap_too() {
 
 /// The compiler keeps each product for its second use, so the frame is far larger than its count.
 #[test]
-#[should_panic(expected = "the replay")]
 fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_down() {
     let store = |n: u32| {
         format!(
