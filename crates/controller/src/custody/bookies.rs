@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::timeouts::BOOKIE_SESSION;
 use tokio::time::{Instant, sleep};
 
@@ -12,7 +13,7 @@ use super::record::Record;
 use super::{KEY, LOOK_EVERY, MetadataDisks, SecondCluster, original};
 use crate::Stores;
 use crate::metadata_writer::{CALL_TIMEOUT, retry};
-use crate::records::decode;
+use crate::records::{Key, decode};
 
 /// A registration that was copied with the metadata has gone by then, unless an election intervenes.
 const COPIES_EXPIRE_WITHIN: Duration = BOOKIE_SESSION.saturating_mul(2);
@@ -50,7 +51,15 @@ pub async fn await_bookies(stores: &Stores) -> Result<(), SecondCluster> {
             return Ok(());
         }
         let disks = nodes.ids_at(nodes.addresses()).await;
-        let Some(needed) = needed(nodes, &record, &disks) else { return Ok(()) };
+        // Metadata that 0.3.0 wrote does not say where it was.
+        let next_id = Key::NextId.path();
+        let is_unplaced = record.is_new()
+            && retry(CALL_TIMEOUT, || stores.metadata.get(&next_id))
+                .await
+                .and_then(|it| decode(&it.value).ok())
+                > Some(ProgramId(1));
+        let needed = needed(nodes, &record, &disks).or(is_unplaced.then_some(Needed::One));
+        let Some(needed) = needed else { return Ok(()) };
         if original::runs(stores, &record, &disks).await {
             return Err(SecondCluster);
         }

@@ -358,3 +358,18 @@ async fn a_copy_that_starts_while_the_store_is_down_is_in_doubt_and_the_original
         assert_eq!(look_for_original(&stores).await, Ok(is_in_doubt));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn metadata_from_before_generations_waits_for_one_bookie_and_a_new_cluster_for_none() {
+    let stores = cluster(&Arc::new(InMemory::new()), "abc");
+    let leads = async |bookies: &[Option<i64>]| {
+        let stores = Nodes::new("abc", "123", bookies).serving(&stores);
+        timeout(Duration::from_hours(1), await_bookies(&stores)).await.is_ok()
+    };
+    assert!(leads(&[None]).await);
+    let value = encode(FormatLevel::V1, &ProgramId(2));
+    let put = Op::Put { key: Key::NextId.path(), value, expect: Expect::Absent };
+    stores.metadata.commit(vec![put]).await.unwrap();
+    let (copied, joined) = (Some(1), Some(2));
+    assert!(leads(&[joined, None]).await && !leads(&[copied, copied]).await);
+}
