@@ -49,3 +49,9 @@ We answer `ENOTDIR`, which from memory is what older kernels do, and Linux 7.3 a
 
 Its tests for Python and TypeScript failed together, because `dev` compared the app's whole view, which had gained counts of programs. With that fixed, Python's failed again, for a second reason.
 Six builds of one Python project gave two different modules. A correction to the C library knew one function as both `lseek` and `__lseek`, and took whichever a hash map gave first. It now has one name, and the choice does not depend on the map.
+
+## The unevenly slow journal
+
+One more message from each anchor changed the course of every seed, and seed 99 of `a_journal_that_is_slow_for_all_but_unevenly_evicts_nobody` then evicted an executor.
+The trial slows a request by up to 3 s. But the simulated bookie took that delay for each piece that it read, and an entry of 4 KB came in three. One log had two such bookies, and waited 5.8 s while the others committed.
+That is evicted by design. In this trial a request is now slowed once. The crawling journal and the random faults are as they were, so they still have waits of over 5 s.

@@ -32,7 +32,7 @@ pub enum Trial {
     UdpBlocked,
     /// The leader is paused, too briefly to be deposed.
     PausedLeader,
-    /// Every bookie's disk is slow, each to a degree of its own.
+    /// Every bookie's disk is slow, each to a degree of its own, by up to 3 s for each request.
     SlowJournal,
     /// Every bookie's disk takes from 0.4 to 3 s for each request.
     CrawlingJournal,
@@ -95,7 +95,7 @@ impl Trial {
                 for bookie in bookies {
                     cluster.history().impairments.add(bookie, Impairment::Unreliable, until);
                     match self {
-                        Self::SlowJournal => cluster.disk(bookie).slowness.begin(until),
+                        Self::SlowJournal => cluster.disk(bookie).slow_each_request(until),
                         _ => cluster.disk(bookie).slowness.begin_with(400..3_000, until),
                     }
                 }

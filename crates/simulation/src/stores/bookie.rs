@@ -24,6 +24,8 @@ pub struct Disk {
     ledgers: Arc<Mutex<simulated::Disk<Duration>>>,
     full_until: Arc<Mutex<Duration>>,
     pub slowness: Slowness,
+    /// Otherwise each piece of a request is slowed, and a large entry takes several times as long.
+    slows_whole_requests: Arc<Mutex<bool>>,
 }
 
 impl Disk {
@@ -39,6 +41,12 @@ impl Disk {
             damaged[chance::within(0..entry.len())] ^= 1;
             *entry = damaged.into();
         }
+    }
+
+    /// Slows each request once, however many pieces it arrives in.
+    pub fn slow_each_request(&self, until: Duration) {
+        *self.slows_whole_requests.lock() = true;
+        self.slowness.begin(until);
     }
 
     pub fn fill(&self, until: Duration) {
@@ -64,6 +72,9 @@ impl Disk {
                 let mut ledgers = self.ledgers.lock();
                 ledgers.is_full = *self.full_until.lock() > now();
                 ledgers.answer(request, synced, &mut responses);
+            }
+            if responses.is_empty() && *self.slows_whole_requests.lock() {
+                continue;
             }
             sleep(sync).await;
             stream.write_all(&responses).await?;
