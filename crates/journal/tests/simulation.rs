@@ -130,6 +130,24 @@ async fn a_seal_spreads_no_forged_entry_and_cuts_off_none_that_fails_everywhere(
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a forged header")]
+async fn a_header_that_is_forged_on_one_bookie_fails_no_seal() {
+    for (seed, forger) in (0..12).zip((0..3).cycle()) {
+        let (cluster, [journal, _]) = in_three_zones(3, seed);
+        let mut writer = journal.create(LOG).await.unwrap();
+        commit(&mut writer, 0..10).await;
+        // The header is then known to be confirmed, and is not written back.
+        commit(&mut writer, 10..20).await;
+        cluster.bookies()[forger].forge(0);
+        let sealed = journal.seal(LOG).await;
+        assert!(
+            matches!(sealed, Ok(_) | Err(Error::Unavailable(_))),
+            "a forged header: {sealed:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
     for seed in 0..20 {
         // The first and the last share a rack.
