@@ -123,6 +123,7 @@ impl Cluster {
         }
         if unneeded.is_some() || may_record && !program.record.has_console {
             self.fleet.change(id, |it| it.handle_console_stored(may_record, clock));
+            self.review_standbys(id);
             self.unsaved.urgently(Key::Program(id));
         }
         unneeded.inspect(|module| self.release_module(module, Key::Program(id)));

@@ -49,12 +49,7 @@ impl Cluster {
             Wait::DropFallback(..) if self.fleet.program(id).is_some_and(Program::has_ended) => {
                 self.fleet.change(id, |program| {
                     let history = &mut program.record.history;
-                    let lost = history
-                        .refuge
-                        .take_if(|it| self.audit.is_damaged(id, &it.lineage.checkpoint));
-                    history
-                        .fallback
-                        .take_if(|it| lost.is_none() || self.audit.is_damaged(id, &it.checkpoint));
+                    history.fallback.take_if(|it| self.audit.is_damaged(id, &it.checkpoint));
                 });
                 self.unsaved.routinely(Key::Program(id));
                 self.tell_holders(id);

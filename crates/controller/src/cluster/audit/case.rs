@@ -183,7 +183,7 @@ impl Case {
     /// Nothing records who has a long sleeper's files, so everybody is asked once.
     fn seeks_former_holders(&self, subject: &Subject, facts: &Facts) -> bool {
         !self.has_asked_all
-            && matches!(*subject, Subject::Program(id) if facts.fleet.is_long_sleeper(id))
+            && matches!(*subject, Subject::Program(id) if facts.relies_on_former_holders(id))
     }
 
     fn is_urgent(&self) -> bool {
@@ -296,7 +296,7 @@ impl Case {
         let has_run =
             |it: &&Program| it.is_live() || matches!(it.record.outcome, Some(Outcome::Failed(_)));
         if let Some(program) = facts.program(&findings.subject).filter(has_run)
-            && let mut earlier = program.record.history.kept().skip(1)
+            && let mut earlier = program.spare_lineages()
             && earlier.any(|it| self.newest_damaged(program.id(), &it.checkpoint.layers).is_some())
             && self.is_sound(program, &program.record.history.latest, findings)
             && findings.ticket == self.last_check

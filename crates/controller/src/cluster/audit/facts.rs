@@ -62,12 +62,26 @@ impl<'a> Facts<'a> {
     }
 
     /// Whether a former holder keeps its files whatever a reading of the store shows. The store has nothing of a
-    /// fresh fork's, and a long sleeper has no holder that could mend its checkpoint if that went bad afterwards.
+    /// fresh fork's, and layers with no holder could not be mended if they went bad afterwards.
     pub fn keeps_files(&self, former: Boot, subject: &Subject) -> bool {
         let &Subject::Program(id) = subject else { return false };
         let has_room = self.fleet.executor(former).is_some_and(|it| it.vitals.has_spare_room);
-        has_room && self.fleet.is_long_sleeper(id)
+        has_room && self.relies_on_former_holders(id)
             || self.fleet.programs().get(&id).is_some_and(Program::is_fresh_fork)
+    }
+
+    /// Whether the layers of `id` are needed for long, though no executor has the duty to hold them. They are a long
+    /// sleeper's, or those of a failed fork's parent that has ended.
+    pub(super) fn relies_on_former_holders(&self, id: ProgramId) -> bool {
+        let awaits_rescue = |it: &Program| {
+            let mut checkpoints = it.record.history.checkpoints_of(it.id(), id);
+            it.record.outcome.is_some()
+                && it.has_past()
+                && checkpoints.any(|it| !it.layers.is_empty())
+        };
+        self.fleet.is_long_sleeper(id)
+            || self.fleet.program(id).is_none_or(|it| it.standbys_needed() == 0)
+                && self.dependants(id).any(awaits_rescue)
     }
 
     /// The modules in order, and then the programs.

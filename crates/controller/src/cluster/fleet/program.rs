@@ -8,7 +8,7 @@ use driftwood_protocol::control::{Incarnation, Outcome, Recovery};
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{
-    Boot, Checkpoint, ClockShift, History, Position, ProgramId, Spec, Watermarks,
+    Boot, Checkpoint, ClockShift, History, Lineage, Position, ProgramId, Spec, Watermarks,
 };
 
 use super::give_ups::{GiveUps, PlacementFailure};
@@ -146,6 +146,13 @@ impl Program {
     /// Whether it is a fork with no checkpoint of its own saved, so that only its drafts are apart from its parent.
     pub fn is_fresh_fork(&self) -> bool {
         self.records().any(|it| it.history.latest.parent.is_some())
+    }
+
+    /// Those that it can do without, if they are lost. Once it has ended, nothing stands in for its refuge.
+    pub fn spare_lineages(&self) -> impl Iterator<Item = &Lineage> {
+        let ProgramRecord { history, outcome, .. } = &self.record;
+        let refuge = history.refuge.as_ref().filter(|_| outcome.is_none());
+        history.fallback.iter().chain(refuge.map(|it| &it.lineage))
     }
 
     pub fn is_live(&self) -> bool {

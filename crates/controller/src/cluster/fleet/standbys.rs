@@ -78,10 +78,11 @@ impl Program {
     /// would have the only copy of its state.
     pub fn standbys_needed(&self) -> usize {
         match self.record.owner() {
-            _ if self.record.stopping => 0,
+            Some(_) if self.record.stopping => 0,
             Some(_) if self.asleep_since.is_some() => 1,
             Some(_) => 2,
-            None => usize::from(self.record.outcome.is_some() && self.has_layers()),
+            None if self.record.outcome.is_none() || !self.has_past() => 0,
+            None => usize::from(self.record.history.layers().next().is_some()),
         }
     }
 

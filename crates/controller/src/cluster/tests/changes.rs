@@ -1,12 +1,13 @@
 //! Upgrades and forks.
 
+use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Order, Outcome, Report, Status};
 use driftwood_protocol::fork::Rescue;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Checkpoint, Epoch};
 
 use super::world::*;
-use crate::cluster::{Command, Job, Layers};
+use crate::cluster::{Command, Input, Job, Layers};
 use crate::view::{Fork, RefusalKind, Upgrade};
 
 fn upgrade() -> Command {
@@ -265,4 +266,62 @@ fn a_program_that_exits_just_after_its_upgrade_can_be_rescued_for_a_day() {
         world.pass(secs(20));
         assert!(world.jobs.contains(&Job::Purge(id)));
     }
+}
+
+/// Leaves a program that has ended and has no layer of its own. Returns the one that its rescue needs, and who had it.
+fn end_on_borrowed_layer(world: &mut World, is_fork: bool, outcome: Outcome) -> (Object, String) {
+    let (layer, former) = (super::audit::checkpoint(world, "p0", &[1]), world.owner("p0"));
+    if is_fork {
+        let fork = Fork { name: "f".into(), ..Fork::default() };
+        world.command(Command::Fork("p0".into(), fork)).unwrap();
+        world.end("f", outcome);
+        world.command(Command::Stop("p0".into())).unwrap();
+        world.command(Command::Remove("p0".into())).unwrap();
+    } else {
+        world.deploy("new");
+        world.command(upgrade()).unwrap();
+        world.end("p0", outcome);
+    }
+    (layer, former)
+}
+
+#[test]
+fn files_that_only_a_rescue_needs_stay_and_mend_the_store() {
+    let trap = || Outcome::Failed("trap".into());
+    for (is_fork, outcome) in [(true, trap()), (false, trap()), (false, Outcome::Exited(0))] {
+        let mut world = World::with_programs(3, 3, 1);
+        world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = true);
+        world.pass(secs(1));
+        let id = world.incarnation("p0").program;
+        let (layer, former) = end_on_borrowed_layer(&mut world, is_fork, outcome);
+        world.pass(secs(1));
+        let former = if is_fork { former } else { super::audit::standby(&world) };
+        world.node(&former).copies.insert(layer.clone());
+        let is_discarded = |world: &mut World| {
+            world.report(&former, Report::Leftovers(vec![id]));
+            world.pass(secs(30));
+            world.nodes[&former].received.contains(&Order::Discard(id))
+        };
+        assert!(!is_discarded(&mut world));
+
+        world.damaged.insert(layer.clone());
+        world.input(Input::Lost(vec![layer.key()]));
+        world.pass(secs(5));
+        assert!(!world.has_problem("good copy"), "{:?}", world.cluster.status().problems);
+        world.command(Command::Remove(if is_fork { "f" } else { "p0" }.into())).unwrap();
+        assert!(is_discarded(&mut world));
+    }
+}
+
+#[test]
+fn a_failed_programs_refuge_is_waited_for_while_the_store_lacks_it() {
+    let mut world = World::with_programs(3, 3, 1);
+    let (layer, _) = end_on_borrowed_layer(&mut world, false, Outcome::Failed("trap".into()));
+    world.damaged.insert(layer.clone());
+    world.input(Input::Lost(vec![layer.key()]));
+    world.pass(secs(60));
+    assert!(world.has_problem("no good copy") && world.inspect("p0").history.refuge.is_some());
+    world.damaged.clear();
+    world.pass(secs(120));
+    assert!(!world.has_problem("good copy") && world.inspect("p0").history.refuge.is_some());
 }
