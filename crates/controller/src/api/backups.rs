@@ -6,15 +6,15 @@ use axum::Extension;
 use axum::extract::{Path, Query};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use driftwood_protocol::{Boot, Position, ProgramId};
+use driftwood_protocol::{Boot, FormatLevel, Position, ProgramId};
 use futures::stream::BoxStream;
-use http::Method;
+use http::{HeaderMap, Method};
 use serde::Deserialize;
 
 use super::filter::Filtered;
 use super::replay::{check_key, store_refusal};
 use super::routes::{Done, Reply, parse};
-use super::{Api, Client};
+use super::{Api, Client, READS_HEADER};
 use crate::backup::{Catalog, PIECE_BYTES, Page};
 use crate::cluster::BackupStep;
 use crate::records::{Pinned, to_json};
@@ -41,11 +41,23 @@ pub async fn end(Extension(api): Extension<Api>, Path(id): Path<String>) -> Done
     api.carry_out(Command::Backup(BackupStep::End(id))).await
 }
 
+/// The command decodes the records and writes them again, so an older one would drop what it does not know.
 pub async fn programs(
     Extension(api): Extension<Api>,
     Path((id, from)): Path<(String, ProgramId)>,
+    headers: HeaderMap,
 ) -> Reply<Page> {
-    api.handle.read(move |it| it.backup_page(&id, from)).await?.map(Filtered)
+    let reads = headers.get(READS_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let (level, page) =
+        api.handle.read(move |it| (it.format_level(), it.backup_page(&id, from))).await?;
+    if reads.map_or(FormatLevel::V2, FormatLevel) < level {
+        return Err(Conflict
+            .because(format!(
+                "this command is too old to back up a cluster at format level {level}"
+            ))
+            .help("run it with the release that the cluster's nodes have"));
+    }
+    page.map(Filtered)
 }
 
 pub async fn catalog(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<Catalog> {

@@ -14,7 +14,7 @@ use driftwood_protocol::control::Binding;
 use driftwood_protocol::copy::{self, Encoded, FORGOTTEN, Mark};
 use driftwood_protocol::naming::escape;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
-use driftwood_protocol::{Boot, Offset, Position, ProgramId};
+use driftwood_protocol::{Boot, FormatLevel, Offset, Position, ProgramId};
 use driftwood_tls::Connector;
 use futures::TryStreamExt;
 use futures::future::select_ok;
@@ -26,7 +26,9 @@ use tokio::time::{Instant, sleep};
 
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
-use super::{CALL_HEADER, END_HEADER, ENDED_HEADER, OFFSET_HEADER, STAMP_HEADER, Upload};
+use super::{
+    CALL_HEADER, END_HEADER, ENDED_HEADER, OFFSET_HEADER, READS_HEADER, STAMP_HEADER, Upload,
+};
 use crate::records::to_json;
 use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
 use crate::view::{
@@ -491,6 +493,7 @@ impl Client {
             let stamp = self.stamp.load(Relaxed);
             request.headers_mut().insert(CALL_HEADER, id.into());
             request.headers_mut().insert(STAMP_HEADER, stamp.into());
+            request.headers_mut().insert(READS_HEADER, u16::from(FormatLevel::NEWEST.0).into());
             let sent_at = Instant::now();
             let answer = self.transport.exchange_while_alive(api, request).await;
             let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);

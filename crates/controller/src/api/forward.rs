@@ -12,7 +12,7 @@ use http::{Method, request::Parts};
 use tokio::time::{Instant, timeout};
 
 use super::transport::Broken;
-use super::{Api, CALL_HEADER, STAMP_HEADER, UPLOAD_BYTES_MAX};
+use super::{Api, CALL_HEADER, READS_HEADER, STAMP_HEADER, UPLOAD_BYTES_MAX};
 use crate::Leadership;
 use crate::view::{Refusal, RefusalKind};
 
@@ -69,7 +69,9 @@ pub(super) async fn to_leader(
 fn copy(head: &Parts, body: &Bytes, api_url: &str) -> Result<http::Request<Bytes>, Refusal> {
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut request = http::Request::builder().method(&head.method).uri(format!("{api_url}{path}"));
-    for name in [AUTHORIZATION.as_str(), CONTENT_TYPE.as_str(), CALL_HEADER, STAMP_HEADER] {
+    for name in
+        [AUTHORIZATION.as_str(), CONTENT_TYPE.as_str(), CALL_HEADER, STAMP_HEADER, READS_HEADER]
+    {
         if let Some(value) = head.headers.get(name) {
             request = request.header(name, value);
         }

@@ -39,6 +39,11 @@ pub async fn logs(
                 let stored = stored.map_err(store_refusal)?.ok_or_else(|| lost(&name))?;
                 (stored.excerpt.since(from), true)
             }
+            Answer::ConsoleStoredIfAny(id, uid) => {
+                let stored = stored_console::read(&api.stores.store, id, &uid).await;
+                let stored = stored.map_err(store_refusal)?;
+                (stored.map_or(Excerpt::empty(from), |it| it.excerpt.since(from)), true)
+            }
             Answer::Console(excerpt) if !excerpt.bytes.is_empty() => (excerpt, false),
             _ => (Excerpt::empty(from), false),
         };

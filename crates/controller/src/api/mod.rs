@@ -59,6 +59,8 @@ const ENDED_HEADER: &str = "driftwood-ended";
 const CALL_HEADER: &str = "driftwood-call";
 /// In an answer to a request with that header: what the next try should carry under this name.
 const STAMP_HEADER: &str = "driftwood-stamp";
+/// The newest format level that the caller reads. 0.4.0 does not send it.
+const READS_HEADER: &str = "driftwood-reads";
 const UPLOAD_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone)]

@@ -156,6 +156,8 @@ pub enum Answer {
     Console(Excerpt),
     /// The program has ended, so its output is in the checkpoint store.
     ConsoleStored(ProgramId, String),
+    /// The same for a long sleeper that 0.4.0 may have stopped. That stored nothing if it had printed nothing.
+    ConsoleStoredIfAny(ProgramId, String),
     /// A program's connections and effects.
     Streams(Vec<StreamView>),
     /// A ticket.

@@ -11,6 +11,7 @@ use driftwood_protocol::ticket::Ticket;
 use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
 
 use super::fleet::{PAST_INCARNATIONS_MAX, Program};
+use super::last_output::stored_console;
 use super::pending_fork::PendingFork;
 use super::policies::{evacuation, requests};
 use super::{Answer, Caller, Cluster, Output, RequestId};
@@ -228,7 +229,7 @@ impl Cluster {
                 }
                 self.check_ended(id)?;
                 self.check_console_stored(self.surviving(id)?)?;
-                return Ok(Answer::ConsoleStored(id, self.surviving(id)?.spec.uid.clone()));
+                return Ok(stored_console(self.surviving(id)?));
             }
             &Goal::Streams(id) => {
                 if self.fleet.long_sleeper(id).is_none() {

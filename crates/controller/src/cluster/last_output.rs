@@ -8,7 +8,7 @@ use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
 use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::names::Names;
 use super::policies::recovery;
-use super::{Cluster, Finding, Job, Output};
+use super::{Answer, Cluster, Finding, Job, Output};
 use crate::records::Key;
 use crate::view::RefusalKind::{Conflict, Pending};
 use crate::view::{Ending, Problem, ProblemKind, Refusal};
@@ -174,5 +174,15 @@ impl Cluster {
             )
         });
         [ProblemKind::Program.of(owed), ProblemKind::DataLoss.of(lost)].concat()
+    }
+}
+
+/// Where the output of a program that has ended is.
+pub(super) fn stored_console(program: &Program) -> Answer {
+    let (id, uid) = (program.id(), program.spec.uid.clone());
+    let was_away = program.record.past.last().is_some_and(|it| it.ending == Ending::PutAway);
+    match was_away && !program.record.has_console && !program.keeps_history() {
+        true => Answer::ConsoleStoredIfAny(id, uid),
+        false => Answer::ConsoleStored(id, uid),
     }
 }

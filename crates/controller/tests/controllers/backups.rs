@@ -11,6 +11,7 @@ use driftwood_protocol::control::Binding;
 
 use crate::api::{client, serve, upload};
 use crate::rig::Rig;
+use crate::teams::call;
 
 fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
@@ -70,4 +71,14 @@ async fn a_backup_is_secret_and_is_restored_only_if_it_is_whole() {
         let call = format!("{call}/{}", first.id);
         assert!(client.audit(0).await.unwrap().iter().any(|it| it.call == call), "{call}");
     }
+}
+
+#[tokio::test]
+async fn a_command_that_may_not_read_the_clusters_level_is_given_no_records() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    client(&[&url]).nodes().await.unwrap();
+    assert!(call(&url, "token", "PUT /v1/backups/x").await.0 < 300);
+    let (status, answer) = call(&url, "token", "GET /v1/backups/x/programs/0").await;
+    assert!(status == 409 && answer.contains("too old"), "{answer}");
 }

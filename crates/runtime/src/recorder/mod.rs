@@ -143,8 +143,8 @@ struct Live {
     fresh_for_call: Option<u64>,
     /// In strict mode, whether the guest must not run before the journal has synced.
     unsynced: bool,
-    /// See [`Recorder::hold_still`].
     burst: burst::Burst,
+    /// See [`Recorder::hold_still`].
     stillness: Option<question::Stillness>,
     trial: Option<own_host::Trial>,
     /// Streams that slow readers have lost, and the uptime at which the host is to hear of it. After a crash,

@@ -129,3 +129,17 @@ fn the_output_that_the_last_release_stored_of_a_failure_does_not_pass_for_that_o
     world.pass(secs(6));
     assert!(world.logs().is_ok() && world.consoles[&ID] == second);
 }
+
+#[test]
+fn a_stopped_long_sleeper_has_lost_its_output_only_if_its_record_says_that_there_was_one() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.put_away("p0", None);
+    world.command(Command::Stop("p0".into())).unwrap();
+    world.pass(secs(5));
+    assert!(matches!(world.logs(), Ok(Answer::ConsoleStored(ID, _))));
+    world.cluster.fleet.change(ID, |it| {
+        it.record.has_console = false;
+        it.saved = Some(it.record.clone());
+    });
+    assert!(matches!(world.logs(), Ok(Answer::ConsoleStoredIfAny(ID, _))));
+}
