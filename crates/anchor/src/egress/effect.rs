@@ -4,7 +4,7 @@
 //! guest would read the start of one answer and the end of another. Some answers can then be
 //! [taken up again](resuming), by a stream that goes through the same stages.
 //!
-//! A stream reaches the server at most once. If that fails, the stream is ended as in doubt, and the
+//! A stream sends its effect at most once. If that fails, the stream is ended as in doubt, and the
 //! program opens another. So attempts are counted in its journal, where no anchor's death loses them,
 //! and each stream says which attempt it is.
 
@@ -19,7 +19,7 @@ use driftwood_http::{Doubt, Malformed, Notice, Outcome, Response, ResponseReader
 use driftwood_net::within;
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, Resume, Retry};
+use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use driftwood_tasks::yield_turn;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
-use super::resuming::{self, Break, Cursor, Events, Wait};
+use super::resuming::{self, Break, Cursor, Events, Evidence, Setback, Verdict, Wait};
 use super::secrets::Secrets;
 use super::unsent::Turn;
 use super::upload::{SLICE_BYTES, Upload};
@@ -55,6 +55,8 @@ const ABANDONED_GRACE: Duration = Duration::from_secs(1);
 const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
 const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
+/// How long a provider has to say whether an answer is still being made.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const READS_PER_TURN: usize = 4;
 
 /// All that outlasts a wait is kept here, so that the task can be stopped at any one and go on in
@@ -138,6 +140,10 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             follow_up: follow_up.as_ref(),
             server: Mutex::default(),
         };
+        // What an earlier stream or process has seen of the server is not known here.
+        if attempt.number > 1 || !matches!(stage, Stage::Receiving { .. }) {
+            attempt.server.lock().evidence.handle_gap();
+        }
         let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
         if stage.is_before_sending() {
             port.hub.upstreams.unsent.remove(&port);
@@ -161,7 +167,9 @@ struct Attempt<'a> {
 #[derive(Default)]
 struct Observed {
     asked_pause: Duration,
-    was_down: bool,
+    evidence: Evidence,
+    /// The request for the rest of an answer, which has no effect and can be made again.
+    resumption: Option<(Bytes, RequestInfo)>,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -194,6 +202,8 @@ impl Attempt<'_> {
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
                     self.port.hub.upstreams.unsent.remove(self.port);
+                    self.server.lock().resumption =
+                        self.resumed().map(|_| (request.clone(), *info));
                     let upload = Upload::new(std::mem::take(request));
                     Stage::Asking(Question {
                         upload,
@@ -314,7 +324,10 @@ impl Attempt<'_> {
     }
 
     async fn dial(&self, info: RequestInfo, failures: &mut u8) -> Option<Wire> {
-        let to = &self.rule.to;
+        let (to, pause) = (&self.rule.to, std::mem::take(&mut self.server.lock().asked_pause));
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
         loop {
             let is_first = *failures == 0 && self.number == 1;
             let dialled = tokio::select! {
@@ -327,7 +340,7 @@ impl Attempt<'_> {
                 Err(error) => error,
             };
             *failures += 1;
-            self.server.lock().was_down = true;
+            self.server.lock().evidence.handle_gap();
             if *failures >= DIALS_MAX || error.kind() == io::ErrorKind::PermissionDenied {
                 let notice = bad_gateway(format!("cannot connect to {to}: {error}"));
                 return self.explain(&notice, self.earlier_attempts(), info.for_head);
@@ -368,39 +381,49 @@ impl Attempt<'_> {
                 Some(Err(AttemptError::Lost(io::ErrorKind::TimedOut.into())))
             }
         };
-        let error = match head {
+        let (setback, error) = match head {
             Some(Ok((answer, head))) if answer.has_events() || self.resumed().is_none() => {
                 return self.begin_reply(question, answer, head, wire);
             }
-            Some(Ok((answer, head))) => match answer.status() {
-                status @ (408 | 409 | 429 | 500 | 502..) => {
-                    self.server.lock().asked_pause = retry_after(&head).unwrap_or_default();
-                    io::Error::other(format!("status {status}"))
-                }
-                status => {
-                    return self
-                        .handle_refusal(&format!("{to} sent no events, with status {status}"));
-                }
-            },
+            Some(Ok((answer, head))) => {
+                let (status, pause) = (answer.status(), retry_after(&head));
+                self.server.lock().asked_pause = pause.unwrap_or_default();
+                let setback = match status {
+                    409 | 500 if pause.is_none() => Setback::Stumble,
+                    408 | 409 | 429 | 500 | 502.. => Setback::Outage,
+                    _ => Setback::Refusal,
+                };
+                (setback, io::Error::other(format!("status {status}")))
+            }
             Some(Err(AttemptError::Unreadable(problem))) => {
                 let message = format!("{to} gave an answer that cannot be passed on: {problem}");
                 return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
             }
-            Some(Err(AttemptError::Lost(error))) => error,
+            Some(Err(AttemptError::Lost(error))) => match error.kind() {
+                io::ErrorKind::TimedOut => (Setback::Silence, error),
+                _ => (Setback::Stumble, error),
+            },
             None => {
                 wire.take_if(|_| question.upload.is_done()).into_iter().for_each(upstreams::close);
-                io::Error::other("the program has closed the connection")
+                (Setback::Failure, io::Error::other("the program has closed the connection"))
             }
         };
         *wire = None;
         tracing::debug!(%to, attempt, %error, "an attempt failed");
-        // The program would give up by itself, but could not say what went wrong.
-        let is_last = attempt >= self.rule.retry.attempts_max();
-        if is_last || self.port.with(|stream| stream.is_closed_by_program()) {
-            let message = format!("{to} gave no answer to attempt {attempt}: {error}");
+        let message = format!("{to} gave no answer to attempt {attempt}: {error}");
+        if self.resumed().is_some() {
+            return self.handle_setback(setback, &message);
+        }
+        if self.is_last() {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)
+    }
+
+    /// The program would give up by itself after this attempt, but could not say what went wrong.
+    fn is_last(&self) -> bool {
+        self.number >= self.rule.retry.attempts_max()
+            || self.port.with(|stream| stream.is_closed_by_program())
     }
 
     fn begin_reply(
@@ -413,7 +436,9 @@ impl Attempt<'_> {
         let events = self.rule.resume.filter(|_| answer.has_events()).map(|dialect| {
             let head = std::mem::take(&mut head);
             Box::new(match self.resumed() {
-                Some((id, cursor)) => Events::resume(dialect, id.into(), cursor),
+                Some((id, cursor)) => {
+                    Events::resume(dialect, id.into(), cursor, self.server.lock().evidence.offer())
+                }
                 None => Events::begin(dialect, head),
             })
         });
@@ -441,26 +466,37 @@ impl Attempt<'_> {
         let (has_advanced, asked_pause) = (events.has_advanced(), events.retry());
         match cause {
             Break::Splice if has_advanced => self.give_up(STRAYS),
-            Break::Splice => self.handle_refusal(STRAYS),
+            Break::Splice => self.handle_setback(Setback::Refusal, STRAYS),
+            Break::Offer(name) => self.handle_setback(Setback::Offer(name.clone()), STRAYS),
             Break::Cut => {
+                self.server.lock().asked_pause = asked_pause;
                 if has_advanced {
                     self.port.with(|stream| reply.release(stream));
+                } else if self.resumed().is_some() {
+                    return self.handle_setback(Setback::Outage, "the rest has broken off too");
                 }
-                self.server.lock().asked_pause = asked_pause;
                 (!has_advanced || !asked_pause.is_zero()).then_some(Stage::BackingOff)
             }
         }
     }
 
-    /// The server will not go on. It need not if an event has ended the answer, or if it has just
-    /// closed the answer itself and has been up ever since.
-    fn handle_refusal<T>(&self, why: &str) -> Option<T> {
-        let seems_over = self.resumed().is_some_and(|(_, at)| at.stage != resuming::Stage::Running);
-        let may_have_died = self.number > 1 || self.server.lock().was_down;
-        if !seems_over || may_have_died && self.rule.resume == Some(Resume::LastEventId) {
+    /// The request for the rest of an answer has brought no event.
+    fn handle_setback(&self, setback: Setback, why: &str) -> Option<Stage> {
+        let Some((dialect, (_, at))) = self.rule.resume.zip(self.resumed()) else {
             return self.give_up(why);
+        };
+        let server = &mut *self.server.lock();
+        match (server.evidence.judge(dialect, at.stage, setback), server.resumption.take()) {
+            (Verdict::Whole, _) => self.answer(&resuming::end_of_answer()),
+            (Verdict::Repeat(count), Some((request, info))) => {
+                server.asked_pause = backoff(count);
+                Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
+            }
+            (Verdict::Repeat(_) | Verdict::NextAttempt, _) if !self.is_last() => {
+                Some(Stage::BackingOff)
+            }
+            _ => self.give_up(why),
         }
-        self.answer(&resuming::end_of_answer())
     }
 
     /// The answer that this attempt takes up again, and where.
@@ -472,6 +508,7 @@ impl Attempt<'_> {
     /// The guest is in the middle of an answer, where it can only be told that the connection broke.
     fn give_up<T>(&self, why: &str) -> Option<T> {
         log_refusal(self.port, self.rule, &format!("cannot resume or cancel an answer: {why}"));
+        self.count_failure(self.in_doubt());
         self.port.with(|stream| stream.cut(Failure::Unreachable));
         None
     }
@@ -521,6 +558,7 @@ impl Attempt<'_> {
 
     async fn finish(&self, reply: &mut Reply, wire: &mut Option<Wire>) -> Option<Stage> {
         let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
+        let mut has_had_grace = false;
         let read = loop {
             let wait = reply.wait();
             let reading = poll_fn(|cx| {
@@ -543,8 +581,16 @@ impl Attempt<'_> {
                 Err(Wait::FirstEvent | Wait::Repeats) => {
                     self.port.with(|stream| reply.release(stream))
                 }
-                Err(Wait::Progress) => break Err(Break::Cut),
-                Err(Wait::Remainder) => return self.handle_refusal("the server sends nothing"),
+                Err(Wait::Progress | Wait::Remainder) => {
+                    // Where the provider does not say, signs of life earn it one more wait.
+                    let shows_life = reply.events.as_ref().is_some_and(|it| it.has_shown_life());
+                    let grace = || shows_life && !std::mem::replace(&mut has_had_grace, true);
+                    if !Box::pin(self.is_in_progress()).await.unwrap_or_else(grace) {
+                        *wire = None;
+                        let why = "the server neither goes on nor ends, so it may not be whole";
+                        return self.handle_setback(Setback::Silence, why);
+                    }
+                }
             }
         };
         if let Err(cause) = read {
@@ -570,6 +616,17 @@ impl Attempt<'_> {
             upstreams::close(wire);
         }
         None
+    }
+
+    /// What the provider says of the answer that is being taken up, if it can be asked.
+    async fn is_in_progress(&self) -> Option<bool> {
+        self.rule.resume.filter(|it| resuming::marks_its_end(*it))?;
+        self.resumed().filter(|(_, at)| at.stage == resuming::Stage::Running)?;
+        let (request, _) = self.server.lock().resumption.clone()?;
+        let asking = async {
+            resuming::is_in_progress(&request, dial_once(self.port, self.rule).await.ok()?).await
+        };
+        timeout(STATUS_TIMEOUT, asking).await.ok()?
     }
 
     async fn until_upload_is_abandoned(&self) {
@@ -637,13 +694,17 @@ impl Attempt<'_> {
         self.explain(notice, self.earlier_attempts(), for_head)
     }
 
-    fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
+    fn count_failure(&self, outcome: Outcome) {
         let label = if outcome == Outcome::NotSent { "not-sent" } else { "unknown" };
         FAILED_EFFECTS.with_label_values(&[&*self.port.app(), label]).inc();
-        match self.follow_up {
-            Some(_) => self.give_up(&notice.message),
-            None => self.answer(&notice.to_guest(outcome, !for_head)),
+    }
+
+    fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
+        if self.follow_up.is_some() {
+            return self.handle_setback(Setback::Failure, &notice.message).and(None);
         }
+        self.count_failure(outcome);
+        self.answer(&notice.to_guest(outcome, !for_head))
     }
 
     /// Ends the effect with an answer of the anchor's own.

@@ -7,6 +7,7 @@ use driftwood_protocol::Resume::{self, GeminiInteractions, LastEventId, OpenaiRe
 use driftwood_protocol::answer_pieces::{FollowUp, Piece};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, FormatLevel};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::effects::HTTP;
@@ -18,21 +19,40 @@ const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
 const BODY: &str = r#"{"background":true}"#;
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// Gives each connection the next of `streams`. `~` is a pause of 100 ms, and `$` one of two hours.
-async fn serve(mut server: Server, streams: Vec<String>) {
+/// Gives each connection the next of `streams`. `~` is a pause of 100 ms, `^` one of 20 s, and `$` one of two
+/// hours. A request for the stored answer is told `status`.
+async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
     for stream in streams {
-        let mut peer = server.accept().await;
-        let head = peer.read_head().await;
+        let (mut peer, head) = loop {
+            let mut peer = server.accept().await;
+            let head = peer.read_head().await;
+            if !head.starts_with("GET /responses/r ") {
+                break (peer, head);
+            }
+            peer.write(HEAD.replace("text/event-stream", "application/json") + status).await;
+        };
         if head.starts_with("POST") {
             assert!(head.contains("Accept-Encoding: gzip\r\n"), "{head}");
             peer.read(BODY.len()).await;
         }
         tokio::spawn(async move {
             peer.write(if stream.starts_with("HTTP") { "" } else { HEAD }).await;
-            for part in stream.split_inclusive(['~', '$']) {
-                peer.write(part.trim_end_matches(['~', '$'])).await;
-                sleep(if part.ends_with('$') { 2 * HOUR } else { Duration::from_millis(100) })
-                    .await;
+            for part in stream.split_inclusive(['~', '^', '$']) {
+                if peer
+                    .0
+                    .writer
+                    .write_all(part.trim_end_matches(['~', '^', '$']).as_bytes())
+                    .await
+                    .is_err()
+                {
+                    return;
+                }
+                sleep(match part.chars().last() {
+                    Some('$') => 2 * HOUR,
+                    Some('^') => Duration::from_secs(20),
+                    _ => Duration::from_millis(100),
+                })
+                .await;
             }
         });
     }
@@ -78,10 +98,18 @@ async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8
 }
 
 async fn answer(dialect: Resume, streams: &[&str]) -> (String, bool) {
+    answer_with_status(dialect, streams, "{}").await
+}
+
+async fn answer_with_status(
+    dialect: Resume,
+    streams: &[&str],
+    status: &'static str,
+) -> (String, bool) {
     let rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(dialect);
-    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect()));
+    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect(), status));
     let path = if dialect == GeminiInteractions { "/interactions" } else { "/responses" };
     let (shown, is_whole) = timeout(HOUR, follow(executor, rule, path)).await.expect("it hangs");
     let (mut text, (_, length)) = (Vec::new(), Response::parse(&shown).unwrap().expect("no head"));
@@ -98,7 +126,7 @@ fn ids(names: &str) -> String {
 
 /// A body that says how long it is, and lacks `missing_bytes` of that.
 fn sized(body: &str, missing_bytes: usize) -> String {
-    let length = body.replace('~', "").len() + missing_bytes;
+    let length = body.replace(['~', '^'], "").len() + missing_bytes;
     format!("{}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}", HEAD.trim_end())
 }
 
@@ -118,15 +146,117 @@ async fn an_answer_that_ends_with_its_connection_is_whole_only_if_its_server_has
     for (streams, text, is_whole) in [
         (&[&*torn, &rest, ""][..], "1 2 3", true),
         (&[&sized(&torn, 0), &sized(&rest, 0)], "1 2 3", true),
-        (&[&start, &rest, ""], "1 2 3", true),
+        (&[&start, &rest, &rest, ""], "1 2 3", true),
         (&[&torn, NOT_FOUND], "1 2", false),
         (&[&start], "1 2", false),
         (&[&start, "HTTP/1.1 502 Bad Gateway\r\n\r\n", NOT_FOUND], "1 2", false),
         (&[&start, NOT_FOUND], "1 2", true),
         (&[&start, &start], "1 2", true),
-        (&[&start, "$"], "1 2", true),
     ] {
         assert_eq!(answer(LastEventId, streams).await, (ids(text), is_whole), "{streams:?}");
+    }
+}
+
+/// What an end shows, or what a server's way with the requests after it does.
+#[derive(Clone, Copy, Debug)]
+enum Shows {
+    Whole,
+    More,
+    Nothing,
+}
+
+/// How a server may take the requests that follow the events `start`. `rest` is what it has left, if anything.
+fn reactions(start: &str, rest: &str) -> Vec<(Vec<String>, Shows)> {
+    let status = |code: u16| format!("HTTP/1.1 {code} X\r\nContent-Length: 0\r\n\r\n");
+    let always = |stream: &str| vec![stream.to_owned(); 80];
+    let after = |first: &str, then: &str| [vec![first.to_owned()], always(then)].concat();
+    let each = |stream: fn(usize) -> String| Vec::from_iter((1..80).map(stream));
+    let more = sized(rest, 0);
+    let mut all = vec![
+        (always(""), Shows::Whole),
+        (always(&sized("", 0)), Shows::Whole),
+        (always("HTTP"), Shows::Whole),
+        (always(start), Shows::Whole),
+        (always(&format!("data: hello\n\n{start}")), Shows::Whole),
+        (each(|n| ids(&format!("{n}x {n}y"))), Shows::Whole),
+        (always(&more), Shows::More),
+        (always(&sized(&format!("^{rest}"), 0)), Shows::More),
+        (always(&sized(&format!(":\n\n^:\n\n^{rest}"), 0)), Shows::More),
+        (after("HTTP", &more), Shows::More),
+        (Vec::new(), Shows::Nothing),
+        (always(&sized("", 1)), Shows::Nothing),
+        (always("HTTP/1.1 what\r\n\r\n"), Shows::Nothing),
+        (after(&ids("z"), NOT_FOUND), Shows::Nothing),
+    ];
+    all.extend(
+        [200, 204, 400, 404, 405, 409, 500, 501].map(|it| (always(&status(it)), Shows::Whole)),
+    );
+    all.extend([408, 429, 502, 503, 504].map(|it| (always(&status(it)), Shows::Nothing)));
+    for first in [409, 429, 500, 502].map(status) {
+        all.push((after(&first, &more), Shows::More));
+        all.extend([NOT_FOUND, "", start].map(|then| (after(&first, then), Shows::Nothing)));
+    }
+    all
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_whole_only_on_its_servers_word_however_it_ends_and_whatever_follows() {
+    for (start, rest) in [("1 2", "3"), ("b a", "c")].map(|(start, rest)| (ids(start), ids(rest))) {
+        let with = |tail: &str| start.clone() + tail;
+        let mut ends = vec![
+            (start.clone(), "", Shows::Nothing),
+            (with("data: [DONE]"), "data: [DONE]", Shows::Whole),
+            (with("data: bye\n\n"), "data: bye\n\n", Shows::Whole),
+            (with("id: 3\nda"), "", Shows::More),
+            (sized(&with("data: {\"a\":"), 0), "", Shows::More),
+            (sized(&start, 1), "", Shows::More),
+        ];
+        let tails = ["", "data: [DONE]", "data: {}", "id: 3\ndata: bye\n"];
+        ends.extend(tails.map(|tail| (sized(&with(tail), 0), tail, Shows::Whole)));
+        for (first, tail, end) in ends {
+            for (next, reaction) in reactions(&start, &rest) {
+                let expected = match (end, reaction) {
+                    (Shows::Whole, _) | (Shows::Nothing, Shows::Whole) => (with(tail), true),
+                    (_, Shows::More) => (with(&rest), true),
+                    _ => (start.clone(), false),
+                };
+                let streams = Vec::from_iter([&first].into_iter().chain(&next).map(String::as_str));
+                let (text, is_whole) = answer(LastEventId, &streams).await;
+                let case = &streams[..streams.len().min(3)];
+                assert_eq!((text.replace(":\n\n", ""), is_whole), expected, "{case:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
+    let start = ids("1 2");
+    for next in ["$", "HTTP$", "data: hello\n\n"] {
+        assert_eq!(answer(LastEventId, &[&start, next]).await, (start.clone(), false), "{next}");
+    }
+    assert_eq!(answer(LastEventId, &[&start, &ids("3 4"), &ids("5 6")]).await, (start, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_breaks_an_answer_whose_last_event_has_come() {
+    let all = openai("response.created", 0) + &openai("response.completed", 1);
+    for next in [None, Some("HTTP"), Some("$"), Some("HTTP/1.1 503 Busy\r\n\r\n")] {
+        let first = sized(&all, 1);
+        let streams = Vec::from_iter([&*first].into_iter().chain(next));
+        assert_eq!(answer(OpenaiResponses, &streams).await, (all.clone(), true), "{next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_model_may_think_for_as_long_as_its_provider_says_that_it_does() {
+    let (start, end) = (openai("response.created", 0), openai("response.completed", 1));
+    let rest = ":\n\n^".repeat(90) + &end;
+    let streams = [&[&*start][..], &[&*rest; 8]].concat();
+    for (status, is_whole) in
+        [(r#"{"status":"in_progress"}"#, true), (r#"{"status":"completed"}"#, false), ("{}", false)]
+    {
+        assert_eq!(answer_with_status(OpenaiResponses, &streams, status).await.1, is_whole);
     }
 }
 
@@ -161,7 +291,8 @@ async fn events_that_a_server_replays_are_dropped_or_else_end_in_an_error() {
         ("1 2 3 4", "2 3", "1 2 3 4", false),
         ("a b c", "b ~~~~~~~~~ c d", "a b c b", false),
     ] {
-        let got = answer(LastEventId, &[&sized(&ids(start), 1), &sized(&ids(rest), 0)]).await;
+        let again = sized(&ids(rest), 0);
+        let got = answer(LastEventId, &[&sized(&ids(start), 1), &again, &again]).await;
         assert_eq!(got, (ids(text), is_whole), "{rest}");
     }
 }

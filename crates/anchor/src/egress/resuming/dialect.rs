@@ -153,6 +153,14 @@ pub fn redirect(
     Ok(())
 }
 
+/// Turns a request for the rest of an answer that has an id into one for the answer as it is stored.
+pub fn redirect_to_stored(request: &mut Request) -> Option<()> {
+    let (target, _) = request.target.rsplit_once("stream=true&")?;
+    request.target = target.trim_end_matches(['?', '&']).into();
+    request.headers.set("Accept", "application/json");
+    Some(())
+}
+
 /// Whether an event says that the answer is over.
 pub fn marks_its_end(dialect: Resume) -> bool {
     dialect != Resume::LastEventId

@@ -8,8 +8,10 @@ mod dialect;
 mod inflater;
 mod seam;
 mod sse;
+mod status;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use std::time::Duration;
 
@@ -19,10 +21,12 @@ use driftwood_protocol::sabotage::Safeguard;
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
-pub use self::dialect::{asks_for_resumable, narrow_codings, redirect};
+pub use self::dialect::{asks_for_resumable, marks_its_end, narrow_codings, redirect};
 pub use self::inflater::{Coding, Inflater};
-use self::seam::{Doubt, Seam};
+use self::seam::{Doubt, Proof, Seam};
 use self::sse::Splitter;
+pub use self::status::is_in_progress;
+pub use self::verdict::{Evidence, Setback, Verdict};
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
 const EVENT_BYTES_MAX: usize = 4 << 20;
@@ -47,11 +51,13 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
-    /// These two are not handed over: an anchor of level 2 could not read them.
+    /// These three are not handed over: an anchor of level 2 could not read them.
     #[serde(skip)]
     seam: Option<Seam>,
     #[serde(skip)]
     retry: Duration,
+    #[serde(skip)]
+    has_shown_life: bool,
 }
 
 /// How a body has ended.
@@ -72,16 +78,17 @@ pub enum Wait {
     Repeats,
     /// The provider has agreed to go on, and has sent nothing new.
     Progress,
-    /// The answer seems to be over, and the provider has been asked whether there is more.
+    /// An event has ended the answer, and only `[DONE]` can follow.
     Remainder,
 }
 
 impl Wait {
     /// For a stream that is to go on at `stage`. A subscription may be silent for any time.
     pub fn after(dialect: Resume, stage: Stage) -> Option<Self> {
-        match stage {
-            Stage::Running => dialect::marks_its_end(dialect).then_some(Self::Progress),
-            Stage::Finished | Stage::Done => Some(Self::Remainder),
+        match (stage, dialect::marks_its_end(dialect)) {
+            (Stage::Running, false) => None,
+            (Stage::Running, true) | (_, false) => Some(Self::Progress),
+            (_, true) => Some(Self::Remainder),
         }
     }
 
@@ -117,6 +124,8 @@ pub enum Break {
     Cut,
     /// The provider has not gone on where the answer stopped.
     Splice,
+    /// It has gone on with the event of this name, and has yet to [prove](Proof) that it is of this answer.
+    Offer(String),
 }
 
 /// Whether the provider has nothing more to send, or nothing to cancel.
@@ -171,14 +180,20 @@ impl Events {
             is_at_seam: false,
             seam: None,
             retry: Duration::ZERO,
+            has_shown_life: false,
         }
     }
 
-    /// For the rest of one.
-    pub fn resume(dialect: Resume, id: String, cursor: Cursor) -> Self {
+    /// For the rest of one. `offer` is what the same request has [just brought](Break::Offer).
+    pub fn resume(dialect: Resume, id: String, cursor: Cursor, offer: Option<String>) -> Self {
+        let proof =
+            if dialect == Resume::LastEventId { Proof::Wanted(offer) } else { Proof::Given };
         let is_at_seam = !Safeguard::SeamCheck.is_disabled();
-        let seam = (is_at_seam && dialect != Resume::OpenaiResponses)
-            .then(|| Seam { cursor: cursor.clone(), doubt: None });
+        let seam = (is_at_seam && dialect != Resume::OpenaiResponses).then(|| Seam {
+            cursor: cursor.clone(),
+            doubt: None,
+            proof,
+        });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
             head: None,
@@ -195,6 +210,10 @@ impl Events {
         self.has_advanced
     }
 
+    pub fn has_shown_life(&self) -> bool {
+        self.has_shown_life
+    }
+
     /// How long the server has asked to be left alone if this stream breaks.
     pub fn retry(&self) -> Duration {
         if self.stage() == Stage::Running { self.retry } else { Duration::ZERO }
@@ -203,7 +222,7 @@ impl Events {
     pub fn wait(&self) -> Option<Wait> {
         match self.doubt() {
             Some(Doubt::Unordered) => Some(Wait::Repeats),
-            Some(Doubt::Earlier) => Some(Wait::Progress),
+            Some(Doubt::Earlier | Doubt::Unnamed) => Some(Wait::Progress),
             None if self.is_at_seam && !self.has_advanced => {
                 Wait::after(self.dialect, self.stage())
             }
@@ -279,7 +298,11 @@ impl Events {
             return Err(Break::Cut);
         }
         self.settle_doubt()?;
-        let can_ask = self.cursor.is_some() && !self.is_past_cursor;
+        let has_tail = rest.unfinished().is_some_and(sse::has_fields);
+        if self.is_after_close() && !has_tail {
+            return Err(Break::Splice);
+        }
+        let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
         if end == End::Closed && self.stage() == Stage::Running && can_ask {
             self.write_piece(false, out);
             self.reach(Stage::Finished);
@@ -298,11 +321,21 @@ impl Events {
             // A server that is asked to go on, and has nothing to say, may have forgotten the answer.
             return self.has_advanced || self.cursor.is_none() || self.stage() != Stage::Running;
         }
-        // Some servers leave the last empty line out. That is believed where asking again cannot help.
+        // Some servers leave the last empty line out. After a close, that is believed only where asking
+        // again cannot help.
         let has_no_ids = self.cursor.is_none() && sse::values(rest, "id").next().is_none();
-        let lacks_only_that = rest.ends_with(b"\n") && sse::data(rest).is_some();
-        end == End::Framed
-            && (has_no_ids || lacks_only_that && (!self.has_advanced || self.is_past_cursor))
+        let is_done = sse::data(rest).is_some_and(|it| *it == *b"[DONE]");
+        match end {
+            End::Framed => has_no_ids || sse::is_complete(rest),
+            End::Closed => {
+                sse::is_complete(rest) && (is_done || !self.has_advanced || self.is_past_cursor)
+            }
+        }
+    }
+
+    /// Whether the server has closed the answer between two events, and has added none with a name since.
+    fn is_after_close(&self) -> bool {
+        !dialect::marks_its_end(self.dialect) && self.is_at_seam && self.stage() != Stage::Running
     }
 
     fn stage(&self) -> Stage {
@@ -320,10 +353,16 @@ impl Events {
 
     /// Takes the events that are withheld for new ones, if they can be.
     fn settle_doubt(&mut self) -> Result<(), Break> {
-        if self.doubt() == Some(Doubt::Earlier) {
-            return Err(Break::Splice);
+        match &mut self.seam {
+            Some(Seam { doubt: Some(Doubt::Earlier | Doubt::Unnamed), .. }) => {
+                return Err(Break::Splice);
+            }
+            // Another request would bring them again.
+            Some(Seam { doubt: doubt @ Some(_), proof, .. }) => {
+                (*doubt, *proof) = (None, Proof::Given)
+            }
+            _ => {}
         }
-        self.seam.iter_mut().for_each(|seam| seam.doubt = None);
         Ok(())
     }
 
@@ -345,18 +384,23 @@ impl Events {
             Succession::Unknown => {}
             Succession::Repeats if !self.is_past_cursor => return Ok(()),
             // If this is a repeat, so was the event without a name that came before it.
-            Succession::Repeats | Succession::Strays => return Err(Break::Splice),
+            Succession::Repeats => return Err(Break::Splice),
+            // Whatever is withheld is of another answer too.
+            Succession::Strays => {
+                self.has_advanced &= self.doubt().is_none();
+                return Err(Break::Splice);
+            }
         }
         if let Some((seam, id)) = self.seam.as_mut().zip(self.id.as_ref())
             && was_at_seam
             && meaning != Meaning::SignOfLife
         {
-            seam.handle_first(name.unwrap_or_default(), id);
+            seam.handle_first(name, id)?;
         }
         self.ready.extend_from_slice(bytes);
         self.has_advanced |= meaning != Meaning::SignOfLife;
         match meaning {
-            Meaning::SignOfLife => {}
+            Meaning::SignOfLife => self.has_shown_life = true,
             Meaning::Done => self.reach(Stage::Done),
             Meaning::Part(Part { name, answer, is_last, .. }) => {
                 if self.id.is_none() {

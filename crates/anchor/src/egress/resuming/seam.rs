@@ -3,7 +3,7 @@
 //! A program keeps only the last name. But a replay of earlier events must come by that one, so the first
 //! events of a new stream are withheld for a moment, to see whether it follows them.
 
-use super::Cursor;
+use super::{Break, Cursor, Stage};
 
 /// Where a stream was asked to go on.
 #[derive(Clone)]
@@ -11,6 +11,16 @@ pub struct Seam {
     pub cursor: Cursor,
     /// Why none of the events since has been passed on.
     pub doubt: Option<Doubt>,
+    pub proof: Proof,
+}
+
+/// Whether the server goes on with the same answer, where no event names that. One that does goes on with the
+/// same event whenever it is asked. One that has forgotten the answer may begin a new one each time.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Proof {
+    /// With the event that the same request has just brought first, if it has been made before.
+    Wanted(Option<String>),
+    Given,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,12 +29,31 @@ pub enum Doubt {
     Unordered,
     /// They are numbered like those that the program has had, and never count as new.
     Earlier,
+    /// They have no names, and follow an answer that may be whole.
+    Unnamed,
 }
 
 impl Seam {
-    /// Takes the name of the stream's first event, and that of the answer's.
-    pub fn handle_first(&mut self, name: &str, first_name: &str) {
-        self.doubt = match [first_name, name, &self.cursor.event].map(split_number) {
+    /// Takes the name of one of the stream's first events, and that of the answer's first.
+    pub fn handle_first(&mut self, name: Option<&str>, first_name: &str) -> Result<(), Break> {
+        self.doubt = self.doubt_about(name.unwrap_or_default(), first_name);
+        let Proof::Wanted(offer) = &self.proof else { return Ok(()) };
+        // After a close even the next number proves nothing: a server may count through all its answers.
+        let is_after_close = self.cursor.stage != Stage::Running;
+        let is_needed = is_after_close || self.doubt == Some(Doubt::Unordered);
+        match name {
+            None if is_after_close => self.doubt = Some(Doubt::Unnamed),
+            None => {}
+            Some(it) if is_needed && name != offer.as_deref() => {
+                return Err(Break::Offer(it.into()));
+            }
+            Some(_) => self.proof = Proof::Given,
+        }
+        Ok(())
+    }
+
+    fn doubt_about(&self, name: &str, first_name: &str) -> Option<Doubt> {
+        match [first_name, name, &self.cursor.event].map(split_number) {
             [_, Some((stem, number)), Some(last)] if (stem, number.wrapping_sub(1)) == last => None,
             [Some(first), Some(this), Some(last)]
                 if first.0 == last.0 && (first..last).contains(&this) =>
@@ -32,7 +61,7 @@ impl Seam {
                 Some(Doubt::Earlier)
             }
             _ => Some(Doubt::Unordered),
-        };
+        }
     }
 }
 

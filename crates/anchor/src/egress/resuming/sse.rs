@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 const IDLE_BYTES_MAX: usize = 8 << 10;
@@ -90,6 +91,17 @@ pub fn values<'a>(event: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]>
 pub fn has_fields(event: &[u8]) -> bool {
     let mut lines = event.split(|byte| matches!(byte, b'\r' | b'\n'));
     lines.any(|line| !matches!(line.trim_ascii(), [] | [b':', ..]))
+}
+
+/// Whether an event that lacks its empty line is whole all the same: its last line has ended, or its data
+/// shows its own end.
+pub fn is_complete(event: &[u8]) -> bool {
+    data(event).is_some_and(|data| {
+        let is_json = || serde_json::from_slice::<IgnoredAny>(&data).is_ok();
+        matches!(event, [.., b'\r' | b'\n'])
+            || *data == *b"[DONE]"
+            || matches!(*data, [b'{' | b'[' | b'"', ..]) && is_json()
+    })
 }
 
 /// How long the server wants its client to wait before connecting again.

@@ -46,7 +46,7 @@ impl Seen {
     }
 
     fn resume(&self, dialect: Resume) -> Option<Events> {
-        Some(Events::resume(dialect, self.id.clone()?, Cursor::parse(self.cursor.as_ref()?)?))
+        Some(Events::resume(dialect, self.id.clone()?, Cursor::parse(self.cursor.as_ref()?)?, None))
     }
 
     fn text(&self) -> String {
