@@ -7,7 +7,6 @@ import { on, once } from "node:events";
 import { mkdtempSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { setTimeout } from "node:timers/promises";
 import { Network } from "./network.mjs";
 import { CLIENT, answering, kill, urlsOf } from "./rig.mjs";
 
@@ -60,13 +59,6 @@ for (let round = 0; round < 30; round++) {
   if (round === 15) kill("anchor-0");
 }
 assert.ok(pauses >= 20, `only ${pauses} pauses`);
-
-// A quiet connection keeps its socket, since the anchor answers its pings. A busy machine may lose a few.
-for (let tries = 0, before; before !== pauses; tries++) {
-  assert.ok(tries < 8, "a quiet connection keeps losing its socket");
-  before = pauses;
-  await setTimeout(6_000);
-}
 socket.onclose = null;
 socket.close(4000, "enough");
 const [{ code, wasClean }] = await once(socket, "close");

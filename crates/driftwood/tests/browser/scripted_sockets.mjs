@@ -128,3 +128,15 @@ test("hundreds of connections take turns at their handshakes, and wait for a sil
   }
   assert.deepEqual([opened.length, all.flatMap((it) => it.errors)], [300, []]);
 });
+
+test("a quiet socket is kept for as long as its pings are answered, and no longer", () => {
+  const { sockets, next } = connect();
+  const socket = next();
+  socket.hear(ACCEPTED);
+  for (let second = 0; second < 600; second++, pass(1000)) {
+    if (socket.sent.splice(0).some((it) => it.type === "ping")) socket.hear({ type: "pong" });
+  }
+  assert.deepEqual([sockets.length, socket.isClosed], [1, undefined]);
+  pass(6000);
+  assert.ok(socket.isClosed);
+});
