@@ -19,6 +19,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 /// Stands for the program's window until that is known.
 const FIRST_WINDOW: Duration = Duration::from_secs(10);
+/// A request goes round anchors that are all cut off for as long as an ordinary one waits at one of them.
+const WITHDRAWALS_LAST: Duration = Duration::from_secs(120);
 const READ_BYTES: usize = 8 << 10;
 /// It only shows that the server speaks WebSocket, so any will do.
 const KEY: &str = "ZHJpZnR3b29kIGNsaWVudA==";
@@ -125,7 +127,7 @@ struct Carrier<'a, L> {
 
 impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
     async fn run<D: Dialler>(&mut self, search: &mut Search<'_, D>) -> Result<(), Error> {
-        let (mut lost_at, mut next) = (None, None);
+        let (mut lost_at, mut next, began_at) = (None, None, Instant::now());
         loop {
             let socket = match next.take() {
                 Some(socket) => Ok(socket),
@@ -136,6 +138,12 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                     let ended = self.run_socket(socket, search).await;
                     if self.connection.window().is_some() {
                         (lost_at, search.failures) = (None, 0);
+                    }
+                    if self.connection.is_withdrawn() {
+                        self.first_opened_at = None;
+                        if began_at.elapsed() < WITHDRAWALS_LAST {
+                            lost_at = None;
+                        }
                     }
                     match ended {
                         Ok(None) => return Ok(()),
@@ -190,6 +198,9 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                 || self.left_at.is_some_and(|at| heard_at > at + self.window)
             {
                 return Ok(None);
+            }
+            if self.connection.is_withdrawn() {
+                return Err(io::Error::other("no executor reaches the anchor"));
             }
             let connection = &mut self.connection;
             output.extend(connection.poll_output());

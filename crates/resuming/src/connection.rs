@@ -70,12 +70,31 @@ struct Socket {
     confirmed: u64,
     is_accepted: bool,
     is_draining: bool,
+    withdrawal: Withdrawal,
+}
+
+/// A request that is told to move first asks for the anchor's word that its next `open` will be no repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Withdrawal {
+    Unasked,
+    /// An anchor that withdraws nothing does not say so, but answers the ping that follows.
+    Asked,
+    Denied,
+    Granted,
 }
 
 impl Socket {
     fn new(confirmed: u64) -> Self {
         let (decoder, outbox) = (Decoder::new(ANCHORS_MESSAGE_BYTES_MAX), Vec::new());
-        Self { decoder, outbox, sent_bytes: 0, confirmed, is_accepted: false, is_draining: false }
+        Self {
+            decoder,
+            outbox,
+            sent_bytes: 0,
+            confirmed,
+            is_accepted: false,
+            is_draining: false,
+            withdrawal: Withdrawal::Unasked,
+        }
     }
 }
 
@@ -190,6 +209,12 @@ impl Connection {
     /// Whether the anchor has asked for another to be used.
     pub fn should_move(&self) -> bool {
         self.socket.is_draining
+            && matches!(self.socket.withdrawal, Withdrawal::Unasked | Withdrawal::Denied)
+    }
+
+    /// Whether no program has heard of it or ever will, so that its age begins with the next socket.
+    pub fn is_withdrawn(&self) -> bool {
+        self.socket.withdrawal == Withdrawal::Granted
     }
 
     fn handle_next_message(&mut self) -> Result<bool, Malformed> {
@@ -240,11 +265,19 @@ impl Connection {
             ToClient::Error { status, code, message } => {
                 self.outcome = Some(Err(Error::Refused { status, code, message }));
             }
-            ToClient::Move => self.socket.is_draining = true,
-            ToClient::End { is_reading: true }
-            | ToClient::Pong
-            | ToClient::Withdrawn
-            | ToClient::Unknown => {}
+            ToClient::Move => {
+                let is_only_open = self.open.is_new && self.open.age_ms == 0;
+                if !std::mem::replace(&mut self.socket.is_draining, true) && is_only_open {
+                    self.socket.withdrawal = Withdrawal::Asked;
+                    self.say(&FromClient::Withdraw);
+                    self.ping();
+                }
+            }
+            ToClient::Withdrawn => self.socket.withdrawal = Withdrawal::Granted,
+            ToClient::Pong if self.socket.withdrawal == Withdrawal::Asked => {
+                self.socket.withdrawal = Withdrawal::Denied;
+            }
+            ToClient::End { is_reading: true } | ToClient::Pong | ToClient::Unknown => {}
         }
         Ok(())
     }
@@ -273,6 +306,20 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_request_that_is_told_to_move_first_asks_to_be_withdrawn() {
+        for reply in [ToClient::Withdrawn, ToClient::Pong] {
+            let mut connection = Connection::new("s".repeat(32), Request::default());
+            connection.handle_socket(Duration::ZERO);
+            connection.handle_message(ToClient::Move).unwrap();
+            assert!(String::from_utf8_lossy(&connection.poll_output()).contains("withdraw"));
+            assert!(!connection.should_move());
+            connection.handle_message(reply.clone()).unwrap();
+            assert_eq!(connection.should_move(), reply == ToClient::Pong);
+            assert_eq!(connection.is_withdrawn(), reply == ToClient::Withdrawn);
+        }
+    }
 
     #[test]
     fn the_last_input_and_the_goodbye_go_on_each_socket_until_one_confirms_them() {
