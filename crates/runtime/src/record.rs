@@ -116,6 +116,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::OvertakenCall { anchor: Boot(anchor), serial, key } => {
                     Stored::OvertakenCall { anchor, serial, key }
                 }
+                Arrival::RefuseContent(hash) => Stored::RefuseContent { hash },
+                Arrival::KeepName(name) => Stored::KeepName { name },
                 Arrival::Call => Stored::Call,
                 Arrival::Alarm(request) => Stored::AlarmCall(request),
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
@@ -182,6 +184,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::OvertakenCall { anchor, serial, key } => {
                 Arrival::OvertakenCall { anchor: Boot(anchor), serial, key }
             }
+            Stored::RefuseContent { hash } => Arrival::RefuseContent(hash),
+            Stored::KeepName { name } => Arrival::KeepName(name),
             Stored::Call => Arrival::Call,
             Stored::AlarmCall(request) => Arrival::Alarm(request),
             Stored::OwnAnswer { socket, bytes } => {

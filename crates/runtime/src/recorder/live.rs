@@ -32,6 +32,7 @@ impl Recorder {
         match &self.mode {
             Mode::Live(live) => live.world.format_level(),
             Mode::Replay { .. } if self.state.host.fs.keeps_details() => FormatLevel::V3,
+            Mode::Replay { .. } if self.state.host.net.has_refusals() => FormatLevel::V3,
             Mode::Replay { .. } => FormatLevel::OLDEST,
         }
     }
@@ -125,6 +126,9 @@ impl Recorder {
                     self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
                 }
             }
+            while let Some(reset) = self.state.host.net.streams.call_off_overtaken(&input) {
+                self.admit_own(Record::Network(reset));
+            }
             let streams = &self.state.host.net.streams;
             let record = match &input {
                 Input::Frame(id, frame) => streams
@@ -157,10 +161,20 @@ impl Recorder {
             if matches!(record, Ok(Some(Record::Network(it))) if !matches!(it, Arrival::Ack(..))) {
                 self.hold_still(false);
             }
+            let claim = match record {
+                Ok(Some(Record::Network(Arrival::Resumable { claim, .. }))) => Some(claim),
+                _ => None,
+            };
             let admitted =
                 record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
+            if let (Some(claim), Input::Frame(id, _)) = (claim, &input)
+                && self.format_level() >= FormatLevel::V3
+                && let Some(next) = self.state.host.net.streams.follow_claim(*id, claim)
+            {
+                self.admit_own(Record::Network(next));
+            }
             if let (Err(InvalidArrival), Input::Frame(id, _)) = (admitted, &input)
-                && let Some(reset) = self.state.host.net.streams.reset_for_violation(*id)
+                && let Some(reset) = self.state.host.net.streams.abort(*id)
             {
                 tracing::warn!(stream = ?id, "an anchor sent a frame that does not fit its stream");
                 self.admit_own(Record::Network(reset));
@@ -226,6 +240,13 @@ impl Recorder {
             return;
         }
         if let Hold::Released { refused } = hold {
+            for key in refused {
+                if let Some(content) = self.state.host.net.content_of_held(key)
+                    && self.format_level() >= FormatLevel::V3
+                {
+                    self.admit_own(Record::Network(Arrival::RefuseContent(content)));
+                }
+            }
             let streams = &self.state.host.net.streams;
             let refused = refused.iter().flat_map(|key| streams.held_effects_like(key));
             for stream in BTreeSet::from_iter(refused) {

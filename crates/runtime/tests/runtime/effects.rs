@@ -404,3 +404,24 @@ fn abandoned_requests_cannot_fill_the_executors_memory() {
     assert_eq!(second, Err(AGAIN));
     assert_error(third, "503");
 }
+
+#[test]
+fn a_closed_request_is_called_off_once_a_later_one_is_answered_through_another_anchor() {
+    under_every_disruption(|guest| {
+        let mut request = |address| {
+            let fd = guest.connect(address).unwrap();
+            guest.write(fd, REQUEST).unwrap();
+            fd
+        };
+        let [closed, elsewhere, _open] = ["model:80", "bank:443", "model:80"].map(&mut request);
+        guest.close(closed);
+        guest.close(elsewhere);
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        let later = guest.connect("model:80").unwrap();
+        guest.write(later, REQUEST).unwrap();
+        answer(guest, egress(OTHER_ANCHOR, 1));
+        assert_eq!(guest.read(later), Ok(ANSWER.into()));
+        let ends = [1, 2, 3].map(|it| guest.peer(egress(ANCHOR, it)).final_frame.is_some());
+        assert_eq!(ends, [true, false, false]);
+    });
+}

@@ -1,5 +1,6 @@
 //! Programs whose effects and outgoing connections wait for their release.
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::permit::Hold;
 use driftwood_runtime::Input;
 
@@ -110,4 +111,33 @@ fn what_was_waiting_in_a_backup_keeps_its_key_and_is_in_doubt() {
         let sent = effect(guest, egress(ANCHOR, 1)).0;
         assert_eq!((sent, guest.peers.len()), (crate::rig::untagged(&keys[2]), 1));
     });
+}
+
+#[test]
+fn a_refused_request_stays_refused_after_the_release_from_level_3_on() {
+    for (level, is_between_tries) in
+        [(FormatLevel::V2, false), (FormatLevel::V3, false), (FormatLevel::V3, true)]
+    {
+        let scenario = |guest: &mut ScriptedGuest| {
+            guest.world.set_format_level(level);
+            set_hold(guest, Hold::Held);
+            let first = post(guest, "model:80", "/pay", "");
+            let refused = vec![guest.program.streams()[0].key.clone().unwrap()];
+            if is_between_tries {
+                guest.close(first);
+            }
+            set_hold(guest, Hold::Released { refused });
+            let again = post(guest, "model:80", "/pay", "X-Trace: 2\r\n");
+            assert_eq!(guest.peers.is_empty(), level == FormatLevel::V3);
+            if level == FormatLevel::V3 {
+                assert!(guest.read(again).unwrap().starts_with("HTTP/1.1 403"));
+                post(guest, "model:80", "/pay?another", "");
+                assert_eq!(guest.peers.len(), 1);
+            }
+        };
+        match is_between_tries {
+            true => scenario(&mut ScriptedGuest::new()),
+            false => under_every_disruption(scenario),
+        }
+    }
 }

@@ -116,3 +116,43 @@ fn a_program_that_is_ending_sends_all_that_a_user_is_owed_once_anchors_take_that
         assert_eq!(bytes.sum::<usize>(), expected);
     }
 }
+
+#[test]
+fn a_first_request_that_was_repeated_is_refused_however_late_it_comes() {
+    let guest = &mut ScriptedGuest::new();
+    guest.world.set_format_level(FormatLevel::V3);
+    let listener = guest.get("listen", &[], b"").unwrap();
+    for number in 0..300u128 {
+        let (name, attempt) = (number.to_le_bytes(), if number == 0 { 2 } else { 1 });
+        let claim = Claim { name, attempt, is_new: true, window_ms: 1_000, ..Claim::default() };
+        let user = guest.connect_as(ANCHOR, Opening::Resumable { claim, request: [][..].into() });
+        let fd = guest.get("sock_accept", &[listener, 0], b"").unwrap();
+        lose(guest, user, Failure::PeerLost);
+        guest.close(fd);
+        guest.world.advance(Duration::from_secs(60));
+    }
+    guest.world.advance(Duration::from_secs(60));
+    let late = claim(guest, 1);
+    guest.run_until_idle();
+    assert_eq!(guest.peer(late).final_frame, Some(Frame::Reset(Failure::Aborted)));
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
+fn a_refusal_tells_an_anchor_of_level_3_that_no_connection_is_left_to_take_up() {
+    for (level, has_user) in
+        [(FormatLevel::V2, false), (FormatLevel::V3, true), (FormatLevel::V3, false)]
+    {
+        let guest = &mut ScriptedGuest::new();
+        guest.world.set_format_level(level);
+        if has_user {
+            answered(guest);
+        }
+        let claim = Claim { name: [1; 16], attempt: 2, ..Claim::default() };
+        let user = guest.connect_as(ANCHOR, Opening::Resumable { claim, request: [][..].into() });
+        guest.run_until_idle();
+        let is_told = level == FormatLevel::V3 && !has_user;
+        let refusal = if is_told { Frame::Release } else { Frame::Reset(Failure::Aborted) };
+        assert_eq!(guest.peer(user).final_frame, Some(refusal));
+    }
+}

@@ -144,4 +144,12 @@ pub(crate) enum Record<'a> {
         serial: u64,
         key: &'a str,
     },
+    /// From level 3 on.
+    RefuseContent {
+        hash: u64,
+    },
+    /// From level 3 on.
+    KeepName {
+        name: [u8; 16],
+    },
 }

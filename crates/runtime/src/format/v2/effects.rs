@@ -68,6 +68,8 @@ pub(crate) struct NamedTry {
 pub(crate) enum CallName {
     Given(u64),
     Content(u64),
+    /// From level 3 on.
+    Refused(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,12 +3,16 @@
 //! A key is `UID-TAG-N`. The uid tells programs and their versions apart, and `N` counts up. A restored
 //! backup has both as they were, so the tag is entropy that each incarnation journals before it runs.
 
+use std::collections::VecDeque;
+
 use driftwood_http::Doubt;
 use driftwood_protocol::FormatLevel;
 use driftwood_protocol::fork::SentEffect;
 
 use super::repeats::Repeats;
 use crate::format::{convert, stored};
+
+const GIVEN_UP_MAX: usize = 256;
 
 /// Hands out keys.
 pub(super) struct EffectKeys {
@@ -22,12 +26,23 @@ pub(super) struct EffectKeys {
     pub interface: FormatLevel,
     /// The effects that have been given one since somebody began to watch.
     pub watched: Option<Vec<SentEffect>>,
+    /// The keys and contents of the last effects that were given up while they were held. A refusal may
+    /// still name one. This is not stored, so only a live recorder may read it.
+    pub given_up: VecDeque<(String, u64)>,
 }
 
 impl EffectKeys {
     pub fn new(uid: &str, interface: FormatLevel) -> Self {
         let (uid, repeats) = (uid.to_owned(), Repeats::default());
-        Self { uid, tag: None, issued: 0, repeats, interface, watched: None }
+        Self {
+            uid,
+            tag: None,
+            issued: 0,
+            repeats,
+            interface,
+            watched: None,
+            given_up: VecDeque::new(),
+        }
     }
 
     pub fn issue(&mut self) -> String {
@@ -37,6 +52,11 @@ impl EffectKeys {
             Some(tag) => format!("{uid}-{tag:016x}-{issued}"),
             None => format!("{uid}-{issued}"),
         }
+    }
+
+    pub fn note_given_up(&mut self, key: String, content: u64) {
+        self.given_up.truncate(GIVEN_UP_MAX - 1);
+        self.given_up.push_front((key, content));
     }
 
     pub fn fork(&mut self, uid: &str) {
@@ -52,4 +72,4 @@ pub(super) fn doubt(interface: FormatLevel) -> Doubt {
 
 convert!(struct EffectKeys as stored::EffectKeys {
     uid, tag, issued, repeats,
-} without { interface, watched });
+} without { interface, watched, given_up });

@@ -211,6 +211,9 @@ impl Net {
                 }
             }
         }
+        if let Arrival::RefuseContent(content) = arrival {
+            self.keys.repeats.refuse(content);
+        }
         if !is_mid_stream {
             self.advance_all(|_| {});
         }
@@ -243,6 +246,19 @@ impl Net {
             });
             awaited.collect()
         })
+    }
+
+    /// What a repeat of the effect with this key is known by, if that waits or has lately been given up.
+    pub fn content_of_held(&self, key: &str) -> Option<u64> {
+        let awaited = self.sockets.values().find_map(|socket| match socket {
+            Socket::Http(connection) => connection.awaited_content(key),
+            Socket::Stream(_) => None,
+        });
+        awaited.or_else(|| self.keys.given_up.iter().find(|it| it.0 == key).map(|it| it.1))
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        self.keys.repeats.has_refusals()
     }
 
     /// The answers that could go on through another anchor than they come through.

@@ -18,7 +18,7 @@ use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 use self::resumable::{Next, Resumable};
 use super::gathering;
 use super::keys::{EffectKeys, doubt};
-use super::repeats::{Abandoned, Fate, Try};
+use super::repeats::{Abandoned, Fate, Try, content_of};
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
@@ -203,6 +203,11 @@ impl Connection {
         self.unanswered_effect().map(|it| self.describe(&it.request, &it.key))
     }
 
+    /// The content of that effect, if it has this key.
+    pub fn awaited_content(&self, key: &str) -> Option<u64> {
+        content_of(&self.unanswered_effect().filter(|it| it.key == key)?.request.bytes, &self.rule)
+    }
+
     fn unanswered_effect(&self) -> Option<&Effect> {
         match &self.answer {
             Answer::Awaited(effect) => Some(effect),
@@ -292,10 +297,13 @@ impl Connection {
         let mut fate =
             if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
         match std::mem::replace(&mut self.answer, Answer::Idle) {
-            Answer::Awaited(Effect { stream, sends: 1, .. })
+            Answer::Awaited(Effect { request, key, stream, sends: 1 })
                 if streams.is_holding(streams.get(stream)) =>
             {
                 fate = Fate::Declined;
+                if let Some(content) = content_of(&request.bytes, &self.rule) {
+                    keys.note_given_up(key, content);
+                }
                 streams.close(stream);
             }
             Answer::Awaited(Effect { request, key, stream, sends }) => {
@@ -514,6 +522,10 @@ impl Connection {
         // A ticket is asked for as an effect, since no worker may have the key that signs it.
         if self.rule.to.is_own_host() && !request.bytes.starts_with(b"POST /tickets ") {
             return Some(Answer::Asked(request.bytes));
+        }
+        if keys.repeats.is_refused(&request.bytes, &self.rule) {
+            let notice = Notice::new(StatusCode::FORBIDDEN, "an operator has refused this request");
+            return Some(Answer::local(&notice, Outcome::NotSent, &request));
         }
         self.sdk_try = Try::of(&request.bytes, &self.rule, keys.interface);
         match self.sdk_try.as_mut().and_then(|it| keys.repeats.take_earlier(it)) {

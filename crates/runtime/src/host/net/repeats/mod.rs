@@ -102,6 +102,21 @@ impl Repeats {
         }
     }
 
+    /// An operator has refused an effect with this [content](content_of).
+    pub fn refuse(&mut self, content: u64) {
+        self.named.refuse(content);
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        self.named.refused().next().is_some()
+    }
+
+    pub fn is_refused(&self, request: &[u8], rule: &EgressRule) -> bool {
+        self.has_refusals()
+            && content_of(request, rule)
+                .is_some_and(|it| self.named.refused().any(|known| known == it))
+    }
+
     /// The guest makes a host call.
     pub fn handle_call(&mut self, now: Instant) {
         self.guessed.handle_call(now);
@@ -153,6 +168,13 @@ fn renumber(request: &mut Vec<u8>, header: &str, number: &str) -> Option<()> {
     let end = start + request[start..].iter().position(|it| !matches!(it, b'0'..=b'9' | b'.'))?;
     request.splice(start..end, number.bytes());
     Some(())
+}
+
+/// What a repeat of `request` is known by. Nothing if it only reads, so that a repeat does no harm.
+pub(super) fn content_of(request: &[u8], rule: &EgressRule) -> Option<u64> {
+    let (head, length) = Request::parse(request).ok()??;
+    let only_reads = matches!(&*head.method, "GET" | "HEAD");
+    content_hash(&head, &request[length..], rule).filter(|_| !only_reads)
 }
 
 /// A hash of what all tries of a call have in common. `rest` is what follows the `head`.

@@ -17,11 +17,14 @@ use crate::format::{convert, stored};
 const FAILED_MAX: usize = 4096;
 /// All others. A repeat of one is refused whether or not it is remembered.
 const TAKEN_MAX: usize = 512;
+const REFUSED_MAX: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Name {
     Given(u64),
     Content(u64),
+    /// No call, but a content that an operator has refused. It is listed among those that have failed.
+    Refused(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +59,10 @@ impl Try {
             Some((Name::Content(content_hash(&head, &request[length..], rule)?), number))
         })?;
         Some(Self { name, number, is_spent: false })
+    }
+
+    fn is_refusal(&self) -> bool {
+        matches!(self.name, Name::Refused(_))
     }
 }
 
@@ -108,7 +115,8 @@ impl Calls {
         } else {
             self.failed.push_back((of, fate));
             let is_full = self.failed.len() > FAILED_MAX;
-            self.failed.pop_front_if(|_| is_full).map(|(it, _)| it)
+            let oldest = || self.failed.iter().position(|(it, _)| !it.is_refusal());
+            is_full.then(oldest).flatten().and_then(|at| self.failed.remove(at)).map(|(it, _)| it)
         };
         dropped.into_iter().for_each(|it| self.forget(it));
     }
@@ -116,6 +124,7 @@ impl Calls {
     fn forget(&mut self, of: Try) {
         match of.name {
             Name::Given(call) => self.forgotten = self.forgotten.max(call),
+            Name::Refused(_) => {}
             Name::Content(hash) => {
                 self.forgotten_contents.insert(if of.is_spent { !hash } else { hash });
             }
@@ -138,6 +147,22 @@ impl Calls {
         !is_declined
     }
 
+    pub fn refuse(&mut self, content: u64) {
+        let oldest = self.refused().next().filter(|_| self.refused().count() >= REFUSED_MAX);
+        oldest.into_iter().for_each(|it| _ = self.remove(Name::Refused(it)));
+        self.settle(
+            Try { name: Name::Refused(content), number: 0, is_spent: false },
+            Fate::Declined,
+        );
+    }
+
+    pub fn refused(&self) -> impl Iterator<Item = u64> {
+        self.failed.iter().filter_map(|(it, _)| match it.name {
+            Name::Refused(content) => Some(content),
+            Name::Given(_) | Name::Content(_) => None,
+        })
+    }
+
     pub fn fates(&mut self) -> impl Iterator<Item = &mut Fate> {
         self.failed.iter_mut().map(|(_, fate)| fate)
     }
@@ -150,6 +175,6 @@ impl Calls {
     }
 }
 
-convert!(enum Name as stored::CallName { Given(call), Content(hash) });
+convert!(enum Name as stored::CallName { Given(call), Content(hash), Refused(hash) });
 convert!(struct Try as stored::NamedTry { name, number, is_spent });
 convert!(struct Calls as stored::NamedCalls { failed, taken, forgotten, forgotten_contents });

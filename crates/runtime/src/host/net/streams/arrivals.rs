@@ -90,9 +90,8 @@ impl Streams {
             .then_some(Arrival::AnchorLost(anchor))
     }
 
-    /// Aborts a stream whose anchor broke the protocol, and returns the reset that the guest must
-    /// see.
-    pub fn reset_for_violation(&mut self, id: StreamId) -> Option<Arrival<'static>> {
+    /// Tells the anchor to drop a stream, and returns the reset that the guest must see.
+    pub fn abort(&mut self, id: StreamId) -> Option<Arrival<'static>> {
         let key = *self.placed.get(&id)?;
         self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
         Some(Arrival::Reset(key, Failure::Unknown))
@@ -205,6 +204,8 @@ impl Streams {
             Arrival::Refuse(key) => {
                 self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
             }
+            Arrival::RefuseContent(_) => {}
+            Arrival::KeepName(name) => self.resumables.keep(name),
             Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),
             Arrival::Alarm(request) => self.admit_alarm(request)?,

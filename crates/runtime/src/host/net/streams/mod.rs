@@ -11,6 +11,7 @@ mod departures;
 mod handover;
 mod holding;
 mod output;
+mod overtaking;
 mod parents_calls;
 mod pings;
 mod resting;
@@ -83,6 +84,10 @@ pub(crate) enum Arrival<'a> {
     Hold(bool),
     /// An operator will not let this held effect go.
     Refuse(Key),
+    /// Nor any later request whose content has this hash.
+    RefuseContent(u64),
+    /// A resuming user has asked to begin this connection on several sockets, and any of those may be heard of late.
+    KeepName([u8; 16]),
     /// This cancellation of an answer is about to lose its anchor, and goes to another.
     ResendCancel(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.

@@ -19,7 +19,7 @@ use driftwood_protocol::stream::{Claim, Failure, Receiver, ReceiverState, Sender
 use driftwood_protocol::{Boot, Frame, Offset, StreamId};
 
 use super::pings::Pings;
-use super::{Key, MAX_STREAMS, Streams};
+use super::{Arrival, Key, MAX_STREAMS, Streams};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::net::dialogue::{Dialogue, final_head};
 use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place, SEND_BUFFER_BYTES, Stream};
@@ -30,6 +30,9 @@ type Name = [u8; 16];
 /// So many names are kept even after their window, for a claim that a paused anchor delivers late.
 const ENDED_MIN: usize = 256;
 const ENDED_MAX: usize = 16_384;
+/// So many of those may be [kept](Resumables::keep) for good, which their window says.
+const KEPT_MAX: usize = 4096;
+const FOR_GOOD_MS: u64 = u64::MAX;
 /// Absent users make way while there is less room than this for other streams.
 const SPARE_STREAMS: usize = 32;
 /// So much unconfirmed output makes a write block, while the user is slow or has only just gone silent. It
@@ -43,7 +46,7 @@ pub(crate) const ALL_ABSENT_BYTES: usize = 128 << 20;
 #[derive(Default)]
 pub(super) struct Resumables {
     pub open: BTreeMap<Key, Resumable>,
-    /// Oldest first.
+    /// Those that are kept for good, and then the others. Each oldest first.
     pub ended: VecDeque<EndedName>,
 }
 
@@ -100,7 +103,25 @@ impl Resumables {
         if let Some(Resumable { claim: Claim { name, window_ms, .. }, .. }) = self.open.remove(&key)
         {
             self.ended.push_back(EndedName { name, window_ms, ended_at: None });
-            self.ended.drain(..self.ended.len().saturating_sub(ENDED_MAX));
+            self.limit_ended();
+        }
+    }
+
+    /// Keeps a name beyond any window. No clock can tell how long an anchor holds a claim back.
+    pub fn keep(&mut self, name: Name) {
+        let count = self.kept_count();
+        self.ended.insert(count, EndedName { name, window_ms: FOR_GOOD_MS, ended_at: Some(0) });
+        self.ended.pop_front_if(|_| count >= KEPT_MAX);
+        self.limit_ended();
+    }
+
+    fn kept_count(&self) -> usize {
+        self.ended.partition_point(|it| it.window_ms == FOR_GOOD_MS)
+    }
+
+    fn limit_ended(&mut self) {
+        if self.ended.len() > ENDED_MAX {
+            self.ended.remove(self.kept_count());
         }
     }
 }
@@ -129,6 +150,21 @@ impl Streams {
         }
         // Any frame but a reset shows the anchor that the claim was granted, and the guest may say nothing.
         self.final_frames.push_back((id, Frame::Ack(Offset(0))));
+    }
+
+    /// What follows once `claim` has come on the stream `id`, from format level 3 on.
+    ///
+    /// If no connection is open, the refusal is a `Release`. That tells the anchor that credentials which
+    /// have expired have nothing left to take up.
+    pub fn follow_claim(&mut self, id: StreamId, claim: Claim) -> Option<Arrival<'static>> {
+        if !claim.is_new
+            && self.resumables.open.is_empty()
+            && let Some((_, refusal)) = self.final_frames.back_mut().filter(|(to, _)| *to == id)
+        {
+            *refusal = Frame::Release;
+        }
+        let was_repeated = claim.is_new && claim.attempt > 1 && self.placed.contains_key(&id);
+        was_repeated.then_some(Arrival::KeepName(claim.name))
     }
 
     /// Moves a connection to the stream `id`, or else changes nothing.
@@ -256,12 +292,14 @@ impl Streams {
 
     /// The guest's clock has moved.
     pub fn expire_resumables(&mut self, now: Instant) {
+        let kept = self.resumables.kept_count();
         let Resumables { open, ended } = &mut self.resumables;
         let undated = ended.iter_mut().rev().take_while(|it| it.ended_at.is_none());
         undated.for_each(|it| it.ended_at = Some(now));
-        let is_old =
-            |it: &mut EndedName| it.ended_at.is_some_and(|at| after(at, it.window_ms) <= now);
-        while ended.len() > ENDED_MIN && ended.pop_front_if(is_old).is_some() {}
+        let is_old = |it: &EndedName| it.ended_at.is_some_and(|at| after(at, it.window_ms) <= now);
+        while ended.len() > kept + ENDED_MIN && is_old(&ended[kept]) {
+            ended.remove(kept);
+        }
 
         let mut expired = Vec::new();
         for (key, it) in
@@ -370,6 +408,16 @@ mod tests {
         [0, 1_000_000_000].into_iter().for_each(|now| streams.expire_resumables(now));
         assert_eq!(streams.resumables.ended.len(), ENDED_MIN);
         assert!(connect(&mut streams, 2 * many, many).is_some());
+    }
+
+    #[test]
+    #[should_panic = "a sound request was refused"]
+    fn a_repeated_request_that_never_arrived_is_taken_however_many_names_are_kept() {
+        let mut streams = Streams::default();
+        for user in 1..ENDED_MAX as u64 + 2 {
+            let key = connect(&mut streams, user, user).expect("a sound request was refused");
+            streams.forget(key, Frame::Release);
+        }
     }
 
     #[test]
