@@ -187,13 +187,14 @@ impl Relay {
             self.port.with(Stream::handle_delivered);
         }
         if is_out_of_time {
-            let is_cut_off = self.port.hub.is_cut_off.load(Ordering::Relaxed);
+            let should_move = self.port.hub.is_cut_off.load(Ordering::Relaxed)
+                && !self.port.with(|stream| stream.must_stay());
             match limit {
                 Limit::Attach => self.port.with(|stream| stream.cut(Failure::Unreachable)),
                 Limit::Silence if self.has_waited_in_vain() => {
                     self.port.with(|stream| stream.cut(Failure::Unreachable));
                 }
-                Limit::Silence if wants_input && self.session.check_silence(is_cut_off) => {
+                Limit::Silence if wants_input && self.session.check_silence(should_move) => {
                     self.port.with(Stream::handle_silence);
                     return Poll::Ready(());
                 }

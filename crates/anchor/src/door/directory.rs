@@ -61,6 +61,11 @@ impl Directory {
         }
     }
 
+    /// The program that had this name when a user last reached it from here.
+    pub fn last_holder(&self, name: &str) -> Option<ProgramId> {
+        Some(self.0.lock().holders.get(name)?.url.program)
+    }
+
     /// Call it while the program has a stream here, so that [`Self::forget`] is yet to come.
     pub fn remember(&self, name: &str, holder: Holder) {
         let state = &mut *self.0.lock();

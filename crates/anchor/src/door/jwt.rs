@@ -37,6 +37,12 @@ pub async fn check(
     if claims.get(&auth.name_claim).and_then(Value::as_str) != Some(name) {
         return Err(forbidden(format!("the JWT's `{}` is not this name", auth.name_claim)));
     }
+    if let Purpose::TakeUp(since) = purpose
+        && let Ok(since) = since.duration_since(std::time::UNIX_EPOCH)
+        && claims.get("exp").and_then(Value::as_f64) < Some(since.as_secs_f64())
+    {
+        return Err(explain(&ErrorKind::ExpiredSignature.into()));
+    }
     // Each token opens one name, so a limit for each token would limit nothing.
     let subject = claims.get("sub").map(Value::to_string);
     let subject =

@@ -49,8 +49,9 @@ type Claims = Map<String, Value>;
 pub enum Purpose {
     /// A new connection.
     Begin,
-    /// A new socket for a connection that is open. Expiry closes none of those, so it is not checked.
-    TakeUp,
+    /// A new socket for a connection that is open. Expiry closes none of those, so the credential need only
+    /// have been valid at this time, before which none of them can have been asked for.
+    TakeUp(SystemTime),
 }
 
 /// The `auth` that a JWT was checked against. Its user gets no further once that is known to be withdrawn.
@@ -86,7 +87,7 @@ pub async fn authenticate(
         true => {
             let valid_at = match purpose {
                 Purpose::Begin => SystemTime::now(),
-                Purpose::TakeUp => SystemTime::UNIX_EPOCH,
+                Purpose::TakeUp(since) => since,
             };
             (check_ticket(&credential, &settings.url_key, name, request, valid_at)?, None)
         }

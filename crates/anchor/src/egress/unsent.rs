@@ -5,13 +5,19 @@
 //! that the guest has made since, whose work it could undo.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::hub::Port;
-use crate::switchboard::Slot;
+use crate::switchboard::{Slot, Stream};
+
+/// How long a closed request to a child may hold a later one up. Unlike a dial, its wait for a controller has
+/// no end of its own.
+const CHILD_TRY: Duration = Duration::from_secs(1);
 
 /// The requests that have no connection yet. This is locked before the switchboard.
 #[derive(Default)]
@@ -50,19 +56,46 @@ impl Unsent {
                 if entry.slot == port.slot() {
                     entry.child = child.map(Into::into);
                 } else if (entry.child.is_none() || entry.child.as_deref() == child)
-                    && port.hub.switchboard().with(entry.slot, |it| it.is_closed_by_program())
+                    && port.hub.switchboard().with(entry.slot, |it| it.is_given_up_by_program())
                 {
-                    ahead.push(entry.turn.clone());
+                    ahead.push((entry.slot, entry.turn.clone()));
                 }
             }
         });
-        for mut turn in ahead {
-            tokio::select! {
-                biased;
-                () = port.until(|stream| stream.is_closed_by_program().then_some(())) => return,
-                _ = turn.changed() => {}
+        for (slot, mut turn) in ahead {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = port.until(|stream| stream.is_closed_by_program().then_some(())) => return,
+                    _ = turn.changed() => break,
+                    () = sleep(CHILD_TRY), if child.is_some() => {
+                        if !self.hurry(port, slot, &turn, child) {
+                            break;
+                        }
+                    }
+                }
             }
         }
+    }
+
+    /// Ends a request that still has no connection to `child`. Returns false if it has turned out to be for another.
+    fn hurry(
+        &self,
+        port: &Port,
+        slot: Slot,
+        turn: &watch::Receiver<()>,
+        child: Option<&str>,
+    ) -> bool {
+        let mut is_ahead = true;
+        self.with(port, |entries| {
+            let entry = entries.iter().find(|it| it.turn.same_channel(turn));
+            match entry.and_then(|it| it.child.as_deref()) {
+                None => {}
+                theirs if theirs == child => port.hub.switchboard().with(slot, Stream::call_off),
+                Some(_) => is_ahead = false,
+            }
+        });
+        is_ahead
     }
 
     fn with(&self, port: &Port, act: impl FnOnce(&mut Vec<Entry>)) {

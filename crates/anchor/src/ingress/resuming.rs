@@ -3,25 +3,26 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use driftwood_http::websocket::frame::TEXT;
 use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::{Claim, Opening};
-use driftwood_resuming::frames::{Decoder, accept_key};
+use driftwood_resuming::frames::{Decoder, accept_key, encode_json};
 use driftwood_resuming::message::{
-    self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL, header_bytes,
+    self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL, ToClient, header_bytes,
 };
 use ring::digest::{SHA256, digest};
 use tokio::io::AsyncWriteExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::forwarded::is_claim;
 use super::route::{Destination, Route};
-use super::{Admission, by_name, explain, open_stream};
+use super::{Admission, IDLE_TIMEOUT, by_name, explain, open_stream};
 use crate::door::Purpose;
 use crate::hub::{Hub, Port};
+use crate::relay::ATTACH_TIMEOUT;
 use crate::session::tunnel::{Tunnel, refusal};
 use crate::session::{POLICY_VIOLATION, Session};
 use crate::switchboard::{Age, Resumption};
@@ -44,6 +45,9 @@ const RESERVED: [&str; 11] = [
 ];
 const RESERVED_PREFIXES: [&str; 3] = ["sec-", "proxy-", "driftwood-"];
 const PROTOCOL_HEADER: &str = "sec-websocket-protocol";
+/// While a connection that is being taken up waits for its program to be found.
+const PONG_EVERY: Duration = Duration::from_secs(1);
+const MOVE_AFTER: Duration = Duration::from_secs(5);
 
 pub fn is_asked_for(route: &Route) -> bool {
     route.wants_websocket && route.request.headers.lists(PROTOCOL_HEADER, SUBPROTOCOL)
@@ -70,7 +74,26 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
         Err(problem) => return refuse(problem.into()),
     };
     let age = Age { stated: Duration::from_millis(open.age_ms), at: answered_at };
-    let port = match Box::pin(connect(hub, &route, &open, age)).await {
+    let mut connecting = Box::pin(connect(hub, &route, &open, age));
+    // A user who is told to move leaves a socket that would have lasted. So it must not take this one for
+    // lost while its program's name cannot be looked up, or its window would run out in a long outage.
+    let connected = loop {
+        match timeout(PONG_EVERY, &mut connecting).await {
+            Ok(connected) => break connected,
+            Err(_) if open.is_new => {}
+            Err(_) => {
+                let mut frames = Vec::new();
+                encode_json(&ToClient::Pong, None, &mut frames);
+                if answered_at.elapsed() >= MOVE_AFTER {
+                    encode_json(&ToClient::Move, None, &mut frames);
+                }
+                wire.write_all(&frames).await?;
+                wire.flush().await?;
+            }
+        }
+    };
+    drop(connecting);
+    let port = match connected {
         Ok(port) => port,
         // Another anchor may take it.
         Err(notice) if notice.status == StatusCode::SERVICE_UNAVAILABLE => {
@@ -96,7 +119,7 @@ async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result
                 .map_err(explain)
         }
         Destination::Name(address) => {
-            let purpose = if open.is_new { Purpose::Begin } else { Purpose::TakeUp };
+            let purpose = if open.is_new { Purpose::Begin } else { take_up(hub, &address.name) };
             let settings = hub.settings().await;
             let (proof, login) =
                 door::authenticate(hub, &settings, address, &mut head, purpose).await?;
@@ -110,6 +133,15 @@ async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result
             .await
         }
     }
+}
+
+fn take_up(hub: &Hub, name: &str) -> Purpose {
+    let oldest =
+        hub.directory.last_holder(name).and_then(|id| hub.switchboard().oldest_resumable(id));
+    // A request may wait so long between the check of its credential and its program.
+    let since =
+        oldest.and_then(|it| SystemTime::now().checked_sub(it + IDLE_TIMEOUT + ATTACH_TIMEOUT));
+    Purpose::TakeUp(since.unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
 async fn read_open(wire: &mut Wire, decoder: &mut Decoder) -> io::Result<Result<Open, Malformed>> {

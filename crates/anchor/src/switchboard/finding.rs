@@ -3,6 +3,7 @@
 //! The leader is asked first, since that takes one message. If it does not answer, every executor is.
 
 use std::task::Waker;
+use std::time::Duration;
 
 use driftwood_protocol::control::LIST_ITEMS_MAX;
 use driftwood_protocol::errand::Errand;
@@ -96,6 +97,11 @@ impl Switchboard {
     /// The same, and that executor has lately shown that it is no zombie.
     pub fn is_served(&self, id: ProgramId) -> bool {
         self.programs.get(&id).and_then(Program::link).is_some_and(|it| self.links.is_trusted(it))
+    }
+
+    /// For how long a resuming user's connection to the program can have been open at most, if that is known.
+    pub fn oldest_resumable(&self, id: ProgramId) -> Option<Duration> {
+        Some(self.programs.get(&id)?.had_no_resumables_at?.elapsed())
     }
 
     /// Asks every executor which program has this name.

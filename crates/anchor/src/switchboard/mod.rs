@@ -336,7 +336,12 @@ impl Switchboard {
             program.used.ingress = program.used.ingress.max(number);
         }
         match (program.streams.get(&serial).copied(), serial, frame) {
-            (Some(slot), _, frame) => {
+            (Some(slot), _, mut frame) => {
+                let stream = &self.streams[slot.0];
+                if frame == Frame::Release && stream.is_taken_up() && !stream.is_admitted {
+                    program.had_no_resumables_at = stream.first_asked.map(|it| it.at);
+                    frame = Frame::Reset(Failure::Aborted);
+                }
                 self.turned_away.handle_frame(id, serial, &frame);
                 if let Err(violation) = self.streams[slot.0].handle_frame(frame) {
                     self.reset_on_violation(link, slot, &violation);

@@ -43,6 +43,9 @@ pub struct Program {
     pub dials: usize,
     #[serde(skip)]
     pub refusals: u64,
+    /// Every resuming user's connection that it had taken by then is over.
+    #[serde(skip)]
+    pub had_no_resumables_at: Option<tokio::time::Instant>,
     /// When the first input after its last frame arrived.
     #[serde(skip)]
     pub unanswered_since: Option<std::time::Instant>,

@@ -185,6 +185,12 @@ impl Stream {
         self.refuse_output();
     }
 
+    /// The same from another task than the one that holds its socket.
+    pub fn call_off(&mut self) {
+        self.cut(Failure::Aborted);
+        self.wake();
+    }
+
     /// The socket is lost. Returns false unless its user may take the connection up through another.
     pub fn suspend(&mut self) -> bool {
         if self.continuity == Continuity::Resumable && self.cut.is_none() {
@@ -204,6 +210,15 @@ impl Stream {
         claim.is_new = false;
         self.cut(Failure::AnchorLost);
         true
+    }
+
+    /// Whether its user would give a request up by moving. That may have reached the program, so it cannot be
+    /// withdrawn, and it may wait here for longer than a repeat of it would be taken.
+    pub fn must_stay(&self) -> bool {
+        let Some(Opening::Resumable { claim, .. }) = self.opening.as_deref() else { return false };
+        let is_first = self.first_asked.is_some_and(|it| it.stated.is_zero());
+        let is_in_doubt = claim.is_new && is_first && self.is_announced() && !self.is_admitted;
+        is_in_doubt && Duration::from_millis(claim.window_ms) < crate::relay::ATTACH_TIMEOUT
     }
 
     /// The user will not come back.
@@ -280,6 +295,11 @@ impl Stream {
         // With the window full, an ending that follows could not reach us.
         let output_may_have_ended = self.output.unread().len() >= WINDOW_BYTES - ACK_BYTES;
         self.orphaned || (self.input.is_stopped() && (output_ended || output_may_have_ended))
+    }
+
+    /// Whether the program wants no answer. Unlike the close, that shows while a long request is on its way.
+    pub fn is_given_up_by_program(&self) -> bool {
+        self.input.is_stopped()
     }
 
     /// Whether any incarnation may have been told of it.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::control::{AnchorReport, ChildAction};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, FormatLevel, Retry, Serial};
 use tokio::io::AsyncWriteExt;
@@ -535,4 +536,40 @@ async fn a_request_does_not_overtake_a_closed_one_that_has_no_connection_yet() {
     assert!(executor.during(timeout(limit, server.accept())).await.is_err());
     drop(handshake);
     assert!(executor.during(timeout(limit, server.accept())).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_does_not_overtake_a_closed_one_that_is_still_on_its_way_to_the_anchor() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
+    let long = open(&mut executor, &rule, 1);
+    executor.write(long, "PUT /long HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
+    executor.stop_reading(long);
+    post(&mut executor, &rule);
+    assert!(executor.during(timeout(Duration::from_secs(3), server.accept())).await.is_err());
+    executor.write(long, "}");
+    executor.end(long);
+    for line in ["PUT /long", "POST /pay"] {
+        assert!(read_request(&mut executor.during(server.accept()).await).await.starts_with(line));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_request_to_a_child_is_called_off_before_a_later_one_if_no_controller_answers() {
+    let mut rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let rule = EgressRule::new("http://kid.app.driftwood".parse().unwrap());
+    for line in ["PUT /a", "POST /a/"] {
+        let serial = open(&mut executor, &rule, 1);
+        executor.write(serial, format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n"));
+        if line == "PUT /a" { executor.close(serial) } else { executor.end(serial) }
+    }
+    let (mut finds, began_at) = (0, tokio::time::Instant::now());
+    while finds < 10 {
+        let report = executor.during(rig.next_report()).await;
+        let AnchorReport::Child(request) = report else { continue };
+        finds += usize::from(request.action == ChildAction::Find);
+        let is_late = finds > 0 || began_at.elapsed() > Duration::from_secs(2);
+        assert!(request.action == ChildAction::Find || !is_late, "the closed one goes on");
+    }
 }

@@ -62,6 +62,7 @@ struct Stream {
 
 pub struct Executor {
     pub program: ProgramId,
+    pub resume_ms: u64,
     link: Option<Link>,
     epoch: Epoch,
     streams: BTreeMap<Serial, Stream>,
@@ -82,8 +83,16 @@ impl Executor {
 
     async fn running(program: ProgramId, link: Link) -> Self {
         let (epoch, streams, announced, accepted, dialled) = Default::default();
-        let mut executor =
-            Self { program, link: None, epoch, streams, announced, accepted, dialled };
+        let mut executor = Self {
+            program,
+            resume_ms: 120_000,
+            link: None,
+            epoch,
+            streams,
+            announced,
+            accepted,
+            dialled,
+        };
         executor.resume(link).await;
         executor
     }
@@ -103,7 +112,7 @@ impl Executor {
             epoch: self.epoch,
             app: APP.into(),
             max_delay_ms: 15,
-            resume_ms: 120_000,
+            resume_ms: self.resume_ms,
             access: Default::default(),
             holdings,
         });

@@ -5,12 +5,15 @@ use std::time::Duration;
 use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
 use driftwood_protocol::Frame;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
+use driftwood_protocol::naming::{Holder, Tenure};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
+use driftwood_protocol::ticket::{Terms, Ticket};
 use driftwood_resuming::frames::{Decoder, encode};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::rig::{Peer, Rig};
+use crate::executor::PROGRAM;
+use crate::rig::{Peer, Rig, settings};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const SWITCHING: &str = "HTTP/1.1 101 OK\r\n\r\n";
@@ -65,7 +68,7 @@ impl Tunnel {
         }
     }
 
-    async fn until(&mut self, kind: &str) -> Value {
+    pub async fn until(&mut self, kind: &str) -> Value {
         loop {
             let message = self.next().await;
             if message["type"] == kind {
@@ -225,4 +228,66 @@ async fn an_answer_comes_in_small_messages_and_its_end_says_whether_the_upload_i
     assert_eq!(user.until("end").await, json!({"type": "end", "is_reading": true}));
     executor.stop_reading(serial);
     assert_eq!(user.next().await, json!({"type": "end"}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_in_doubt_is_told_to_move_only_if_its_repeat_would_last_as_long() {
+    for (window_ms, is_told) in [(10_000, false), (120_000, true)] {
+        let rig = Rig::on_pipes().await;
+        let mut executor = rig.executor().await;
+        executor.resume_ms = window_ms;
+        executor.crash();
+        executor.resume(rig.link().await).await;
+        let mut user = Tunnel::open(&rig, "/CREDENTIAL", json!({})).await;
+        sleep(Duration::from_millis(10)).await;
+        executor.crash();
+        assert_eq!(timeout(MINUTE, user.until("move")).await.is_ok(), is_told);
+    }
+}
+
+fn path_with_ticket(expires_at_ms: u64) -> String {
+    let terms = Terms { expires_at_ms, ..Terms::default() };
+    let ticket = Ticket { name: "chat/a".into(), tenure: Tenure(1), generation: 0, terms };
+    format!("/apps/chat/a/?ticket={}", ticket.sign(&settings().url_key))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_whose_program_cannot_be_looked_up_hears_from_its_anchor_and_is_moved_on() {
+    let rig = Rig::on_pipes().await;
+    let mut user = Tunnel::open(&rig, &path_with_ticket(u64::MAX), json!({"is_new": false})).await;
+    while timeout(Duration::from_secs(2), user.next()).await.unwrap()["type"] != "move" {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_ticket_no_longer_reaches_a_program_that_has_had_no_connection_since() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    for (refusal, status) in
+        [(Some(Frame::Reset(Failure::Aborted)), 409), (Some(Frame::Release), 409), (None, 401)]
+    {
+        let mut user = Tunnel::open(&rig, &path_with_ticket(1), json!({"is_new": false})).await;
+        sleep(Duration::from_millis(10)).await;
+        let holder = Holder { url: PROGRAM.into(), tenure: Tenure(1) };
+        executor.send(ToAnchor::Named("chat/a".into(), holder));
+        if let Some(refusal) = refusal {
+            let serial = executor.accept().await;
+            executor.send(ToAnchor::Frame(PROGRAM, serial, refusal));
+        }
+        assert_eq!(executor.during(user.until("error")).await["status"], status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_ping_of_a_quiet_user_is_answered() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, mut user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    let serial = executor.accept().await;
+    executor.write(serial, SWITCHING);
+    user.until("head").await;
+    for _ in 0..300 {
+        executor.during(sleep(Duration::from_secs(2))).await;
+        user.say(json!({"type": "ping"})).await;
+        let answer = timeout(Duration::from_secs(1), user.next()).await;
+        assert_eq!(answer, Ok(json!({"type": "pong"})));
+    }
 }

@@ -14,7 +14,7 @@ use driftwood_protocol::stop_point::StopPoint;
 use crate::cluster::fleet::Program;
 use crate::cluster::{Cluster, Output, SessionId};
 use crate::manifest::{Create, check_program_name};
-use crate::view::RefusalKind::{NotFound, Overloaded, Unavailable};
+use crate::view::RefusalKind::{Conflict, NotFound, Overloaded, Unavailable};
 use crate::view::{Refusal, Start};
 
 /// Those beyond an app's share of this are dropped, and their anchors ask again.
@@ -136,6 +136,10 @@ impl Cluster {
 
     fn look_up(&mut self, lookup: &Lookup) -> Finding {
         match self.fleet.named(&lookup.name) {
+            // Its credential may have expired, so the attempt must neither wake it nor count as a use.
+            Some(program) if !lookup.may_create && program.long_sleep().is_some() => {
+                Finding::Denied(Conflict.because("this connection is over").into())
+            }
             Some(program) => self.holder(program).map_or(Finding::Unsaved, Finding::Is),
             None => self.create(lookup).unwrap_or_else(Finding::Denied),
         }

@@ -407,3 +407,19 @@ fn a_users_wait_for_an_executor_is_a_use_until_it_ends() {
     world.pass(secs(25));
     assert_eq!(world.names(), "a");
 }
+
+#[test]
+fn a_user_who_only_takes_a_connection_up_neither_wakes_a_long_sleeper_nor_keeps_it() {
+    let mut world = world(&format!("{CREATING}\n[lifetime]\nidle = '60s'"));
+    world.visit("chat/a", LOGIN).unwrap();
+    world.put_away("chat/a", None);
+    let mut statuses = Vec::from_iter((0..10).map(|_| {
+        let lookup = Lookup { name: "chat/a".into(), proof: LOGIN, may_create: false };
+        let session = world.node("a0").session.unwrap();
+        world.input(Input::AnchorReport(session, AnchorReport::LookUp(0, lookup)));
+        world.pass(secs(20));
+        world.node("a0").looked_up.pop().unwrap().unwrap_err().status
+    }));
+    statuses.dedup();
+    assert_eq!(statuses, [409, 404]);
+}

@@ -1,0 +1,19 @@
+# A cancelled request still came last, or held later ones up for good
+
+**Found by** an independent review of [the second fix](cancelled-request-overtaken.md). That fix had left the third open.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A closed `PUT` of 2 MiB or more began to arrive after a later one had its 200, with no fault. | It counted as closed only once its end had reached the anchor. | It counts from the program's `Stop`, which does not wait behind the bytes. |
+| With no controller, one closed request to a child stopped all later calls to it. | Its one try was a wait for a controller. | It is called off once it has held a later request up for a second. |
+| The host kept a closed request for an anchor that it could not reach, and sent it when the link healed. | Only effects that were still awaited were taken from such an anchor. | Before the guest sees an answer, the host calls off its earlier closed requests to that server which other anchors have yet to take. It journals that as a reset, so no format changes. |
+
+**What would not do.** These were reasoned through, not built. To call closed requests off whenever the route changes loses notifications with no fault, since the route follows the newest user.
+To do it whenever an anchor is away loses a program's last request in any blip.
+
+**Tests.** `a_request_does_not_overtake_a_closed_one_that_is_still_on_its_way_to_the_anchor`, `a_closed_request_to_a_child_is_called_off_before_a_later_one_if_no_controller_answers`,
+`a_closed_request_is_called_off_once_a_later_one_is_answered_through_another_anchor`.
+
+**Cost, and what is left.** In the last two cases a request that was written and closed is dropped, where it used to come late.
+One that has already left for an anchor which then stalls can still come last. That anchor may stop between its last check and its write, and a foreign server knows no fence,
+so only holding all later requests for a silent anchor could prevent it. A child's host could fence it, if calls said which earlier ones had been closed. That is not built.
