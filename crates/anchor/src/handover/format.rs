@@ -68,14 +68,44 @@ pub struct Visitor {
 pub type Supplement = (CredentialsVersion, Vec<SavedKeySet>);
 
 pub fn encode_state(level: FormatLevel, state: &State, more: &Supplement) -> Vec<u8> {
-    if level >= FormatLevel::V3 { encode(level, &(state, more)) } else { encode(level, state) }
+    let all = state.connections.iter().filter_map(|it| it.tls.as_ref());
+    let uses = Vec::from_iter(all.map(|it| it.key_use()));
+    if level >= FormatLevel::V3 {
+        encode(level, &(state, more, uses))
+    } else {
+        encode(level, state)
+    }
 }
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
-    match bytes.first() >= Some(&FormatLevel::V3.0) {
-        true => decode(bytes),
-        false => Ok((decode(bytes)?, Supplement::default())),
+    let (mut state, more, uses): (State, _, Vec<u64>) = match is_from_level_3_on(bytes) {
+        true => decode(bytes)?,
+        false => (decode(bytes)?, Default::default(), Vec::new()),
+    };
+    let all = state.connections.iter_mut().filter_map(|it| it.tls.as_mut());
+    all.enumerate().for_each(|(index, it)| it.set_key_use(uses.get(index).copied()));
+    Ok((state, more))
+}
+
+pub fn encode_visitor(level: FormatLevel, visitor: &Visitor) -> Vec<u8> {
+    let key_use = visitor.tls.as_ref().map(|it| it.key_use());
+    if level >= FormatLevel::V3 {
+        encode(level, &(visitor, key_use))
+    } else {
+        encode(level, visitor)
     }
+}
+
+pub fn decode_visitor(bytes: &[u8]) -> io::Result<Visitor> {
+    let (mut visitor, key_use): (Visitor, _) =
+        if is_from_level_3_on(bytes) { decode(bytes)? } else { (decode(bytes)?, None) };
+    visitor.tls.iter_mut().for_each(|it| it.set_key_use(key_use));
+    Ok(visitor)
+}
+
+/// Both then end with how much each TLS key has been used.
+fn is_from_level_3_on(bytes: &[u8]) -> bool {
+    bytes.first() >= Some(&FormatLevel::V3.0)
 }
 
 pub fn encode(level: FormatLevel, value: &impl Serialize) -> Vec<u8> {
@@ -102,6 +132,29 @@ mod tests {
     fn what_is_handed_over_matches_its_fixtures() {
         check_compact::<State>("handover-state");
         check_compact::<Visitor>("handover-visitor");
+    }
+
+    #[test]
+    fn a_tls_key_is_as_worn_after_a_handover_as_before() {
+        // A key's cipher, bytes, IV, number of records and secret.
+        let keys = (0u8, [0u8; 16].to_vec(), [0u8; 12], 5u64, None::<u8>);
+        let records = postcard::to_extend(&(&keys, &keys, [0u8; 8]), Vec::new()).unwrap();
+        let mut records: Box<Records> = postcard::from_bytes(&records).unwrap();
+        records.set_key_use(Some(77));
+        let visitor = Visitor { tls: Some(records.clone()), received: Vec::new() };
+        let task = Task::Dial(EgressRule::new("http://a.example".parse().unwrap()).into());
+        let slot = postcard::from_bytes(&[0]).unwrap();
+        let connections = vec![Connection { slot, has_socket: true, tls: Some(records), task }];
+        let switchboard = crate::switchboard::Switchboard::default().save();
+        let state = State { settings: None, switchboard, connections };
+        for (level, blocks) in [(FormatLevel::V2, 5 << 10), (FormatLevel::V3, 77)] {
+            let visitor = decode_visitor(&encode_visitor(level, &visitor)).unwrap();
+            let (state, _) =
+                decode_state(&encode_state(level, &state, &Default::default())).unwrap();
+            for tls in [&visitor.tls, &state.connections[0].tls] {
+                assert_eq!(tls.as_ref().unwrap().key_use(), blocks);
+            }
+        }
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl Departures {
     /// The state and the socket of the next. Once there is none, the process has nothing left to do.
     pub async fn next(&mut self, level: FormatLevel) -> Option<(Vec<u8>, Socket)> {
         let Visitor { wire: Wire { socket, tls, .. }, received } = self.0.recv().await?;
-        Some((format::encode(level, &format::Visitor { tls, received }), socket))
+        Some((format::encode_visitor(level, &format::Visitor { tls, received }), socket))
     }
 }
 
@@ -171,7 +171,7 @@ pub struct Arrivals {
 impl Arrivals {
     /// Serves one.
     pub fn welcome(&self, state: &[u8], socket: Socket) -> io::Result<()> {
-        let format::Visitor { tls, received } = format::decode(state)?;
+        let format::Visitor { tls, received } = format::decode_visitor(state)?;
         let visitor = Visitor { wire: Wire::new(socket, tls), received };
         ingress::await_request(self.hub.clone(), visitor, self.exit.clone());
         Ok(())

@@ -39,7 +39,7 @@ pub struct Keys {
     pub(super) sequence: u64,
     /// What the next key is derived from. Only TLS 1.3 has one.
     secret: Option<Vec<u8>>,
-    /// How many blocks this process has encrypted. TLS 1.2 cannot replace a key, so there a short
+    /// How many blocks this key has encrypted. TLS 1.2 cannot replace a key, so there a short
     /// record must not count as a full one.
     #[serde(skip)]
     pub(super) sealed_blocks: u64,
@@ -63,6 +63,12 @@ impl Keys {
         };
         let (key, iv) = (key.as_ref().to_vec(), iv.as_ref().try_into().map_err(io::Error::other)?);
         Ok(Self { cipher, key, iv, sequence, secret, sealed_blocks: 0, expanded: None })
+    }
+
+    /// Where the count is not known, every record so far is taken for a full one.
+    pub fn set_sealed_blocks(&mut self, count: Option<u64>) {
+        let most = self.sequence.saturating_mul(AES_BLOCKS_MAX / AES_RECORDS_MAX);
+        self.sealed_blocks = count.unwrap_or(most).min(AES_BLOCKS_MAX);
     }
 
     pub fn is_tls_13(&self) -> bool {
