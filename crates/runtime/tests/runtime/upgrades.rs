@@ -275,3 +275,23 @@ fn an_effect_gets_no_further_attempt_once_its_rule_has_other_terms() {
         guest.replay_on(&guest.code).unwrap();
     }
 }
+
+#[test]
+fn an_sdks_repeat_gets_no_attempt_under_its_old_key_once_the_rules_have_changed() {
+    let mut guest = ScriptedGuest::new();
+    let call = |guest: &mut ScriptedGuest, number| {
+        let fd = guest.connect("bank:443").unwrap();
+        guest.write(fd, &format!("GET / HTTP/1.1\r\nDriftwood-Call: 1.{number}\r\n\r\n")).unwrap();
+        fd
+    };
+    let first = call(&mut guest, 0);
+    guest.close(first);
+    guest.spec.egress.iter_mut().for_each(|rule| rule.retry = Retry::Default);
+    guest.program = guest.replay_on(&guest.code).unwrap();
+    let world = guest.world.clone();
+    world.set_format_level(FormatLevel::V3);
+    guest.program.go_live(world, None);
+    let repeat = call(&mut guest, 1);
+    assert!(guest.read(repeat).unwrap().starts_with("HTTP/1.1 424"));
+    guest.replay_on(&guest.code).unwrap();
+}

@@ -276,6 +276,10 @@ impl Net {
     }
 
     pub(super) fn end_attempts(&mut self, next: &Grants) {
+        // A try that an SDK has given up does not say which rule it had.
+        self.keys
+            .repeats
+            .end_attempts(|it| it.sends > 1 || !self.streams.was_never_placed(it.stream));
         for socket in self.sockets.values_mut() {
             if let Socket::Http(connection) = socket {
                 connection.end_attempts(next, &mut self.streams);

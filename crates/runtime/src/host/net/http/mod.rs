@@ -174,9 +174,11 @@ impl Connection {
 
     /// An effect that may have been sent is not sent again with other headers, or under another `retry`.
     pub fn end_attempts(&mut self, next: &Grants, streams: &mut Streams) {
-        let (Some(new), Answer::Awaited(effect)) = (next.in_place_of(&self.rule), &mut self.answer)
-        else {
-            return;
+        let Some(new) = next.in_place_of(&self.rule) else { return };
+        let effect = match &mut self.answer {
+            Answer::Awaited(effect) => effect,
+            Answer::Resumable(answer) if !answer.has_begun() => &mut answer.effect,
+            _ => return,
         };
         let is_unsent =
             effect.sends == 1 && matches!(streams.get(effect.stream).place, Place::Unrouted { .. });

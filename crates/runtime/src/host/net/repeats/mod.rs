@@ -124,8 +124,13 @@ impl Repeats {
 
     /// A fork must not use its parent's keys.
     pub fn fork(&mut self) {
+        self.end_attempts(|_| true);
+    }
+
+    /// A repeat of these tries is in doubt, and is not sent.
+    pub fn end_attempts(&mut self, is_ended: impl Fn(&Abandoned) -> bool) {
         for fate in self.guessed.fates().chain(self.named.fates()) {
-            if let Fate::Abandoned(_) = fate {
+            if matches!(fate, Fate::Abandoned(it) if is_ended(it)) {
                 *fate = Fate::Interrupted;
             }
         }
