@@ -23,6 +23,7 @@ use serde::Deserialize;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::unsent::Reach;
 use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
@@ -93,6 +94,7 @@ pub async fn handle(
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
+    port.hub.upstreams.unsent.narrow(port, Reach::Child(name.into()));
     port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
     let parent = port.with(|stream| stream.program());
     let endings = port.hub.switchboard().endings(port.slot());
@@ -100,7 +102,13 @@ pub async fn handle(
     let full_name =
         FullName { parent, secrets_version, endings, app: app.to_owned(), name: name.to_owned() };
     let action = match (&*head.method, rest) {
-        ("PUT", "") => ChildAction::Start(read_start(body)?.env),
+        ("PUT", "") => {
+            // It changes nothing for a child that runs, so calls need not wait for a controller with it.
+            if port.hub.children.remembered(&full_name, key).is_some() {
+                port.hub.upstreams.unsent.narrow(port, Reach::None);
+            }
+            ChildAction::Start(read_start(body)?.env)
+        }
         ("DELETE", "") => ChildAction::Remove,
         (_, "") => {
             let message =

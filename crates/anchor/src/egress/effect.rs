@@ -287,7 +287,8 @@ impl Attempt<'_> {
             .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
         let handled = tokio::select! {
             biased;
-            () = self.until_cancelled(attempt == 1) => return None,
+            // A child is never down. The wait is Driftwood's own, and must not lose a request.
+            () = self.until_cancelled(false), if attempt > 1 => return None,
             handled = children::handle(self.port, &self.rule.to, app, key, opening, request) => handled,
         };
         match handled {
@@ -474,6 +475,10 @@ impl Attempt<'_> {
                     self.port.with(|stream| reply.release(stream));
                 } else if self.resumed().is_some() {
                     return self.handle_setback(Setback::Outage, "the rest has broken off too");
+                } else if self.rule.resume.is_some_and(resuming::marks_its_end) {
+                    // It runs in the background, and another attempt would run beside it.
+                    let message = format!("{} accepted it, and sent no event", self.rule.to);
+                    return self.explain(&bad_gateway(message), self.in_doubt(), false);
                 }
                 (!has_advanced || !asked_pause.is_zero()).then_some(Stage::BackingOff)
             }

@@ -5,19 +5,13 @@
 //! that the guest has made since, whose work it could undo.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use crate::hub::Port;
-use crate::switchboard::{Slot, Stream};
-
-/// How long a closed request to a child may hold a later one up. Unlike a dial, its wait for a controller has
-/// no end of its own.
-const CHILD_TRY: Duration = Duration::from_secs(1);
+use crate::switchboard::Slot;
 
 /// The requests that have no connection yet. This is locked before the switchboard.
 #[derive(Default)]
@@ -26,21 +20,35 @@ pub struct Unsent(Mutex<BTreeMap<ProgramId, Vec<Entry>>>);
 struct Entry {
     slot: Slot,
     to: Target,
-    /// Which child it is for, if `to` is an app and the request has been read.
-    child: Option<String>,
-    turn: watch::Receiver<()>,
+    turn: Turn,
 }
 
-/// Requests that wait behind this one go on when it is dropped.
-pub type Turn = watch::Sender<()>;
+/// Which later requests to the same target a request could undo.
+pub enum Reach {
+    /// Those to a server. For an app, the request has yet to be read.
+    All,
+    Child(String),
+    None,
+}
+
+/// Requests that wait behind this one go on when it is dropped, or turns out not to reach them.
+pub type Turn = watch::Sender<Reach>;
 
 impl Unsent {
     /// It must be [removed](Self::remove) before `port` is dropped.
     pub fn add(&self, port: &Port, to: Target) -> Turn {
-        let (sender, turn) = watch::channel(());
-        let entry = Entry { slot: port.slot(), to, child: None, turn };
+        let turn = Turn::new(Reach::All);
+        let entry = Entry { slot: port.slot(), to, turn: turn.clone() };
         self.with(port, |entries| entries.push(entry));
-        sender
+        turn
+    }
+
+    pub fn narrow(&self, port: &Port, reach: Reach) {
+        self.with(port, |entries| {
+            if let Some(entry) = entries.iter().find(|it| it.slot == port.slot()) {
+                entry.turn.send_replace(reach);
+            }
+        });
     }
 
     pub fn remove(&self, port: &Port) {
@@ -52,50 +60,24 @@ impl Unsent {
     pub async fn wait_for_closed(&self, port: &Port, to: &Target, child: Option<&str>) {
         let mut ahead = Vec::new();
         self.with(port, |entries| {
-            for entry in entries.iter_mut().filter(|it| it.to == *to) {
-                if entry.slot == port.slot() {
-                    entry.child = child.map(Into::into);
-                } else if (entry.child.is_none() || entry.child.as_deref() == child)
-                    && port.hub.switchboard().with(entry.slot, |it| it.is_given_up_by_program())
-                {
-                    ahead.push((entry.slot, entry.turn.clone()));
+            for entry in entries.iter().filter(|it| it.to == *to && it.slot != port.slot()) {
+                if port.hub.switchboard().with(entry.slot, |it| it.is_given_up_by_program()) {
+                    ahead.push(entry.turn.subscribe());
                 }
             }
         });
-        for (slot, mut turn) in ahead {
-            loop {
-                tokio::select! {
-                    biased;
-                    () = port.until(|stream| stream.is_closed_by_program().then_some(())) => return,
-                    _ = turn.changed() => break,
-                    () = sleep(CHILD_TRY), if child.is_some() => {
-                        if !self.hurry(port, slot, &turn, child) {
-                            break;
-                        }
-                    }
-                }
+        let is_apart = |reach: &Reach| match reach {
+            Reach::All => false,
+            Reach::Child(theirs) => Some(&**theirs) != child,
+            Reach::None => true,
+        };
+        for mut turn in ahead {
+            tokio::select! {
+                biased;
+                () = port.until(|stream| stream.is_closed_by_program().then_some(())) => return,
+                () = async { drop(turn.wait_for(is_apart).await) } => {}
             }
         }
-    }
-
-    /// Ends a request that still has no connection to `child`. Returns false if it has turned out to be for another.
-    fn hurry(
-        &self,
-        port: &Port,
-        slot: Slot,
-        turn: &watch::Receiver<()>,
-        child: Option<&str>,
-    ) -> bool {
-        let mut is_ahead = true;
-        self.with(port, |entries| {
-            let entry = entries.iter().find(|it| it.turn.same_channel(turn));
-            match entry.and_then(|it| it.child.as_deref()) {
-                None => {}
-                theirs if theirs == child => port.hub.switchboard().with(slot, Stream::call_off),
-                Some(_) => is_ahead = false,
-            }
-        });
-        is_ahead
     }
 
     fn with(&self, port: &Port, act: impl FnOnce(&mut Vec<Entry>)) {

@@ -185,12 +185,6 @@ impl Stream {
         self.refuse_output();
     }
 
-    /// The same from another task than the one that holds its socket.
-    pub fn call_off(&mut self) {
-        self.cut(Failure::Aborted);
-        self.wake();
-    }
-
     /// The socket is lost. Returns false unless its user may take the connection up through another.
     pub fn suspend(&mut self) -> bool {
         if self.continuity == Continuity::Resumable && self.cut.is_none() {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{AnchorReport, ChildAction};
+use driftwood_protocol::control::{AnchorOrder, AnchorReport, ChildAnswer};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, Retry, Serial};
+use driftwood_protocol::{EgressRule, FormatLevel, ProgramId, Retry, Serial};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -555,21 +555,38 @@ async fn a_request_does_not_overtake_a_closed_one_that_is_still_on_its_way_to_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_closed_request_to_a_child_is_called_off_before_a_later_one_if_no_controller_answers() {
-    let mut rig = Rig::on_pipes().await;
-    let mut executor = rig.executor().await;
-    let rule = EgressRule::new("http://kid.app.driftwood".parse().unwrap());
-    for line in ["PUT /a", "POST /a/"] {
-        let serial = open(&mut executor, &rule, 1);
-        executor.write(serial, format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n"));
-        if line == "PUT /a" { executor.close(serial) } else { executor.end(serial) }
-    }
-    let (mut finds, began_at) = (0, tokio::time::Instant::now());
-    while finds < 10 {
-        let report = executor.during(rig.next_report()).await;
-        let AnchorReport::Child(request) = report else { continue };
-        finds += usize::from(request.action == ChildAction::Find);
-        let is_late = finds > 0 || began_at.elapsed() > Duration::from_secs(2);
-        assert!(request.action == ChildAction::Find || !is_late, "the closed one goes on");
+async fn a_closed_request_to_a_child_outlasts_an_outage_and_holds_up_only_what_it_could_undo() {
+    for (closed, holds_up) in [("PUT /a", false), ("POST /b/", false), ("DELETE /a", true)] {
+        let mut rig = Rig::on_pipes().await;
+        let mut executor = rig.executor().await;
+        let rule = EgressRule::new("http://kid.app.driftwood".parse().unwrap());
+        let request = |executor: &mut Executor, line| {
+            let serial = open(executor, &rule, 1);
+            executor.write(serial, format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n"));
+            executor.end(serial);
+            serial
+        };
+        let start = request(&mut executor, "PUT /a");
+        executor.during(sleep(Duration::from_millis(1))).await;
+        rig.order(AnchorOrder::Child(1, ChildAnswer::Is(ProgramId(99))));
+        executor.read_to_end(start).await;
+
+        let serial = request(&mut executor, closed);
+        executor.during(sleep(Duration::from_millis(50))).await;
+        executor.close(serial);
+        request(&mut executor, "POST /a/");
+        let (mut repeats, mut has_called) = (0, false);
+        while repeats < 30 {
+            let report = executor.during(timeout(Duration::from_secs(5), async {
+                loop {
+                    if let AnchorReport::Child(it) = rig.next_report().await {
+                        break it.id;
+                    }
+                }
+            }));
+            let id = report.await.expect("the closed request was dropped");
+            (repeats, has_called) = (repeats + usize::from(id == 2), has_called || id == 3);
+        }
+        assert_eq!(has_called, !holds_up, "{closed}");
     }
 }

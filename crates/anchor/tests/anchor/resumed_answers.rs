@@ -76,6 +76,9 @@ async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8
         executor.write(serial, format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}"));
         executor.end(serial);
         let (pieces, ending) = executor.read_bytes_to_end(serial).await;
+        if pieces.starts_with(b"HTTP") {
+            return (pieces, false);
+        }
         let (mut rest, before) = (&pieces[..], cursor.clone());
         while let Some((piece, length)) = Piece::decode(rest).unwrap() {
             rest = &rest[length..];
@@ -328,4 +331,13 @@ async fn a_server_is_left_alone_for_as_long_as_it_asks_up_to_a_minute() {
 #[tokio::test(start_paused = true)]
 async fn a_subscription_gets_its_head_though_no_event_comes() {
     assert_eq!(answer(LastEventId, &[&sized("~~~~~~~~~", 1)]).await, (String::new(), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_background_answer_that_breaks_before_its_first_event_is_not_asked_for_again() {
+    let rig = Rig::on_pipes().await;
+    let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
+    rule.resume = Some(OpenaiResponses);
+    tokio::spawn(serve(server, vec![sized("", 1), openai("response.completed", 0)], "{}"));
+    assert!(follow(executor, rule, "/responses").await.0.starts_with(b"HTTP/1.1 424"));
 }
