@@ -287,10 +287,8 @@ fn an_sdks_repeat_gets_no_attempt_under_its_old_key_once_the_rules_have_changed(
     let first = call(&mut guest, 0);
     guest.close(first);
     guest.spec.egress.iter_mut().for_each(|rule| rule.retry = Retry::Default);
-    guest.program = guest.replay_on(&guest.code).unwrap();
-    let world = guest.world.clone();
-    world.set_format_level(FormatLevel::V3);
-    guest.program.go_live(world, None);
+    guest.world.set_format_level(FormatLevel::V3);
+    guest.crash(Duration::ZERO);
     let repeat = call(&mut guest, 1);
     assert!(guest.read(repeat).unwrap().starts_with("HTTP/1.1 424"));
     guest.replay_on(&guest.code).unwrap();
