@@ -2,9 +2,13 @@
 
 import { readFile } from "node:fs/promises";
 
+import { STREAM_EDITS } from "./node-streams.js";
 import { replace } from "./repairs.js";
 
 const EDITS = {
+  ...STREAM_EDITS,
+  // See guest/node/fs.js.
+  "@jsonjoy.com/fs-node/lib/volume.js": (source) => replace(source, /Promise\.resolve\(\)(?=\s*\.then)/g, "__driftwood.turnOfFiles()", "the start of calls on files"),
   "assert/build/internal/util/comparisons.js": compareHiddenState,
   "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),

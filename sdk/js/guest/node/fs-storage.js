@@ -228,6 +228,12 @@ function setTimes({ inode }, path, ...times) {
 /** @type {(link: Link) => void} */
 function removeTree(link) {
   if (!link.node.isDirectory()) return storage.unlink(link.path);
+  try {
+    // A path such as "link/" or "dir/." can be listed but never removed, and must not be emptied.
+    return storage.rmdir(link.path);
+  } catch (/** @type {any} */ error) {
+    if (error.code !== "ENOTEMPTY") throw error;
+  }
   for (const [, child] of link.children) removeTree(child);
   storage.rmdir(link.path);
 }

@@ -5,11 +5,16 @@ import { resolve } from "node:path";
 
 import { createFsFromVolume, Volume } from "memfs";
 
+import { setImmediate } from "../timers.js";
+import { completePromises } from "./fs-promises.js";
 import { storage } from "./fs-storage.js";
 import { streamsOf } from "./fs-streams.js";
-import { findModule } from "./modules.js";
 
 const volume = new Volume(storage);
+
+// Calls that are not synchronous wait for this, in order. As in Node.js, they end in a later task, so timers and users get their turn.
+let turn;
+__driftwood.turnOfFiles = () => (turn ??= new Promise((begin) => setImmediate(() => ((turn = undefined), begin()))));
 
 /** In place of the package's, which sorts in script and needs every link's parent. */
 volume._readdir = (path, { encoding, recursive, withFileTypes }) => {
@@ -60,17 +65,10 @@ for (const [name, optionsAt] of [["readFile", 1], ["writeFile", 2]]) {
   };
 }
 
-// These take streams and other iterables too.
-for (const name of ["appendFile", "writeFile"]) {
-  const { promises } = volume;
-  const original = promises[name];
-  promises[name] = async (file, data, options) => {
-    const isIterable = typeof data === "object" && !ArrayBuffer.isView(data) && (data?.[Symbol.asyncIterator] || data?.[Symbol.iterator]);
-    if (!isIterable) return original(file, data, options);
-    const parts = [];
-    for await (const part of data) parts.push(Buffer.from(contentOf(part), options?.encoding ?? options));
-    return original(file, Buffer.concat(parts), options);
-  };
+// The package takes a length of `undefined` for the callback.
+for (const name of ["ftruncate", "truncate"]) {
+  const original = volume[name];
+  volume[name] = (file, length = 0, done) => original(file, length, done);
 }
 
 // The package's own makes a directory that anyone may read.
@@ -111,18 +109,7 @@ for (const [name, [count, bytes]] of Object.entries(RESULTS)) {
 }
 fs.exists[PROMISIFIED] = async (path) => existsSync(path);
 
-// The package's handles lack the first, and take no streams in the others.
-Object.assign(fs.promises.FileHandle.prototype, {
-  readLines(options) {
-    return findModule("readline").createInterface({ input: this.createReadStream(options), crlfDelay: Infinity });
-  },
-  appendFile(data, options) {
-    return fs.promises.appendFile(this, data, options);
-  },
-  writeFile(data, options) {
-    return fs.promises.writeFile(this, data, options);
-  },
-});
+completePromises(fs);
 for (const name of ["createReadStream", "createWriteStream", "open"]) volume[name] = fs[name];
 
 export default fs;

@@ -23,8 +23,8 @@ function bytesOf(chunk, encoding) {
 
 export const OutgoingMessage = callable(
   class OutgoingMessage extends WithHeaders {
-    /** `early` has what was written before there was a socket. */
-    [STATE] = { early: /** @type {[Uint8Array, Callback][]} */ ([]), needsDrain: false, errored: /** @type {Error | null} */ (null) };
+    /** `early` has what was written before there was a socket. `owedBytes` is how much of the body the peer still expects. */
+    [STATE] = { early: /** @type {[Uint8Array, Callback][]} */ ([]), needsDrain: false, owedBytes: Infinity, errored: /** @type {Error | null} */ (null) };
     /** @type {any} */
     socket = null;
     writable = true;
@@ -137,7 +137,8 @@ export const OutgoingMessage = callable(
       }
       if (callback) this.once("finish", callback);
       const last = latin1Bytes(this._hasBody && this.chunkedEncoding ? `0\r\n${this._trailer}\r\n` : "");
-      this._send(concat([...framed(this, bytes), last]), () => this.emit("finish"));
+      if (isWhole(this) && this.socket?.destroyed) process.nextTick(() => this.emit("finish"));
+      else this._send(concat([...framed(this, bytes), last]), () => this.emit("finish"));
       while (this.writableCorked > 0) this.uncork();
       this.finished = true;
       return this;
@@ -173,6 +174,7 @@ export const OutgoingMessage = callable(
         this.chunkedEncoding = this._contentLength === null || find("trailer") !== undefined;
         text += this.chunkedEncoding ? "Transfer-Encoding: chunked\r\n" : `Content-Length: ${this._contentLength}\r\n`;
       }
+      if (!this.chunkedEncoding) this[STATE].owedBytes = Number(find("content-length") ?? Infinity);
       this._header = `${text}\r\n`;
     }
 
@@ -195,6 +197,9 @@ export const OutgoingMessage = callable(
 
 /** @typedef {InstanceType<typeof OutgoingMessage>} Outgoing */
 
+/** Whether the peer has been sent all that it waits for, though `end` may be yet to come. @type {(message: any) => boolean} */
+export const isWhole = (message) => message._headerSent && (!message._hasBody || message[STATE].owedBytes <= 0);
+
 /** @type {(message: Outgoing, bytes: Uint8Array) => Uint8Array[]} */
 function framed({ _hasBody, chunkedEncoding }, bytes) {
   if (!_hasBody || bytes.length === 0) return [];
@@ -210,6 +215,7 @@ function writeBody(message, bytes, callback) {
     return false;
   }
   if (!message._header) message._implicitHeader();
+  message[STATE].owedBytes -= bytes.length;
   const hasRoom = message._send(concat(framed(message, bytes)), callback);
   message[STATE].needsDrain ||= !hasRoom;
   return hasRoom;

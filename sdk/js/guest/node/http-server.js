@@ -6,7 +6,7 @@ import { callable } from "./callable.js";
 import { coded } from "./errors.js";
 import { checkUnsent, FIELDS, fieldsIn, linesOf, validateHeaderValue } from "./http-headers.js";
 import { IncomingMessage, MAX_HEAD_BYTES, Next, readMessage, resetError } from "./http-incoming.js";
-import { attach, emitClose, OutgoingMessage } from "./http-outgoing.js";
+import { attach, emitClose, isWhole, OutgoingMessage } from "./http-outgoing.js";
 import { findModule } from "./modules.js";
 import { LEFT } from "./net.js";
 import { Server as NetServer } from "./net-server.js";
@@ -18,6 +18,7 @@ export const maxHeaderSize = MAX_HEAD_BYTES;
 const DEFAULTS = { timeout: 0, requestTimeout: 300_000, headersTimeout: 60_000, keepAliveTimeout: 5000, maxHeadersCount: null, maxRequestsPerSocket: 0 };
 const STATE = Symbol("state");
 
+const hasBody = ({ headers }) => headers["content-length"] > 0 || Boolean(headers["transfer-encoding"]);
 const textOf = (status) => findModule("http").STATUS_CODES[status] ?? "unknown";
 
 export const ServerResponse = callable(
@@ -135,8 +136,7 @@ class Exchange {
       ["end", () => socket.destroy()],
       ["error", (error) => this.handleMalformed(error)],
       ["timeout", () => this.#handleTimeout()],
-      // A user who has its answer has not broken off, so the handler may read on to the body's end.
-      [LEFT, () => this.#isAnswered || socket.destroy()],
+      [LEFT, () => this.#isAccepted() || socket.destroy()],
     ];
     for (const [event, listener] of this.#listeners) socket.on(event, listener);
     readMessage(socket, "REQUEST", this);
@@ -154,7 +154,7 @@ class Exchange {
     [this.#request, this.#response] = [request, response];
     response.assignSocket(this.#socket);
     response.on("finish", () => this.#handleFinish());
-    if (server.requestTimeout > 0 && (request.headers["content-length"] > 0 || request.headers["transfer-encoding"])) {
+    if (server.requestTimeout > 0 && hasBody(request)) {
       this.#deadline = setTimeout(() => this.handleMalformed(coded(Error, "ERR_HTTP_REQUEST_TIMEOUT", "Request timeout")), server.requestTimeout).unref();
     }
     callBack(() => {
@@ -188,6 +188,11 @@ class Exchange {
     socket.destroy();
   }
 
+  /** A user who has its whole answer has not broken off, so the handler may read on to the body's end. */
+  #isAccepted() {
+    return this.#isAnswered || (this.#request && hasBody(this.#request) && isWhole(this.#response));
+  }
+
   #handleTimeout() {
     const told = [this.#request?.complete ? null : this.#request, this.#response, this.#server].map((each) => each?.emit("timeout", this.#socket));
     if (!told.includes(true)) this.#socket.destroy();
@@ -211,6 +216,6 @@ class Exchange {
   #handleClose() {
     clearTimeout(this.#deadline);
     this.#server[STATE].sockets.delete(this.#socket);
-    if (!this.#isAnswered || !this.#request.complete) this.#request?.destroy(resetError("aborted"));
+    if (!this.#isAccepted() || !this.#request.complete) this.#request?.destroy(resetError("aborted"));
   }
 }

@@ -29,6 +29,9 @@ export class Socket extends Duplex {
   #sentBytes = 0;
   #connection;
   #context;
+  /** Calls back the write that waits for the host. */
+  #finishWrite;
+  #hadError = false;
   #idleTimer;
   #isReading = false;
   #isUsers = false;
@@ -188,10 +191,13 @@ export class Socket extends Duplex {
     const connection = this.#connection;
     if (!connection) return done(coded(Error, "ERR_SOCKET_CLOSED", "the socket is not connected"));
     const finish = () => {
+      if (this.#finishWrite !== finish) return;
+      this.#finishWrite = undefined;
       this.#idleTimer?.refresh();
       this.#sentBytes += bytes.length;
       done(connection.isBroken ? coded(Error, "EPIPE", "write EPIPE") : null);
     };
+    this.#finishWrite = finish;
     connection.write(bytes, () => this.#idleTimer?.refresh());
     if (connection.unsentBytes === 0) finish();
     else connection.flushed().then(() => callBack(finish));
@@ -212,13 +218,16 @@ export class Socket extends Duplex {
     if (!this.#isUsers) this.#connection?.dropUnsentBeyond(KERNEL_BUFFER_BYTES);
     this.#connection?.close();
     this.connecting = false;
+    this.#hadError = Boolean(error);
     release(this);
     done(error);
+    // The socket may be connected again, and the outcome of this write must not reach its next life.
+    if (!this.#isUsers && this.#finishWrite) callBack(this.#finishWrite);
   }
 
   /** A socket's `close` says whether it failed. */
   emit(name, ...args) {
-    return name === "close" && args.length === 0 ? super.emit(name, Boolean(this.errored)) : super.emit(name, ...args);
+    return name === "close" && args.length === 0 ? super.emit(name, this.#hadError) : super.emit(name, ...args);
   }
 }
 

@@ -1,6 +1,6 @@
 //! Every kind of TypeScript server learns that a user has left, and has room for the next.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::Result;
@@ -46,9 +46,11 @@ pub fn check(cluster: &Cluster) -> Result<()> {
             until_count_is(users, users)?;
         }
         if kind == "http" {
-            std::io::Read::read_exact(&mut arrive(&format!("{url}accept"), 300_000)?, &mut [0])?;
-            let answer = get(&format!("{url}accepted"))?;
-            assert!(answer.contains("read 300000."), "{answer}");
+            for path in ["accept", "flush"] {
+                arrive(&format!("{url}{path}"), 300_000)?.read_exact(&mut [0])?;
+                let answer = get(&format!("{url}accepted"))?;
+                assert!(answer.contains("read 300000."), "{path}: {answer}");
+            }
             let answer = get(&format!("{url}address"))?;
             assert!(answer.contains("127.0.0.1, EADDRINUSE"), "{answer}");
             let answer = get(&format!("{url}flowing"))?;

@@ -2,6 +2,7 @@
 
 import http from "node:http";
 import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { serve } from "driftwood";
 
@@ -28,6 +29,7 @@ const KINDS = {
       if (req.url === "/address") return res.end(`${req.socket.remoteAddress}, ${await second}`);
       if (req.url === "/flowing") return flow(res);
       if (req.url === "/accept") return void (accepted = readAfterAnswer(req, res));
+      if (req.url === "/flush") return void (accepted = endAfterReading(req, res));
       if (req.url === "/accepted") return res.end(await accepted);
       arrived++;
       res.on("close", leave);
@@ -58,6 +60,21 @@ function readAfterAnswer(req: http.IncomingMessage, res: http.ServerResponse): P
   req.on("data", (piece) => (bytes += piece.length)).once("data", () => req.pause());
   setTimeout(() => res.writeHead(202).end("accepted", () => setTimeout(() => req.resume(), 500)), 500);
   return new Promise((resolve) => req.on("error", () => {}).on("close", () => resolve(`read ${bytes}.`)));
+}
+
+/** Sends its whole answer, reads the body slowly, and calls `end` only then. */
+async function endAfterReading(req: http.IncomingMessage, res: http.ServerResponse): Promise<string> {
+  let bytes = 0;
+  await sleep(500);
+  res.writeHead(202, { "content-length": 2 }).write("ok");
+  await sleep(500);
+  try {
+    for await (const piece of req) bytes += piece.length;
+  } catch (error) {
+    return `${error} after ${bytes}.`;
+  }
+  await new Promise((resolve) => res.end(resolve));
+  return `read ${bytes}.`;
 }
 
 /** Writes for twice as long as the timeout, and then falls silent. Its timers fire in order, however slow the machine. */

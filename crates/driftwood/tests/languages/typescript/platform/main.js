@@ -3,6 +3,7 @@
 
 import "./bodies.js";
 import "./bytes.js";
+import "./completions.js";
 import "./context.js";
 import "./files.js";
 import "./http.js";

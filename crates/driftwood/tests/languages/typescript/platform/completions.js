@@ -1,0 +1,100 @@
+// When streams, files and sockets say that they are done, and what they have done by then.
+
+import { once } from "node:events";
+import fs from "node:fs";
+import fsp from "node:fs/promises";
+import net from "node:net";
+import readline from "node:readline";
+import { Duplex, PassThrough, Readable, Writable } from "node:stream";
+import { finished, pipeline } from "node:stream/promises";
+
+import { probeEach } from "./probes.js";
+
+const outcome = (promise) => promise.then(() => "done", (error) => error.code ?? error.message);
+const scratch = () => `${fs.mkdtempSync(`${process.env.SCRATCH}/completions`)}/file`;
+const textOf = (path) => fs.readFileSync(path, "utf8");
+
+probeEach("completions", {
+  async "finished waits for the writes"() {
+    const results = [];
+    for (const options of [{ autoClose: false }, { emitClose: false }]) {
+      const path = scratch();
+      await finished(fs.createWriteStream(path, { fd: fs.openSync(path, "w"), ...options }).end("saved"));
+      results.push(textOf(path));
+    }
+    const write = (_, __, done) => setImmediate(done, new Error("no room"));
+    results.push(await outcome(finished(new Writable({ autoDestroy: false, write }).end("x"))));
+    return [...results, await outcome(finished(new Duplex({ read() {}, write }).end("x"), { readable: false }))];
+  },
+  async "a destroyed duplex calls back its writes"() {
+    const [stream, codes] = [new Duplex({ read() {}, write() {} }), []];
+    stream.cork();
+    stream.write("x", (error) => codes.push(error.code));
+    await once(stream.destroy(), "close");
+    return codes;
+  },
+  "any typed array is bytes": () => new PassThrough().end(new Uint16Array([258])).read().toString("hex"),
+  async "a pipeline into a closed stream fails"() {
+    const sink = new Writable({ write: (_, __, done) => done() });
+    await once(sink.end(), "close");
+    const isNode20 = process.env.SCRATCH !== "/tmp" && process.version.startsWith("v20.");
+    return isNode20 || (await outcome(pipeline(Readable.from(["x"]), sink))) === "ERR_STREAM_UNABLE_TO_PIPE";
+  },
+  "an aborted pipeline has the reason": () => pipeline(new PassThrough(), new PassThrough(), { signal: AbortSignal.abort("why") }).catch((error) => error.cause),
+  async "a handle's close waits for its work"() {
+    const results = [];
+    for (const work of [(it) => it.writeFile("a"), (it) => it.appendFile(Readable.from(["b", "c"])), (it) => finished(it.createWriteStream().end("d"))]) {
+      const path = scratch();
+      const handle = await fsp.open(path, "w");
+      const { fd } = handle;
+      results.push(await Promise.all([work(handle), handle.close()].map(outcome)), textOf(path), await outcome((async () => fs.fstatSync(fd))()));
+    }
+    return results;
+  },
+  async "a stream is written as it comes"() {
+    const path = scratch();
+    await fsp.writeFile(path, (function* () { yield "61"; yield fs.readFileSync(path); })(), "hex");
+    await fsp.appendFile(path, ["b", "c"]);
+    return [await outcome(fsp.writeFile(path, ["d"], { signal: AbortSignal.abort() })), await outcome(fsp.writeFile(path, ["d"], { flag: "wx" })), textOf(path)];
+  },
+  async "truncate needs no length"() {
+    const handle = await fsp.open(scratch(), "w");
+    await handle.write("old");
+    await handle.truncate();
+    return [(await handle.stat()).size, await handle.close(), await outcome(handle.writeFile("late"))];
+  },
+  async "rm empties nothing that it cannot remove"() {
+    const dir = scratch();
+    fs.mkdirSync(`${dir}/kept`, { recursive: true });
+    fs.symlinkSync(dir, `${dir}-link`);
+    for (const path of [`${dir}-link/`, `${dir}-link/.`, `${dir}/.`]) await outcome(fsp.rm(path, { recursive: true, force: true }));
+    return fs.readdirSync(dir);
+  },
+  async "other tasks run between calls"() {
+    let [hasRun, calls] = [false, 0];
+    setImmediate(() => (hasRun = true));
+    while (calls++ < 100) await fsp.stat("/");
+    return hasRun;
+  },
+  async "lines wait for microtasks"() {
+    const path = scratch();
+    fs.writeFileSync(path, "a\nb\n");
+    const [reader, lines] = [readline.createInterface({ input: fs.createReadStream(path) }), []];
+    for (let count = 0; count < 100; count++) await Promise.resolve();
+    for await (const line of reader) lines.push(line);
+    return lines;
+  },
+  async "a socket connects again after a write was cut off"() {
+    const address = { host: "127.0.0.1", port: new URL(process.env.SERVER).port };
+    const socket = net.connect(address);
+    await once(socket, "connect");
+    let isCalledBack = false;
+    socket.write(`GET / HTTP/1.1\r\nHost: a\r\nLong: ${"a".repeat(8e6)}`, () => (isCalledBack = true));
+    const [hadError] = await once(socket.destroy(), "close");
+    const early = [hadError, isCalledBack];
+    socket.connect(address).write(`HEAD / HTTP/1.1\r\nHost: 127.0.0.1:${address.port}\r\n\r\n`);
+    const [answer] = await once(socket, "data");
+    socket.destroy();
+    return [early, String(answer).slice(0, 8)];
+  },
+});
