@@ -8,6 +8,7 @@ const { parse: parseAsUtc, UTC: timeOfFields } = EngineDate;
 const engine = Object.fromEntries(Object.entries(Object.getOwnPropertyDescriptors(EngineDate.prototype)).map(([name, { value }]) => [name, value]));
 
 const LAST_INSTANT = 8.64e15;
+const FIELDS = ["FullYear", "Month", "Date", "Hours", "Minutes", "Seconds", "Milliseconds"];
 
 /** Text in one of these forms does not mean local time. */
 const ISO_DAY = /^([+-]\d{6}|\d{4})(-\d\d){0,2}$/;
@@ -29,14 +30,44 @@ export function shownIn(date, zone = localZone()) {
 }
 
 /**
- * What the clocks show at the first or the last instant may be no valid date, so it is read 400 years nearer.
- * @type {(date: Date, field: string) => number}
+ * What the clocks show at the first or the last instant may be no valid date, so it is read `years` nearer.
+ * @type {(date: Date) => { shown: Date, years: number }}
  */
-function localField(date, field) {
+function shownNearer(date) {
   const instant = timeOf(date);
   const cycles = Math.abs(instant) > LAST_INSTANT - CYCLE_MS ? Math.sign(instant) : 0;
-  const shown = new EngineDate(instant - cycles * CYCLE_MS + localZone().offsetAt(instant));
-  return engine[`get${field}`].call(shown) + (field.endsWith("Year") ? 400 * cycles : 0);
+  return { shown: new EngineDate(instant - cycles * CYCLE_MS + localZone().offsetAt(instant)), years: 400 * cycles };
+}
+
+/** @type {(date: Date, field: string) => number} */
+function localField(date, field) {
+  const { shown, years } = shownNearer(date);
+  return engine[`get${field}`].call(shown) + (field.endsWith("Year") ? years : 0);
+}
+
+/**
+ * When the clocks show these `FIELDS`. Unlike with `Date.UTC`, they may lie beyond the last valid date.
+ * @param {number[]} fields
+ */
+function instantOfFields(fields) {
+  const [year, month, day = 1, hours = 0, minutes = 0, seconds = 0, ms = 0] = fields.map(Math.trunc);
+  const cycles = Math.floor((year + month / 12) / 400) - 5;
+  const monthStart = timeOfFields(2000, 12 * (year - 400 * cycles - 2000) + month) + cycles * CYCLE_MS;
+  return localZone().instantOf(monthStart + (((24 * (day - 1) + hours) * 60 + minutes) * 60 + seconds) * 1000 + ms);
+}
+
+/** @param {number} year */
+const fullYear = (year) => (year > -1 && year < 100 ? 1900 + Math.trunc(year) : year);
+
+/** @type {(date: Date, field: string, args: any[]) => number} */
+function setLocalField(date, field, args) {
+  if (field === "Year") return setLocalField(date, "FullYear", [fullYear(+args[0])]);
+  const at = FIELDS.indexOf(field);
+  const { shown, years } = at === 0 && Number.isNaN(timeOf(date)) ? { shown: new EngineDate(0), years: 0 } : shownNearer(date);
+  const fields = FIELDS.map((name) => engine[`get${name}`].call(shown));
+  fields[0] += years;
+  const given = [args[0], ...args.slice(1, engine[`set${field}`].length)].map((value) => +value);
+  return engine.setTime.call(date, instantOfFields(fields.toSpliced(at, given.length, ...given)));
 }
 
 /** @param {unknown} given */
@@ -55,7 +86,7 @@ function primitiveOf(value) {
 /** @param {any[]} args */
 function LocalDate(...args) {
   if (!new.target) return new EngineDate().toString();
-  if (args.length > 1) args = [localZone().instantOf(Reflect.apply(timeOfFields, null, args))];
+  if (args.length > 1) args = [process.env.TZ ? instantOfFields([fullYear(+args[0]), ...args.slice(1, FIELDS.length)]) : Reflect.apply(timeOfFields, null, args)];
   else if (args.length === 1 && (process.env.TZ || (typeof args[0] === "string" && DASHED_MONTH.test(args[0])))) args = [primitiveOf(args[0])].map((value) => (typeof value === "string" ? parse(value) : value));
   return Reflect.construct(EngineDate, args, new.target);
 }
@@ -75,7 +106,7 @@ function defineMethod(name, method) {
 for (const field of ["FullYear", "Year", "Month", "Date", "Day", "Hours", "Minutes", "Seconds", "Milliseconds"]) {
   defineMethod(`get${field}`, (date) => (process.env.TZ ? localField(date, field) : engine[`get${field}`].call(date)));
   if (field === "Day") continue;
-  defineMethod(`set${field}`, (date, args) => engine.setTime.call(date, localZone().instantOf(engine[`set${field}`].apply(shownIn(date), args))));
+  defineMethod(`set${field}`, (date, args) => (process.env.TZ ? setLocalField(date, field, args) : engine[`set${field}`].apply(date, args)));
 }
 
 /** @param {Date} date */
@@ -86,11 +117,15 @@ function timeText(date) {
   const minutes = minutesWest(date);
   const digits = String(100 * Math.trunc(Math.abs(minutes) / 60) + (Math.abs(minutes) % 60)).padStart(4, "0");
   const offset = `GMT${minutes > 0 ? "-" : "+"}${digits}`;
-  return `${engine.toTimeString.call(shownIn(date)).split(" ")[0]} ${offset} (${localZone().titleAt(timeOf(date)) ?? offset.replace(/..$/, ":$&")})`;
+  return `${engine.toTimeString.call(shownNearer(date).shown).split(" ")[0]} ${offset} (${localZone().titleAt(timeOf(date)) ?? offset.replace(/..$/, ":$&")})`;
 }
 
 /** @param {Date} date */
-const dayText = (date) => engine.toDateString.call(shownIn(date));
+function dayText(date) {
+  const { shown, years } = shownNearer(date);
+  const text = engine.toDateString.call(shown);
+  return years === 0 ? text : text.replace(/-?\d+$/, (/** @type {string} */ year) => Number(year) + years);
+}
 
 defineMethod("getTimezoneOffset", minutesWest);
 defineMethod("toDateString", dayText);

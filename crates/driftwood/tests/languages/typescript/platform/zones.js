@@ -30,3 +30,16 @@ for (const zone of ["America/New_York", "Europe/Dublin", "Australia/Lord_Howe", 
 }
 
 probe("named zones", () => ["Europe/Berlin", "asia/tokyo", "US/Pacific"].map((timeZone) => new Date(1.72e12).toLocaleString("en-US", { timeZone }).replace(/\s/g, " ")));
+
+probe("setters, and the ends of time", () => {
+  const before = process.env.TZ;
+  const calls = [["Hours", 9], ["Hours", 1, 2, 3, 4, 5], ["Milliseconds", 0], ["Minutes"], ["Seconds", "7", undefined], ["Date", 0, 9], ["Month", -13.5, 31], ["Year", 99], ["FullYear", 50], ["FullYear", 275760, 8, 13]];
+  const results = ["Etc/GMT-9", "Etc/GMT+5"].map((zone) => {
+    process.env.TZ = zone;
+    const made = [[275760, 8, 13, 9], [-271821, 3, 19, 19], [99, 14, 31], [2020, NaN], [1e20, 0]].map((fields) => +new Date(...fields));
+    return [made, [8.64e15, -8.64e15, 0, NaN].map((at) => [String(new Date(at)).split(" (")[0], calls.map(([field, ...args]) => new Date(at)[`set${field}`](...args))])];
+  });
+  if (before === undefined) delete process.env.TZ;
+  else process.env.TZ = before;
+  return results;
+});
