@@ -20,8 +20,8 @@ const SLACK_BYTES: u64 = 4 << 20;
 /// A layer joins a merge once the layers after it total this many times its size.
 const TIER_RATIO: u64 = 8;
 
-/// Given the stored size of each layer of a chain, base first, and the size of the memory, says
-/// whether to replace `layers[i..]` with their [`merge`](crate::merge()) now.
+/// Given the stored size of each layer of a chain, base first, and how much memory is in use (zero if
+/// that is not known), says whether to replace `layers[i..]` with their [`merge`](crate::merge()) now.
 pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     let total_bytes = |layers: &[u64]| layers.iter().copied().fold(0, u64::saturating_add);
     // The bulk of the memory is not in the base if the heap was built after the first capture.
@@ -31,6 +31,13 @@ pub fn compaction(sizes: &[u64], memory_bytes: usize) -> Option<usize> {
     let limit_bytes = bulk_bytes.saturating_add(bulk_bytes / 2).max(memory_bytes as u64 / 5 * 3);
     let limit_bytes = match sizes.len() {
         ..=SHORT_CHAIN_LAYERS => limit_bytes.max(SHORT_CHAIN_MEMORIES * memory_bytes as u64),
+        _ => limit_bytes,
+    };
+    // Deleting files makes only a tiny layer, so the sizes alone do not show that the bulk is obsolete.
+    let limit_bytes = match memory_bytes as u64 {
+        bytes @ 1.. if sizes.len() > 1 => {
+            limit_bytes.min(SHORT_CHAIN_MEMORIES.saturating_mul(bytes))
+        }
         _ => limit_bytes,
     };
     if total_bytes(sizes) > limit_bytes.saturating_add(SLACK_BYTES) {
@@ -114,6 +121,14 @@ mod tests {
             }
             assert!(sizes.len() <= 2, "{sizes:?}");
         }
+    }
+
+    #[test]
+    fn a_base_of_files_that_have_been_deleted_is_replaced() {
+        let sizes = [100 << 20, 5_000];
+        assert_eq!(compaction(&sizes, 8 << 20), Some(0));
+        assert_eq!([108 << 20, 0].map(|in_use| compaction(&sizes, in_use)), [None, None]);
+        assert_eq!(compaction(&sizes[..1], 8 << 20), None);
     }
 
     proptest! {
