@@ -23,3 +23,7 @@ pub fn begin_at_zero(app: &str) {
     LazyLock::force(&EVICTIONS);
     [&FAILOVERS, &FAILURES].into_iter().for_each(|it| _ = it.with_label_values(&[app]));
 }
+
+pub fn forget(app: &str) {
+    [&FAILOVERS, &FAILURES].into_iter().for_each(|it| _ = it.remove_label_values(&[app]));
+}

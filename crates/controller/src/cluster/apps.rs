@@ -63,6 +63,8 @@ impl Apps {
             }
             self.deployed.insert(name.to_owned(), new.current().app.clone());
             self.revisions.insert(name.to_owned(), new);
+        } else {
+            crate::metrics::forget(name);
         }
         for module in old.iter().flat_map(Revisions::modules) {
             match self.kept.get_mut(module) {

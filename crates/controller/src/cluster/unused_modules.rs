@@ -18,7 +18,7 @@ const DELETE_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct UnusedModules {
-    /// Those that are being deployed, and until when that holds a collection up.
+    /// Those that are being deployed, and until when a collection spares them.
     reserved: BTreeMap<ModuleHash, Duration>,
     /// Those that have lost users in this term, and the records of which that may not be saved yet.
     released: BTreeMap<ModuleHash, Vec<Key>>,
@@ -78,12 +78,11 @@ impl UnusedModules {
             keys.retain(|key| unsaved.contains(key));
             is_unused(module) || !keys.is_empty()
         });
-        if self.reserved.is_empty() {
-            self.found
-                .extend(self.released.extract_if(.., |_, keys| keys.is_empty()).map(|it| it.0));
-            let found = std::mem::take(&mut self.found).into_iter();
-            self.condemned = found.filter(|it| !self.released.contains_key(it)).collect();
-        }
+        let is_free = |module: &ModuleHash| !self.reserved.contains_key(module);
+        let saved = self.released.extract_if(.., |module, keys| keys.is_empty() && is_free(module));
+        self.found.extend(saved.map(|it| it.0));
+        let found = self.found.extract_if(.., is_free);
+        self.condemned = found.filter(|it| !self.released.contains_key(it)).collect();
         if !self.condemned.is_empty() {
             settings.raise_edition(unsaved);
         }

@@ -352,6 +352,19 @@ fn a_module_is_deleted_once_nothing_uses_it_and_no_deploy_is_under_way() {
     assert!(!world.deleted_modules().is_empty());
 }
 
+#[test]
+fn a_deploy_that_is_under_way_keeps_only_its_own_module() {
+    let mut world = World::new(1, 1);
+    world.command(Command::Reserve(ModuleHash("new".into()), Default::default())).unwrap();
+    world.command(Command::RemoveApp("chat".into())).unwrap();
+    world.find_modules(&["one", "new"]);
+    world.pass(secs(70));
+    assert_eq!(world.deleted_modules(), ["one"]);
+    world.command(deployment("new")).unwrap();
+    world.pass(secs(1000));
+    assert!(!world.deleted_modules().contains(&"new"));
+}
+
 /// A deposed leader's deletion may arrive at any time.
 #[test]
 fn no_leader_lets_a_module_be_used_again_that_one_has_decided_to_delete() {
