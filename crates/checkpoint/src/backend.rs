@@ -36,7 +36,10 @@ pub(crate) fn open(
     tls: Option<&Credentials>,
 ) -> Result<(Arc<dyn ObjectStore>, Kind), Box<dyn Error>> {
     match url.split_once("://") {
-        Some(("file", dir)) if !dir.is_empty() => Ok((files(dir)?, Kind::Files(Root::new(dir)?))),
+        Some(("file", dir)) if !dir.is_empty() => {
+            let (files, root) = (files(dir)?, Root::new(dir)?);
+            Ok((root.bound(files), Kind::Files(root)))
+        }
         Some(("s3", _)) => Ok((s3(&Url::parse(url)?, tls)?, Kind::S3)),
         Some(("bk", _)) => {
             let expected = "expected bk://HOST:PORT,...[?copies=N], where N is at least 2";
@@ -117,6 +120,13 @@ pub(crate) fn is_bad_file(error: &(dyn Error + 'static)) -> bool {
     let mut causes = std::iter::successors(Some(error), |&error| error.source());
     let code = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
     matches!(code, Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ELOOP))
+}
+
+/// The same for S3: the server fails on the object, has archived it, or lacks the key or the permission for it.
+/// `object_store` passes the status on only as text.
+pub(crate) fn is_bad_object(error: &object_store::Error) -> bool {
+    let error = error.to_string();
+    ["500 Internal Server Error", "403 Forbidden", "<Code>KMS."].iter().any(|it| error.contains(it))
 }
 
 fn s3(url: &Url, tls: Option<&Credentials>) -> Opened {

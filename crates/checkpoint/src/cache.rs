@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -11,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_encryption::Keys;
+use driftwood_encryption::{Keys, ciphertext_bytes};
 use driftwood_image::{Corrupt, Source};
 use driftwood_protocol::KeyId;
 use driftwood_protocol::disk_room::{Space, Use};
@@ -22,6 +23,7 @@ use crate::cache_file::{self, CHECKSUM_BYTES};
 use crate::calls::Calls;
 use crate::files::Files;
 use crate::inventory::Inventory;
+use crate::slowness::{Slowness, TRIAL_BYTES};
 use crate::{Ciphertext, Disk, Error, Store};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
@@ -85,6 +87,7 @@ struct Local {
     /// Those that are short on any working disk.
     calls: Calls,
     hangs: AtomicBool,
+    slowness: Mutex<Slowness>,
     /// As it was last measured.
     space: Mutex<Space>,
 }
@@ -108,17 +111,20 @@ impl Cache {
             busy: Mutex::default(),
             calls: Calls::default(),
             hangs: AtomicBool::new(false),
+            slowness: Mutex::default(),
             space: Mutex::new(Space::UNKNOWN),
         };
         let found = local.disk.list().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot read the checkpoint cache");
             Vec::new()
         });
+        // Files that an earlier boot left may be last copies, and are discarded like any others.
+        let is_used = budget_bytes > 0 || !found.is_empty();
         for (key, bytes) in found {
             local.inventory.lock().insert(&key, bytes);
             local.doubtful.lock().insert(key);
         }
-        Self { store, local: (budget_bytes > 0).then(|| Arc::new(local)) }
+        Self { store, local: is_used.then(|| Arc::new(local)) }
     }
 
     /// A cache that keeps nothing, and uses neither disk nor threads.
@@ -133,7 +139,11 @@ impl Cache {
 
     /// Whether it was given any room.
     pub fn keeps_copies(&self) -> bool {
-        self.local.is_some()
+        self.with_room().is_some()
+    }
+
+    fn with_room(&self) -> Option<&Arc<Local>> {
+        self.local.as_ref().filter(|local| local.inventory.lock().has_budget())
     }
 
     /// How large an object it would take, within its budget and on its disk as that was last measured.
@@ -150,7 +160,7 @@ impl Cache {
 
     /// Whether it could take as much again as it has. A failover may bring that much at once.
     pub fn has_spare_room(&self) -> bool {
-        let Some(local) = &self.local else { return false };
+        let Some(local) = self.with_room() else { return false };
         let (free_bytes, is_short) =
             (self.free_bytes(), self.space().is_short_for(Use::NewPrograms));
         let inventory = local.inventory.lock();
@@ -159,34 +169,42 @@ impl Cache {
 
     /// Its disk's, as last measured. [`Self::watch_disk`] does that every second.
     pub fn space(&self) -> Space {
-        self.local.as_ref().map_or(Space::UNKNOWN, |local| *local.space.lock())
+        self.with_room().map_or(Space::UNKNOWN, |local| *local.space.lock())
     }
 
     /// Its disk's, now.
     pub async fn measure(&self) -> Space {
-        let Some(local) = &self.local else { return Space::UNKNOWN };
+        let Some(local) = self.with_room() else { return Space::UNKNOWN };
         local.run(Local::measure).await
     }
 
-    /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
+    /// Whether the disk has stopped answering, or is too slow to be of use, as far as [`Self::watch_disk`] has seen.
     pub fn hangs(&self) -> bool {
         self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
+    }
+
+    /// Some guest gets nowhere, and may be waiting for pages from this disk. Say so every second while that lasts.
+    pub fn suspect_slowness(&self) {
+        self.local.iter().for_each(|local| local.slowness.lock().handle_suspicion());
     }
 
     /// Looks out for a short call that never returns, and makes one whenever there is none. Probes are
     /// counted, and not timed, so a pause of this process is not held against the disk.
     pub async fn watch_disk(&self) -> Infallible {
         let Some(local) = &self.local else { return std::future::pending().await };
-        let (mut watched, mut probes) = (None, 0);
+        let (mut watched, mut probes, mut round) = (None, 0, 0);
         loop {
             let oldest = local.calls.oldest();
             probes = if oldest.is_some() && oldest == watched { probes + 1 } else { 1 };
             watched = oldest;
-            local.hangs.store(probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
+            round += 1;
+            let is_slow = local.slowness.lock().is_slow();
+            local.hangs.store(is_slow || probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
             if oldest.is_none() {
                 let (call, shared) = (local.calls.begin(), local.clone());
                 local.disk.run(Box::new(move || {
                     shared.measure();
+                    shared.try_speed(round);
                     drop(call);
                 }));
             }
@@ -311,7 +329,7 @@ impl Cache {
         key: &str,
         is_sound: impl FnOnce(Bytes) -> bool + Send + 'static,
     ) -> Result<(), Error> {
-        let Some(local) = &self.local else { return Ok(()) };
+        let Some(local) = self.with_room() else { return Ok(()) };
         let key_lock = local.lock_key(key).await;
         if local.on_disk(key, Local::holds).await {
             return Ok(());
@@ -330,7 +348,7 @@ impl Cache {
 
     /// Puts a copy on disk, where it can be read at once. It does not write to the store.
     pub async fn insert(&self, key: &str, object: impl Into<Source>, trust: Trust) {
-        let (Some(local), object) = (&self.local, object.into()) else { return };
+        let (Some(local), object) = (self.with_room(), object.into()) else { return };
         let key_lock = local.lock_key(key).await;
         local.on_disk(key, move |local, key| local.write(key, object, trust, &key_lock)).await;
     }
@@ -443,6 +461,18 @@ impl Local {
         space
     }
 
+    /// Each `round` reads another part, which the device is less likely to have at hand.
+    fn try_speed(&self, round: u64) {
+        if self.slowness.lock().wants_trial() {
+            let largest = self.inventory.lock().largest();
+            let took = largest.and_then(|(key, bytes)| {
+                let start = round.checked_rem(bytes / TRIAL_BYTES)? * TRIAL_BYTES;
+                self.disk.time_read(&key, start..start + TRIAL_BYTES)
+            });
+            self.slowness.lock().handle_trial(took);
+        }
+    }
+
     fn holds(&self, key: &str) -> bool {
         if !self.inventory.lock().contains(key) {
             return false;
@@ -474,14 +504,19 @@ impl Local {
     /// Returns whether it wrote. The job must own the key's lock, which is then held even if its caller gives up.
     fn write(&self, key: &str, object: Source, trust: Trust, _: &OwnedMutexGuard<()>) -> bool {
         let had_copy = self.inventory.lock().contains(key);
-        let Ok(object) = Ciphertext::new(&self.keys, key, object) else { return false };
-        let bytes = (object.size() + CHECKSUM_BYTES) as u64;
-        if bytes > self.measure().room_bytes(Use::NewCopies)
+        let bytes = (ciphertext_bytes(object.size()) + CHECKSUM_BYTES) as u64;
+        if self.keys.for_writing().is_err()
+            || bytes > self.measure().room_bytes(Use::NewCopies)
             || !self.inventory.lock().admit(key, bytes)
         {
             return false;
         }
-        let written = self.disk.write(key, &|file| cache_file::write(key, &object, file));
+        // The data key is chosen only now that the file is listed. So `renew_keys` waits for any write under an
+        // old one, and a rotation need not.
+        let object = Ciphertext::new(&self.keys, key, object).map(Ciphertext::without_hold);
+        let written = object
+            .map_err(io::Error::other)
+            .and_then(|object| self.disk.write(key, &|file| cache_file::write(key, &object, file)));
         match &written {
             // It was discarded meanwhile, when there was no file to remove yet.
             Ok(_) if !self.inventory.lock().contains(key) => self.disk.remove(key),

@@ -32,6 +32,11 @@ impl Ciphertext {
         Ok(Self { plaintext, encryptor, _in_use: Some(write_key) })
     }
 
+    /// The same, for a writer that has its own way to keep the data key from being retired.
+    pub(crate) fn without_hold(self) -> Self {
+        Self { _in_use: None, ..self }
+    }
+
     /// What a stored object that ends in `end` must be, if it holds `plaintext`.
     pub(crate) fn expected(
         keys: &Keys,

@@ -1,6 +1,8 @@
 //! What a cache needs of a disk. A simulation supplies its own.
 
 use std::io;
+use std::ops::Range;
+use std::time::Duration;
 
 use driftwood_image::Source;
 use driftwood_protocol::disk_room::Space;
@@ -31,6 +33,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// A file's contents, which are [`Trust::Verified`] if it still has the stamp `verified`.
     fn read(&self, key: &str, verified: Option<Stamp>) -> io::Result<(Source, Trust)>;
+
+    /// How long the device itself takes to read that part of a file, if this disk can tell.
+    fn time_read(&self, _key: &str, _range: Range<u64>) -> Option<Duration> {
+        None
+    }
 
     /// Replaces a file with what `fill` writes. Contents that have been read do not change, and nor
     /// does the file if this fails. A power cut leaves a file that was durable either as it was or replaced.

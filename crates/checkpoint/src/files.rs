@@ -2,15 +2,20 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::num::NonZero;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use driftwood_image::Source;
 use driftwood_protocol::disk_room::Space;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use rustix::fs::{Advice, fadvise};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::threads::{CACHE_JOBS_MAX, Threads};
 use crate::write_back::{WriteBack, throttled};
 use crate::{Disk, Fill, Stamp, Trust, measure_disk};
 
@@ -19,15 +24,23 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const UNFINISHED: &str = ".unfinished-";
 /// Smaller files cannot flood a disk, and each would cost a new thread.
 const WRITTEN_BACK_BYTES_MIN: u64 = 32 << 10;
+/// A timed read is several of these in a row, so that latency counts too.
+const TIMED_PIECE_BYTES: usize = 256 << 10;
+const DIRECT_ALIGNMENT: usize = 4096;
 
 pub(crate) struct Files {
     dir: PathBuf,
     write_back: Arc<WriteBack>,
+    threads: Threads,
 }
 
 impl Files {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), write_back: Arc::default() }
+        Self {
+            dir: dir.to_owned(),
+            write_back: Arc::default(),
+            threads: Threads::new(CACHE_JOBS_MAX),
+        }
     }
 
     fn path(&self, key: &str) -> PathBuf {
@@ -37,7 +50,8 @@ impl Files {
 
 impl Disk for Files {
     fn run(&self, job: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(job);
+        let threads = self.threads.clone();
+        tokio::spawn(async move { threads.run(job).await });
     }
 
     /// Also clears away unfinished files. Trouble with one file must not hide the others.
@@ -67,6 +81,19 @@ impl Disk for Files {
         let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
         let trust = if is_same { Trust::Verified } else { Trust::Unknown };
         Ok((Source::File { file: file.into(), bytes }, trust))
+    }
+
+    fn time_read(&self, key: &str, range: Range<u64>) -> Option<Duration> {
+        let direct = File::options().read(true).custom_flags(libc::O_DIRECT).open(self.path(key));
+        let timed = direct.and_then(|file| time_read(&file, range.clone())).or_else(|_| {
+            // Not every file system has direct reads.
+            let file = File::open(self.path(key))?;
+            for advice in [Advice::Random, Advice::DontNeed] {
+                fadvise(&file, range.start, NonZero::new(range.end - range.start), advice)?;
+            }
+            time_read(&file, range)
+        });
+        timed.ok()
     }
 
     fn write(&self, key: &str, fill: Fill<'_>) -> io::Result<Option<Stamp>> {
@@ -105,6 +132,21 @@ impl Disk for Files {
     fn throttle(&self, work: &dyn Fn()) {
         throttled(work);
     }
+}
+
+/// Leaves out the time for which this thread waits for a core.
+fn time_read(file: &File, range: Range<u64>) -> io::Result<Duration> {
+    let queued = || {
+        let counts = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        Duration::from_nanos(counts.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
+    };
+    let mut buffer = vec![0; TIMED_PIECE_BYTES + DIRECT_ALIGNMENT];
+    let aligned = buffer.as_ptr().align_offset(DIRECT_ALIGNMENT);
+    let (queued_before, began) = (queued(), Instant::now());
+    for start in range.step_by(TIMED_PIECE_BYTES) {
+        file.read_exact_at(&mut buffer[aligned..][..TIMED_PIECE_BYTES], start)?;
+    }
+    Ok(began.elapsed().saturating_sub(queued().saturating_sub(queued_before)))
 }
 
 fn stamp(file: &File) -> Option<Stamp> {

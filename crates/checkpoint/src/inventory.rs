@@ -38,6 +38,15 @@ impl Inventory {
         self.under(prefix).next().is_some()
     }
 
+    pub fn has_budget(&self) -> bool {
+        self.budget_bytes > 0
+    }
+
+    pub fn largest(&self) -> Option<(String, u64)> {
+        let (key, entry) = self.entries.iter().max_by_key(|(_, entry)| entry.bytes)?;
+        Some((key.clone(), entry.bytes))
+    }
+
     pub fn count(&self) -> usize {
         self.entries.len()
     }

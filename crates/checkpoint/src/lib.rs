@@ -4,6 +4,7 @@
 //! Objects are opaque here. This crate must not know what is in them, nor which are still needed.
 
 mod backend;
+mod bounded_reads;
 mod cache;
 mod cache_file;
 mod calls;
@@ -19,8 +20,10 @@ mod lanes;
 mod ledgers;
 mod mount;
 mod refusal;
+mod slowness;
 mod space;
 mod store;
+mod threads;
 mod unfinished;
 mod write_back;
 

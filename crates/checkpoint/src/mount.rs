@@ -4,8 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+
+use crate::bounded_reads::BoundedReads;
+use crate::threads::{STORE_CHANGES_MAX, STORE_READS_MAX, Threads};
 
 /// A store's directory, and where its disk is to be mounted.
 #[derive(Clone, Debug)]
@@ -14,13 +18,25 @@ pub(crate) struct Root {
     /// How many directories above `path` that is. There is none for a store on the root file system,
     /// or if the kernel does not say.
     mount_height: Arc<Mutex<Option<usize>>>,
+    pub reads: Threads,
+    pub changes: Threads,
 }
 
 impl Root {
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
-        let root = Self { path: std::fs::canonicalize(path)?, mount_height: Arc::default() };
+        let root = Self {
+            path: std::fs::canonicalize(path)?,
+            mount_height: Arc::default(),
+            reads: Threads::new(STORE_READS_MAX),
+            changes: Threads::new(STORE_CHANGES_MAX),
+        };
         root.require_mount(&root.path);
         Ok(root)
+    }
+
+    /// Has a backend of its files keep to its threads.
+    pub fn bound(&self, files: Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore> {
+        Arc::new(BoundedReads { files, threads: self.reads.clone() })
     }
 
     /// From now on, a disk must be mounted where one is for `directory`, which is or was at this path.

@@ -50,16 +50,20 @@ impl Search {
     }
 }
 
-/// Deletes the unfinished uploads of `keys`.
-pub(crate) fn delete(root: &Path, keys: &[String]) -> io::Result<()> {
+/// Deletes the objects at `keys`, their unfinished uploads, and each program's or module's directory that
+/// this leaves empty. An upload makes its directory again if that goes meanwhile.
+pub(crate) fn delete_with_objects(root: &Path, keys: &[String]) -> io::Result<()> {
     let paths = BTreeSet::from_iter(keys.iter().map(|key| root.join(key)));
     for directory in BTreeSet::from_iter(paths.iter().filter_map(|path| path.parent())) {
         for entry in if_exists(fs::read_dir(directory))?.into_iter().flatten() {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if object_of(&name).is_some_and(|object| paths.contains(&directory.join(object))) {
+            if paths.contains(&directory.join(object_of(&name).unwrap_or(&name))) {
                 if_exists(fs::remove_file(directory.join(name)))?;
             }
         }
+        let is_inner =
+            |it: &&Path| it.parent().is_some_and(|it| it != root && it.starts_with(root));
+        _ = directory.ancestors().take_while(is_inner).try_for_each(fs::remove_dir);
     }
     Ok(())
 }

@@ -235,3 +235,15 @@ async fn callers_join_a_download_that_is_under_way() {
     };
     assert_eq!(tokio::join!(first, latecomers).1, (Ok(()), Ok(OBJECT)));
 }
+
+#[tokio::test]
+async fn a_cache_with_no_budget_serves_and_discards_the_files_that_it_finds() {
+    let (dir, store, _) = warmed().await;
+    let cache = Cache::open(dir.path(), store, 0);
+    assert!(!cache.keeps_copies() && !cache.has_spare_room());
+    assert_eq!(cache.verify(KEY).await, Some(OBJECT));
+    cache.retain("programs/1/", |_| false);
+    cache.delete_discarded().await;
+    cache.warm(KEY, is_sound).await.unwrap();
+    assert!(files(dir.path()).is_empty());
+}

@@ -129,3 +129,20 @@ async fn without_custody_a_put_succeeds_only_if_the_store_then_has_its_contents(
     assert_eq!(store.put("key", "other".into()).await, Err(Error::Occupied("key".into())));
     assert_eq!(store.get("key").await.unwrap(), "first");
 }
+
+#[tokio::test]
+async fn a_programs_directory_goes_with_its_last_object() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    let store = Store::open(&url, None, Keys::for_tests()).unwrap();
+    let keys = ["programs/1/a", "programs/1/b"];
+    for key in keys {
+        store.put(key, "x".into()).await.unwrap();
+    }
+    for (key, stays) in keys.into_iter().zip([true, false]) {
+        store.delete(key).await.unwrap();
+        assert_eq!(dir.path().join("programs/1").exists(), stays);
+    }
+    assert!(dir.path().join("programs").exists());
+    store.put(keys[0], "x".into()).await.unwrap();
+}

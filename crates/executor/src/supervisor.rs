@@ -309,6 +309,9 @@ impl Supervisor {
                 || *counted != before
                 || !gauges.stop_reading(before)
         });
+        if self.active_slots().any(|slot| slot.counted.is_starved) {
+            self.ports.restorer.layers.cache.suspect_slowness();
+        }
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);

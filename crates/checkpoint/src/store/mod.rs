@@ -36,6 +36,9 @@ use crate::{Stride, Urgency, backend, ciphertext, unfinished};
 /// How long to wait for a response, or for the next part of one.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A disk may try a bad sector for half a minute before it gives up.
+const SLOWEST_FAILURE: Duration = Duration::from_secs(40);
+
 /// What each object that is deleted adds to that.
 const SLOWEST_DELETION: Duration = Duration::from_millis(100);
 
@@ -227,8 +230,10 @@ impl Store {
     ///
     /// The disk is busy until this is dropped.
     pub async fn pin(&self) -> Result<Self, Error> {
-        let pinned = self.with_files(OWNERS, |root| backend::pin(&root.path).map(Some)).await?;
-        let Some((objects, pin)) = pinned else { return Ok(self.clone()) };
+        let pinned = self.with_files(OWNERS, |root| {
+            backend::pin(&root.path).map(|(files, pin)| Some((root.bound(files), pin)))
+        });
+        let Some((objects, pin)) = pinned.await? else { return Ok(self.clone()) };
         Ok(Self { objects, pin: pin.map(Arc::new), ..self.clone() })
     }
 
@@ -303,11 +308,13 @@ impl Store {
             }
             Ok(Some((objects, pin)))
         });
-        let Some((objects, pin)) = pinned.await? else { return work(self.clone()).await };
+        let (Some((objects, pin)), Kind::Files(root)) = (pinned.await?, &self.kind) else {
+            return work(self.clone()).await;
+        };
         // The directory stays open until the work has ended, even if nobody waits for that. A runtime
         // that shuts down drops this task, but not the thread that does it.
         let work = work(Self { objects, pin: Some(pin.clone()), ..self.clone() });
-        let work = tokio::spawn(async move {
+        let work = root.changes.drive(async move {
             let pin = ManuallyDrop::new(pin);
             let outcome = work.await;
             drop(ManuallyDrop::into_inner(pin));
@@ -341,8 +348,8 @@ impl Store {
         self.keys.key_of(&end).map_err(|why| ciphertext::error(key, why))
     }
 
-    /// Whether store nodes, or the disk that has its file, have given up on an object that they cannot
-    /// read. It is then worth writing again, though a read is [`Error::Unavailable`], since it may yet return.
+    /// Whether the store answers, and says that it cannot read this one object.
+    /// It is then worth writing again, though a read is [`Error::Unavailable`], since it may yet return.
     pub async fn is_given_up(&self, key: &str) -> bool {
         match &self.kind {
             Kind::StoreNodes(ledgers) => {
@@ -351,17 +358,21 @@ impl Store {
             Kind::Files(_) => {
                 self.read_error(key).await.is_some_and(|it| backend::is_bad_file(&it))
             }
-            Kind::S3 | Kind::Other => false,
+            Kind::S3 => self.read_error(key).await.is_some_and(|it| backend::is_bad_object(&it)),
+            Kind::Other => false,
         }
     }
 
-    /// The backend's own error, if it answers a read of the whole object with one.
+    /// The backend's own error, if it answers a read of the whole object with one, and a read of another without.
     async fn read_error(&self, key: &str) -> Option<object_store::Error> {
+        if let Err(Error::Unavailable(_)) = self.download(TRIAL_KEY, Urgency::Bulk).await {
+            return None;
+        }
         let (path, _permit) = (path(key).ok()?, self.admit(Urgency::Bulk).await);
         let response = stream::once(self.objects(key).ok()?.get(&path));
         let mut chunks = pin!(response.map_ok(GetResult::into_stream).try_flatten());
         loop {
-            if let Err(error) = timeout(TIMEOUT, chunks.next()).await.ok()?? {
+            if let Err(error) = timeout(SLOWEST_FAILURE, chunks.next()).await.ok()?? {
                 return Some(error);
             }
         }
@@ -409,9 +420,9 @@ impl Store {
         let delete = move |store: Self| async move {
             let first = &keys[0].clone();
             if let Some(pin) = store.pin.clone() {
-                store
-                    .with_files(first, move |_| unfinished::delete(link_to(&pin).as_ref(), &keys))
-                    .await?;
+                let delete = move || unfinished::delete_with_objects(link_to(&pin).as_ref(), &keys);
+                let deleted = async { spawn_blocking(delete).await? };
+                return deleted.await.map_err(|error: io::Error| unavailable(first, error));
             }
             let mut outcomes = store.objects.delete_stream(stream::iter(paths).map(Ok).boxed());
             while let Some(outcome) = outcomes.next().await {
@@ -457,7 +468,8 @@ impl Store {
         work: impl FnOnce(&Root) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let Kind::Files(root) = self.kind.clone() else { return Ok(T::default()) };
-        let work = async { timeout(TIMEOUT, spawn_blocking(move || work(&root))).await?? };
+        let threads = root.reads.clone();
+        let work = async { timeout(TIMEOUT, threads.run(move || work(&root))).await?? };
         work.await.map_err(|error: io::Error| unavailable(key, error))
     }
 

@@ -93,7 +93,7 @@ impl Cluster {
             ),
             those(Kind::Executor,
                 |it| it.vitals.disk_hangs,
-                "waiting for a disk that hangs: programs go elsewhere if they can; replace the disk",
+                "waiting for a disk that hangs or is very slow: programs go elsewhere if they can; replace the disk",
             ),
             those(Kind::Network,
                 |it| {

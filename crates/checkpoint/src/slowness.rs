@@ -1,0 +1,51 @@
+//! Decides whether a cache's disk is too slow to run programs from.
+//!
+//! Any disk is slow while it is busy, and that is no reason to empty an executor. So reads are timed only
+//! while some guest gets nowhere, and then tell a slow disk from a lack of cores.
+
+use std::time::Duration;
+
+/// How much one trial reads.
+pub(crate) const TRIAL_BYTES: u64 = 1 << 20;
+/// At this pace a heap of 256 MiB takes half a minute.
+const SLOW_TRIAL: Duration = Duration::from_millis(125);
+/// So many trials in a row change the verdict. An idle disk looks better than it is, so the way back is longer.
+const SLOW_TRIALS: u32 = 5;
+const QUICK_TRIALS: u32 = 60;
+/// For how many trials one suspicion is good.
+const TRIALS_PER_SUSPICION: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Slowness {
+    is_slow: bool,
+    /// How many trials in a row have said otherwise.
+    contrary: u32,
+    wanted: u32,
+}
+
+impl Slowness {
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub fn handle_suspicion(&mut self) {
+        self.wanted = TRIALS_PER_SUSPICION;
+    }
+
+    pub fn wants_trial(&self) -> bool {
+        self.is_slow || self.wanted > 0
+    }
+
+    /// One that could not be made says nothing against the disk.
+    pub fn handle_trial(&mut self, took: Option<Duration>) {
+        let was_slow = took > Some(SLOW_TRIAL);
+        self.contrary = if was_slow == self.is_slow { 0 } else { self.contrary + 1 };
+        if self.contrary >= if was_slow { SLOW_TRIALS } else { QUICK_TRIALS } {
+            (self.is_slow, self.contrary) = (was_slow, 0);
+        }
+        self.wanted = self.wanted.saturating_sub(1);
+        if !self.wants_trial() {
+            self.contrary = 0;
+        }
+    }
+}
