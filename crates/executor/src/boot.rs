@@ -204,7 +204,7 @@ impl Node {
                 stalled_ms,
                 unreached_ms,
                 paused_ms,
-                store_down: meters.is_store_down(),
+                store_down: meters.is_whole_store_down(),
                 store_refusal: cache.store().mismatch().or_else(|| cache.store().refusal()),
                 metadata_down: journal.is_metadata_down(),
                 has_cache: cache.keeps_copies(),

@@ -20,7 +20,7 @@ use crate::audit::Auditor;
 use crate::meters::Meters;
 use crate::paging::{Download, Downloads, Remote};
 use crate::progress::{Wait, waiting_for};
-use crate::retry::{PAUSE_MAX, retry};
+use crate::retry::{PAUSE_MAX, retry, retry_read};
 use crate::scheduler::{LARGE_BYTES, Scheduler, Work};
 
 /// Each check may download a corrupt layer.
@@ -113,7 +113,14 @@ impl Layers {
             return None;
         }
         let origin = Arc::new(store.ranges(&key, driftwood_encryption::ciphertext_bytes(bytes)));
-        let remote = Remote { source: key.clone(), key, bytes: layer.bytes, origin, stride };
+        let remote = Remote {
+            source: key.clone(),
+            key,
+            bytes: layer.bytes,
+            origin,
+            stride,
+            object: Some(Object::Layer(program, layer)),
+        };
         let download = match self.downloads.find(&remote.source) {
             Some(under_way) => under_way,
             None => Download::begin(self, remote, urgency).await.ok()?,
@@ -149,7 +156,7 @@ impl Layers {
             }
         };
         let (object, _turn) =
-            waiting_for(Wait::Store, self.retry_in_turn(layer.bytes, get)).await?;
+            waiting_for(Wait::Store, self.retry_in_turn(program, layer, get)).await?;
         let open = move || {
             let mut spool = Spool::default();
             spool.extend(&object);
@@ -234,17 +241,18 @@ impl Layers {
         retry(&self.meters, || store.read_back(key, object.clone().into())).await
     }
 
-    /// Repeats a call that copies so many `bytes`, and returns its answer with the turn that it took.
+    /// Repeats a call that copies `layer`, and returns its answer with the turn that it took.
     async fn retry_in_turn<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        bytes: u64,
+        program: ProgramId,
+        layer: Layer,
         call: impl Fn() -> F,
     ) -> Result<(T, Option<SemaphorePermit<'_>>), Error> {
         let call_in_turn = || async {
-            let turn = self.scheduler.turn_for(bytes).await;
+            let turn = self.scheduler.turn_for(layer.bytes).await;
             Ok((call().await?, turn))
         };
-        retry(&self.meters, call_in_turn).await
+        retry_read(&self.meters, &self.auditor, &Object::Layer(program, layer), call_in_turn).await
     }
 
     /// Keeps the end of a program's stdout and stderr readable after it has gone.

@@ -28,12 +28,24 @@ pub struct Meters {
     pub held_bytes: Meter,
     /// Shared with every call that waits for the store. A flag would outlast one that is cancelled.
     store_outage: Arc<()>,
+    /// Likewise with those of them that wait for one object, while the store answers.
+    bad_objects: Arc<()>,
 }
 
 impl Meters {
     /// The store counts as down until the result is dropped.
     pub fn wait_for_store(&self) -> Arc<()> {
         self.store_outage.clone()
+    }
+
+    /// One of those waits is not the fault of the whole store, until the result is dropped.
+    pub fn blame_object(&self) -> Arc<()> {
+        self.bad_objects.clone()
+    }
+
+    /// Whether it is down for more than single objects, which no other executor could read either.
+    pub fn is_whole_store_down(&self) -> bool {
+        Arc::strong_count(&self.store_outage) > Arc::strong_count(&self.bad_objects)
     }
 
     pub fn is_store_down(&self) -> bool {

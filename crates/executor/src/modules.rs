@@ -22,7 +22,7 @@ use crate::audit::Auditor;
 use crate::mail::News;
 use crate::meters::Meters;
 use crate::progress::{Wait, waiting_for};
-use crate::retry::retry;
+use crate::retry::{retry, retry_read};
 use crate::scheduler::Work;
 
 /// Why a module, or a copy of its machine code, gave no code.
@@ -206,7 +206,15 @@ impl Modules {
         }
         let store = self.auditor.cache.store();
         let key = hash.artifact_key(&self.templates.engine().fingerprint());
-        let stored = match retry(&self.meters, || store.get_urgently(&key)).await {
+        let get = || async {
+            match store.get_urgently(&key).await {
+                Err(Error::Unavailable(_)) if store.is_given_up(&key).await => {
+                    Err(Error::Corrupt(key.clone()))
+                }
+                answer => answer,
+            }
+        };
+        let stored = match retry(&self.meters, get).await {
             Ok(bytes) => {
                 Some(self.blocking(hash, |it, hash| it.verify_and_keep(hash, bytes)).await)
             }
@@ -266,7 +274,9 @@ impl Modules {
     async fn fetch_module(&self, hash: &ModuleHash) -> Result<Bytes, Error> {
         let (key, object) = (hash.key(), Object::Module(hash.clone()));
         let module = async {
-            let module = retry(&self.meters, || self.auditor.cache.get(&key)).await?;
+            let module =
+                retry_read(&self.meters, &self.auditor, &object, || self.auditor.cache.get(&key))
+                    .await?;
             self.auditor.sound(&object, module).await
         };
         module.await.inspect_err(|error| self.auditor.report_if_damaged(&object, error))

@@ -143,6 +143,7 @@ impl Repairer {
             Ok((key, _)) if store.keys().is_old(*key) => Reading::UnderOldKey,
             Ok(_) => Reading::Sound,
             Err(Error::Unavailable(_)) if store.is_given_up(&object.key()).await => {
+                self.auditor().report(object.clone());
                 Reading::GivenUp
             }
             Err(Error::Unavailable(_) | Error::Unsupported(..)) => Reading::Failed,

@@ -1,6 +1,6 @@
 //! Sentences about any number of programs or nodes, which stay short.
 
-const NAMES_MAX: usize = 5;
+pub const NAMES_MAX: usize = 5;
 
 pub fn programs_wait(count: usize) -> String {
     if count == 1 { "1 program waits".into() } else { format!("{count} programs wait") }

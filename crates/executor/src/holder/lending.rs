@@ -161,6 +161,7 @@ impl Holders {
             let (label, source) = (lender.labels[index], lender.source.clone());
             let origin = Arc::new(Lent(lender.clone(), index));
             let remote = Remote {
+                object: None,
                 source,
                 key: part::key(program, &label),
                 bytes: label.bytes,

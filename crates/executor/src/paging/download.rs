@@ -12,6 +12,7 @@ use std::time::Duration;
 use driftwood_checkpoint::{Error, Stride, Urgency};
 use driftwood_encryption::{Place, TRAILER_BYTES, ciphertext_bytes};
 use driftwood_image::{Buffer, Corrupt, Encrypted, Fetch, Layer, Rest, Source, memory_file};
+use driftwood_protocol::audit::Object;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
@@ -22,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Origin;
 use crate::layers::{LayerError, Layers};
 use crate::progress::{Progress, Wait, waiting_for};
-use crate::retry::retry;
+use crate::retry::{retry, retry_read};
 use crate::scheduler::{LARGE_BYTES, Work};
 
 /// A layer's index and state seldom take more than one part in so many of it, at its end.
@@ -42,6 +43,8 @@ pub struct Remote {
     pub bytes: u64,
     pub origin: Arc<dyn Origin>,
     pub stride: Stride,
+    /// What it is in the store, if that is its origin.
+    pub object: Option<Object>,
 }
 
 /// It goes on in the background for as long as anybody holds it.
@@ -59,6 +62,7 @@ pub struct Download {
 struct Filling {
     layers: Layers,
     source: String,
+    object: Option<Object>,
     /// It is let go once all has arrived.
     origin: parking_lot::Mutex<Option<Arc<dyn Origin>>>,
     stride: Stride,
@@ -75,12 +79,12 @@ impl Download {
         remote: Remote,
         urgency: Urgency,
     ) -> Result<Arc<Self>, LayerError> {
-        let Remote { source, key, bytes, origin, stride } = remote;
+        let Remote { source, key, bytes, origin, stride, object } = remote;
         let bytes = ciphertext_bytes(usize::try_from(bytes).map_err(|_| Corrupt::NotALayer)?);
         let (file, stored) = file_with_holes(bytes).map_err(Corrupt::from)?;
         let units = (0..bytes.div_ceil(stride.unit_bytes)).map(|_| Mutex::new(false)).collect();
         let (layers, origin) = (layers.clone(), Some(origin).into());
-        let file = Arc::new(Filling { layers, source, origin, stride, file, bytes, units });
+        let file = Arc::new(Filling { layers, source, object, origin, stride, file, bytes, units });
 
         let ends = [bytes - TRAILER_BYTES - bytes / BYTES_PER_END_BYTE..bytes, 0..1];
         waiting_for(Wait::Store, try_join_all(ends.map(|end| file.fetch(end, urgency)))).await?;
@@ -197,7 +201,12 @@ impl Filling {
     }
 
     async fn fill(&self, run: Range<usize>, urgency: Urgency) -> Result<(), LayerError> {
-        let written = retry(&self.layers.meters, || self.try_fill(run.clone(), urgency)).await?;
+        let Layers { meters, auditor, .. } = &self.layers;
+        let fill = || self.try_fill(run.clone(), urgency);
+        let written = match &self.object {
+            Some(object) => retry_read(meters, auditor, object, fill).await?,
+            None => retry(meters, fill).await?,
+        };
         Ok(written.map_err(Corrupt::from)?)
     }
 

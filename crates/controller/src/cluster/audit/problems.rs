@@ -7,7 +7,7 @@ use driftwood_protocol::audit::Subject;
 
 use super::{Audit, Facts};
 use crate::cluster::fleet::Program;
-use crate::cluster::names::Names;
+use crate::cluster::names::{NAMES_MAX, Names};
 use crate::view::ProblemKind::{DataLoss, StoreCopies};
 use crate::view::{NodeRole, NodeView, Problem};
 
@@ -17,6 +17,7 @@ impl Audit {
     pub fn problems(&self, facts: &Facts, nodes: &[NodeView]) -> Vec<Problem> {
         let (mut lost_programs, mut lost_modules) = (Names::default(), BTreeSet::new());
         let (mut programs, mut modules, mut objects) = (0, 0, 0);
+        let mut examples = Vec::new();
         for (subject, case) in self.damaged.iter().filter_map(|it| self.cases.get_key_value(it)) {
             let is_lost = case.is_lost(subject, facts);
             match subject {
@@ -41,15 +42,20 @@ impl Audit {
                 }
             }
             objects += case.damage().count();
+            for object in case.damage().take(NAMES_MAX - examples.len()) {
+                let whose = facts.program(subject).map(|it| format!(" of {}", it.spec.name));
+                examples.push(format!("`{}`{}", object.key(), whose.unwrap_or_default()));
+            }
         }
         let repairs = (objects > 0).then(|| {
             format!(
                 "{STORE} lacks a good copy of {}, of {} and {}, and {} have been restored so far: \
-                 keep the executors' disks until that is done",
+                 keep the executors' disks until that is done, and put back from a backup any that stay: {}",
                 count(objects, "object"),
                 count(programs, "program"),
                 count(modules, "module"),
                 self.repaired,
+                Names::first_of(objects, examples.iter().map(String::as_str)).list().unwrap_or_default(),
             )
         });
         let lost_programs = lost_programs.list().map(|names| {
