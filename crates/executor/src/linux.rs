@@ -8,23 +8,25 @@
 //! | Tokio's own | The supervisor, restores, and transfers of layers and drafts. |
 //! | `usage` | Measuring what the executor and its workers use, and what the machine has left. |
 //! | `background` | Merging and verifying layers. |
+//! | `catching-up` | The same, ahead of guests, for a while after such a job has been starved. |
 //!
 //! No guest runs in this process.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftwood_image::Buffer;
 use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use driftwood_sandbox::be_nice;
 use driftwood_tasks::Scheduler;
-use driftwood_worker::SystemWorld;
+use driftwood_worker::{CATCHING_UP_NICENESS, SystemWorld};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::process::Resource;
-use tokio::runtime::{Builder, Handle, Runtime};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle};
 
 use crate::idle_cores::IdleCores;
 use crate::memory;
@@ -35,6 +37,10 @@ const HEARTBEAT_NICENESS: i32 = -15;
 const IO_NICENESS: i32 = -10;
 /// Not the idle class: a starved thread may hold `mmap_lock`.
 const BACKGROUND_NICENESS: i32 = 15;
+/// A job is starved if it takes this much longer than twice its CPU time. Guests would then outrun their
+/// drafts, and a failover would have all that to replay.
+const STARVED_AFTER: Duration = Duration::from_secs(1);
+const CATCHING_UP_FOR: Duration = Duration::from_secs(30);
 /// One thread is saturated by 26,000 events a second, most of it in waking workers.
 const CORES_PER_IO_THREAD: usize = 3;
 const IO_THREADS_MAX: usize = 4;
@@ -54,7 +60,9 @@ pub struct Linux {
     io: Handle,
     incarnations: Arc<Scheduler>,
     main: Handle,
-    background: &'static Runtime,
+    background: Handle,
+    catching_up: Handle,
+    starved_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Linux {
@@ -68,14 +76,12 @@ impl Linux {
         let capacity_bytes = memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX));
         let spare_bytes = (capacity_bytes / MEMORY_PER_SPARE_BUFFERS).min(SPARE_BUFFERS_BYTES_MAX);
         Buffer::keep_spare(usize::try_from(spare_bytes).unwrap_or_default());
-        let background = Builder::new_current_thread()
-            .thread_name("background")
-            .on_thread_start(|| be_nice(BACKGROUND_NICENESS))
-            .build()?;
+        let background = start_pool("background", BACKGROUND_NICENESS)?;
+        let catching_up = start_pool("catching-up", CATCHING_UP_NICENESS)?;
         let cores = std::thread::available_parallelism()?.get();
         let (io, incarnations) = start_io(cores.div_ceil(CORES_PER_IO_THREAD).min(IO_THREADS_MAX))?;
         let heartbeat = start_heartbeat_runtime()?;
-        for runtime in [&Handle::current(), background.handle(), &io, &heartbeat] {
+        for runtime in [&Handle::current(), &background, &catching_up, &io, &heartbeat] {
             keep_blocking_thread(runtime.clone());
         }
         Ok(Self {
@@ -85,7 +91,9 @@ impl Linux {
             incarnations,
             heartbeat,
             main: Handle::current(),
-            background: Box::leak(Box::new(background)),
+            background,
+            catching_up,
+            starved_at: Arc::default(),
         })
     }
 
@@ -136,7 +144,20 @@ impl Platform for Linux {
     }
 
     fn spawn_blocking(&self, is_urgent: bool, job: Box<dyn FnOnce() + Send>) {
-        if is_urgent { &self.main } else { self.background.handle() }.spawn_blocking(job);
+        if is_urgent {
+            return drop(self.main.spawn_blocking(job));
+        }
+        let starved_at = self.starved_at.clone();
+        let is_behind = starved_at.lock().is_some_and(|at| at.elapsed() < CATCHING_UP_FOR);
+        if is_behind { &self.catching_up } else { &self.background }.spawn_blocking(move || {
+            let cpu =
+                || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            let (began, cpu_before) = (Instant::now(), cpu());
+            job();
+            if began.elapsed() >= STARVED_AFTER + 2 * (cpu() - cpu_before) {
+                *starved_at.lock() = Some(Instant::now());
+            }
+        });
     }
 
     fn spawn_heartbeat(&self, task: BoxFuture<'static, ()>) {
@@ -177,6 +198,15 @@ fn watch_usage(capacity_bytes: u64) -> io::Result<Arc<Mutex<Usage>>> {
         }
     })?;
     Ok(latest)
+}
+
+/// Blocking threads that last as long as the process.
+fn start_pool(name: &str, niceness: i32) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread()
+        .thread_name(name)
+        .on_thread_start(move || be_nice(niceness))
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 /// Starts a runtime on one of so many `threads`. The others only help with its scheduler's tasks.
@@ -290,6 +320,23 @@ mod tests {
         platform.spawn_holding_locks(move || _ = found.send(niceness()));
         let of_io = platform.io_runtime().spawn(async move { niceness() }).await.unwrap();
         assert_eq!(seen.await.unwrap(), of_io);
+    }
+
+    #[tokio::test]
+    async fn after_a_background_job_has_been_starved_the_next_go_ahead_of_guests() {
+        let platform = Linux::new(None).unwrap();
+        let pool = async |pause| {
+            let (found, seen) = oneshot::channel();
+            let job = move || {
+                std::thread::sleep(pause);
+                _ = found.send(std::thread::current().name().unwrap().to_owned());
+            };
+            platform.spawn_blocking(false, Box::new(job));
+            seen.await.unwrap()
+        };
+        assert_eq!(pool(2 * STARVED_AFTER).await, "background");
+        let until_favoured = async { while pool(Duration::ZERO).await != "catching-up" {} };
+        tokio::time::timeout(Duration::from_secs(60), until_favoured).await.unwrap();
     }
 
     #[tokio::test]

@@ -21,6 +21,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+pub use self::priority::CATCHING_UP_NICENESS;
 pub use self::serve::serve;
 pub use self::world::SystemWorld;
 use crate::watchdog::{PROBE_EVERY, Watchdog};

@@ -15,12 +15,14 @@ const FAVOURED_NICENESS: i32 = 0;
 pub const USUAL_NICENESS: i32 = 10;
 /// Not the idle class: a job holds locks that its own guest may wait for.
 pub const JOB_NICENESS: i32 = 15;
+/// Three times a guest's weight, for work on drafts that has fallen behind.
+pub const CATCHING_UP_NICENESS: i32 = 5;
 
 /// A guest may be favoured for this long at a stretch, and for one part in this many of its time.
 const FAVOUR_MAX: Duration = Duration::from_millis(300);
 const TIME_PER_FAVOUR: u32 = 10;
 
-/// After a capture that took this long, the next gets as much of the cores as its guest, and during one that
+/// After a capture that took this long, the next gets more of the cores than its guest, and during one that
 /// takes four times as long the guest is not favoured. Otherwise it
 /// would outrun its drafts on a starved machine, and a failover would have all that to replay.
 const SLOW_CAPTURE: Duration = Duration::from_secs(1);
@@ -64,7 +66,7 @@ impl Priority {
     /// One of a capture's jobs begins. Returns its niceness.
     pub fn handle_capturing(&mut self, now: Duration) -> i32 {
         self.capture.0.get_or_insert(now);
-        if self.capture.1 >= SLOW_CAPTURE { USUAL_NICENESS } else { JOB_NICENESS }
+        if self.capture.1 >= SLOW_CAPTURE { CATCHING_UP_NICENESS } else { JOB_NICENESS }
     }
 
     pub fn handle_captured(&mut self, now: Duration) {
@@ -118,7 +120,7 @@ mod tests {
         assert_eq!(priority.handle_capturing(at(1)), JOB_NICENESS);
         assert_eq!(priority.poll_niceness(at(9), true), None);
         priority.handle_captured(at(9));
-        assert_eq!(priority.handle_capturing(at(10)), USUAL_NICENESS);
+        assert_eq!(priority.handle_capturing(at(10)), CATCHING_UP_NICENESS);
         priority.handle_captured(at(10));
         assert_eq!(priority.handle_capturing(at(11)), JOB_NICENESS);
     }
@@ -126,7 +128,7 @@ mod tests {
     #[test]
     fn after_a_slow_restore_that_holds_for_the_first_capture_too() {
         let at = Duration::from_millis;
-        for (took_ms, niceness) in [(100, JOB_NICENESS), (5_000, USUAL_NICENESS)] {
+        for (took_ms, niceness) in [(100, JOB_NICENESS), (5_000, CATCHING_UP_NICENESS)] {
             let mut priority = Priority::new(at(60_000));
             priority.handle_restored(at(60_000 + took_ms));
             assert_eq!(priority.handle_capturing(at(70_000)), niceness);
