@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use prometheus::core::Collector;
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 const ONCE: &str = "each is registered once";
@@ -38,4 +39,16 @@ fn counter(name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
 pub fn begin_at_zero(app: &str) {
     [&STALLS, &ADDED_DELAY].into_iter().for_each(|it| _ = it.with_label_values(&[app]));
     [&RESETS, &EFFECTS, &REPEATS].into_iter().for_each(|it| _ = it.with_label_values(&[app]));
+}
+
+pub fn forget(app: &str) {
+    [&STALLS, &ADDED_DELAY].into_iter().for_each(|it| _ = it.remove_label_values(&[app]));
+    [&RESETS, &EFFECTS, &REPEATS].into_iter().for_each(|it| _ = it.remove_label_values(&[app]));
+    for family in FAILED_EFFECTS.collect() {
+        for label in family.get_metric().iter().flat_map(|it| it.get_label()) {
+            if label.name() == "outcome" {
+                _ = FAILED_EFFECTS.remove_label_values(&[app, label.value()]);
+            }
+        }
+    }
 }

@@ -76,6 +76,7 @@ impl Switchboard {
         } else {
             self.seek(&overdue);
         }
+        self.forget_idle_apps(std::time::Instant::now());
         NewRound { inquiries, witnessed: self.unreported.poll_page(), forgotten: self.forget() }
     }
 

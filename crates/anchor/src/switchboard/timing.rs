@@ -3,7 +3,7 @@
 //! Nothing says which output an input has caused. So a sampled input is followed by a probe, which the
 //! executor sends back through its output gate once the guest has had that input.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use driftwood_protocol::link::FromAnchor;
@@ -18,6 +18,8 @@ use crate::metrics::{self, ADDED_DELAY, EFFECTS, REPEATS, RESETS, STALLS};
 const PROBE_ONE_IN: u64 = 23;
 /// An executor that is silent for this long has missed a ping.
 const FROZEN_AFTER: Duration = KEEPALIVE.saturating_add(Duration::from_millis(500));
+/// An app's metrics outlast its last program here by this long at least, so that their last values are scraped.
+pub(super) const METRICS_KEPT_FOR: Duration = Duration::from_mins(5);
 
 #[derive(Clone, Debug)]
 pub struct Timing {
@@ -25,12 +27,26 @@ pub struct Timing {
     began_at: Instant,
     inputs: u64,
     pub(super) heard_at: BTreeMap<LinkId, Instant>,
+    /// The apps that have metrics, and when each was last known to have a program here.
+    apps: BTreeMap<String, Instant>,
+    swept_at: Instant,
 }
 
 impl Switchboard {
     pub fn begin_timing(&mut self) {
-        let (inputs, heard_at) = Default::default();
-        self.timing = Some(Timing { began_at: Instant::now(), inputs, heard_at });
+        let (now, (inputs, heard_at, apps)) = (Instant::now(), Default::default());
+        self.timing = Some(Timing { began_at: now, inputs, heard_at, apps, swept_at: now });
+    }
+
+    /// An anchor is not told when an app is removed.
+    pub(super) fn forget_idle_apps(&mut self, now: Instant) {
+        let is_due = |it: &&mut Timing| now >= it.swept_at + METRICS_KEPT_FOR;
+        let Some(timing) = self.timing.as_mut().filter(is_due) else { return };
+        let last_sweep_at = std::mem::replace(&mut timing.swept_at, now);
+        let present = BTreeSet::from_iter(self.programs.values().map(|it| &*it.app));
+        timing.apps.extend(present.into_iter().map(|app| (app.to_owned(), now)));
+        let idle = timing.apps.extract_if(.., |_, seen_at| *seen_at < last_sweep_at);
+        idle.for_each(|(app, _)| metrics::forget(&app));
     }
 
     /// Of the users whose programs no executor answers for just now.
@@ -107,6 +123,7 @@ impl Switchboard {
 
     pub(super) fn time_attach(&mut self, id: ProgramId, app: &str) {
         metrics::begin_at_zero(app);
+        self.timing.iter_mut().for_each(|it| _ = it.apps.insert(app.to_owned(), Instant::now()));
         let program = self.record(id);
         if let Some(since) = program.unanswered_since.take().filter(|_| program.users > 0) {
             STALLS.with_label_values(&[app]).observe(since.elapsed().as_secs_f64());

@@ -673,6 +673,21 @@ fn an_anchor_that_closes_resets_a_parents_call_and_does_not_end_it() {
 }
 
 #[test]
+fn an_apps_metrics_go_some_minutes_after_its_last_program() {
+    let (mut board, _user) = with_user();
+    board.begin_timing();
+    ["came and went", "stayed"].into_iter().for_each(|app| board.time_attach(PROGRAM, app));
+    board.record(PROGRAM).app = "stayed".into();
+    crate::metrics::FAILED_EFFECTS.with_label_values(&["came and went", "in_doubt"]).inc();
+    for (sweeps, is_kept) in [(1, true), (2, false)] {
+        board
+            .forget_idle_apps(std::time::Instant::now() + super::timing::METRICS_KEPT_FOR * sweeps);
+        let page = format!("{:?}", prometheus::gather());
+        assert_eq!([page.contains("came and went"), page.contains("stayed")], [is_kept, true]);
+    }
+}
+
+#[test]
 fn a_wait_for_an_executor_that_freezes_and_goes_on_counts_as_a_stall() {
     let (mut board, user) = with_user();
     board.begin_timing();

@@ -365,6 +365,18 @@ fn a_deploy_that_is_under_way_keeps_only_its_own_module() {
     assert!(!world.deleted_modules().contains(&"new"));
 }
 
+#[test]
+fn an_apps_metrics_go_with_it() {
+    let mut world = World::new(1, 1);
+    let Command::Deploy(mut app) = deployment("one") else { unreachable!() };
+    app.manifest.name = "short-lived".into();
+    let is_shown = || format!("{:?}", prometheus::gather()).contains("short-lived");
+    world.command(Command::Deploy(app)).unwrap();
+    assert!(is_shown());
+    world.command(Command::RemoveApp("short-lived".into())).unwrap();
+    assert!(!is_shown());
+}
+
 /// A deposed leader's deletion may arrive at any time.
 #[test]
 fn no_leader_lets_a_module_be_used_again_that_one_has_decided_to_delete() {
