@@ -64,13 +64,17 @@ fn the_second_standby_goes_on_from_its_drafts_when_the_owner_and_the_first_die_t
 -> Result<()> {
     let cluster = cluster().executors(4).up()?;
     let load = Load::start(&cluster, Workload::light(1))?;
-    // It is sent its drafts only every few seconds.
-    wait::until("a failover that starts from drafts", || {
+    // A checkpoint leaves no draft to start from. The first comes early, and the next only after minutes.
+    holders(&cluster, &load, 2)?;
+    let checkpoint = || inspect(&cluster, &load.program(0)).map(|it| it.history.latest.checkpoint);
+    let holders = wait::for_value("streaming since the last checkpoint", wait::TIMEOUT, || {
+        let before = checkpoint()?;
+        // The second standby is sent its drafts only every few seconds.
         holders(&cluster, &load, 2)?;
         let holders = holders(&cluster, &load, 2)?;
-        let drafts = kill_and_recover(&cluster, &load, &holders[..2])?;
-        assert_eq!(cluster.executor_of(&load.program(0))?, holders[2]);
-        Ok(drafts > 0)
+        Ok((!before.layers.is_empty() && checkpoint()? == before).then_some(holders))
     })?;
+    assert!(kill_and_recover(&cluster, &load, &holders[..2])? > 0);
+    assert_eq!(cluster.executor_of(&load.program(0))?, holders[2]);
     load.finish().map(drop)
 }
