@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::holding::Moment;
 use driftwood_protocol::{Layer, ProgramId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::held::{Duty, Held, Standby, Supplier};
 use super::part::{self, total_bytes};
@@ -18,6 +18,8 @@ use super::{Entry, Holders, REVIEW_EVERY, RelyOn};
 
 /// How often the controller is reminded of files that nobody wants, and stale ones make room.
 const SWEEP_EVERY: Duration = Duration::from_secs(20);
+/// Each try downloads the damaged layer again.
+const REPAIR_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 impl Holders {
     pub(super) async fn tend_disk(&self) -> Infallible {
@@ -66,6 +68,7 @@ impl Holders {
     fn least_needed_first(&self, is_wanted: fn(&Entry) -> bool) -> Vec<ProgramId> {
         let book = self.shared.book.lock();
         let mut all = Vec::from_iter(book.entries.iter().filter(|(_, entry)| is_wanted(entry)));
+        all.retain(|(_, entry)| entry.gives_way_from <= Some(Instant::now()));
         all.sort_by_cached_key(|(_, entry)| {
             (
                 matches!(entry.held.duty, Duty::Owner(_)),
@@ -89,7 +92,11 @@ impl Holders {
         }
         let mut proof = self.proof(program);
         for layers in stored {
-            proof.cover_checkpoint(&layers, RelyOn::Store).await.ok()?;
+            if let Err(error) = proof.cover_checkpoint(&layers, RelyOn::Store).await {
+                let from = error.is_damage().then(|| Instant::now() + REPAIR_AWAITED_FOR);
+                self.shared.book.lock().entries.get_mut(&program)?.gives_way_from = from;
+                return None;
+            }
         }
         tracing::warn!(%program, "the disk is nearly full, so a copy that the store has is dropped");
         cache.retain(&copies, |_| false);

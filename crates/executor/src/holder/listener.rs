@@ -23,7 +23,7 @@ use super::part::{Part, Place};
 use super::peer::{SILENCE_MAX, send_all};
 use super::{Entry, Holders};
 use crate::log::forwarding::Received;
-use crate::scheduler::Work;
+use crate::scheduler::{LARGE_BYTES, Work};
 
 /// What others' parts may take of an executor's memory, if it does not know how much it has.
 const IN_MEMORY_BYTES_MAX: u64 = 4 << 30;
@@ -120,9 +120,11 @@ impl Holders {
                 _ => {}
             });
         }
+        let offered_bytes = piece.as_ref().map_or(0, |(label, ..)| label.bytes);
         let piece = piece.filter(|(label, offset, _)| {
             *offset > 0 || label.bytes <= PART_BYTES_MAX && self.has_memory(label.bytes)
         });
+        let refused_bytes = if piece.is_none() { offered_bytes } else { 0 };
         let whole = self.change(program, |Entry { held, .. }| {
             let Duty::Standby(standby) = &mut held.duty else { return None };
             standby.handle_offer(epoch, line).then(|| held.chain.outline = outline)?;
@@ -140,7 +142,7 @@ impl Holders {
                 Err(error) => tracing::warn!(%program, %error, "its owner has sent a bad part"),
             }
         }
-        _ = line.send(ToOwner::Has(program, number, self.has_for(sender)));
+        _ = line.send(ToOwner::Has(program, number, self.has_for(sender, refused_bytes)));
     }
 
     /// A user may soon be waiting for it, so that is urgent.
@@ -151,8 +153,12 @@ impl Holders {
     }
 
     /// A standby with no room asks only for what is newer than the stored checkpoint.
-    fn has_for(&self, Incarnation { program, epoch }: Incarnation) -> Option<Has> {
-        let (has_memory, book) = (self.has_memory(0), self.shared.book.lock());
+    fn has_for(
+        &self,
+        Incarnation { program, epoch }: Incarnation,
+        refused_bytes: u64,
+    ) -> Option<Has> {
+        let (has_memory, book) = (self.has_memory(refused_bytes), self.shared.book.lock());
         let Entry { held, is_out_of_room, .. } = &**book.entries.get(&program)?;
         let Duty::Standby(standby) = &held.duty else { return None };
         let stored = if *is_out_of_room { &held.chain.outline.stored[..] } else { &[] };
@@ -164,13 +170,17 @@ impl Holders {
         })
     }
 
-    /// Others' parts get an eighth of the executor's memory, and beyond that whatever it can spare.
+    /// Others' parts get an eighth of the executor's memory, and beyond that whatever it can spare. A heap may
+    /// take minutes to arrive, and keeps out only other heaps meanwhile.
     fn has_memory(&self, bytes: u64) -> bool {
         let memory = self.layers.scheduler.memory();
         let share =
             Some(memory.capacity_bytes / 8).filter(|it| (1..IN_MEMORY_BYTES_MAX).contains(it));
-        let is_within_share =
-            self.shared.book.lock().standby_bytes < share.unwrap_or(IN_MEMORY_BYTES_MAX);
+        let used_bytes = {
+            let book = self.shared.book.lock();
+            book.standby_bytes - if bytes > LARGE_BYTES { 0 } else { book.arriving_heap_bytes }
+        };
+        let is_within_share = used_bytes < share.unwrap_or(IN_MEMORY_BYTES_MAX);
         is_within_share && memory.percent_with(bytes) < 95
             || share.is_some() && memory.can_spare(bytes)
     }

@@ -90,6 +90,8 @@ struct Book {
     jobs: Vec<(ProgramId, Job)>,
     /// What standbys have in memory, or are being sent.
     standby_bytes: u64,
+    /// How much of that is heaps that are on their way.
+    arriving_heap_bytes: u64,
     hush: Option<Range<Instant>>,
     last_urgent_offer_at: Option<Instant>,
 }
@@ -101,6 +103,9 @@ struct Entry {
     reported: Option<Holding>,
     duty_seen_at: Option<Instant>,
     standby_bytes: u64,
+    arriving_heap_bytes: u64,
+    /// Its files failed to give way, and are not tried again before this.
+    gives_way_from: Option<Instant>,
     is_out_of_room: bool,
     /// Tells an owner's incarnation and its feeds of each change.
     watchers: Option<watch::Sender<Backlog>>,
@@ -291,6 +296,7 @@ impl Holders {
         };
         let review = entry.held.review(now, room);
         book.standby_bytes -= std::mem::take(&mut entry.standby_bytes);
+        book.arriving_heap_bytes -= std::mem::take(&mut entry.arriving_heap_bytes);
         let Some(review) = review else {
             entry.reported = None;
             if entry.duty_seen_at.is_some_and(|at| now < at + DRAFTS_LINGER) {
@@ -311,7 +317,11 @@ impl Holders {
         }
         let Backlog { bytes, is_out_of_room, .. } = review.backlog;
         if let Duty::Standby(standby) = &entry.held.duty {
-            entry.standby_bytes = bytes + standby.partial.as_ref().map_or(0, |it| it.0.bytes);
+            let arriving_bytes = standby.partial.as_ref().map_or(0, |it| it.0.bytes);
+            entry.standby_bytes = bytes + arriving_bytes;
+            entry.arriving_heap_bytes =
+                if arriving_bytes > crate::scheduler::LARGE_BYTES { arriving_bytes } else { 0 };
+            book.arriving_heap_bytes += entry.arriving_heap_bytes;
             book.standby_bytes += entry.standby_bytes;
         }
         if std::mem::replace(&mut entry.is_out_of_room, is_out_of_room) && !is_out_of_room {

@@ -16,6 +16,8 @@ const TIME_PER_PAUSE: u32 = 200;
 const BYTES_PER_SECOND: u64 = 8 << 20;
 /// ...but nothing else bounds a standby's replay, so they are never further apart than this.
 const DRAFT_GAP_MAX: Duration = Duration::from_secs(4);
+/// While memory is short, a routine checkpoint waits this long at most for the last capture to reach the disk.
+const WRITE_AWAITED_FOR: Duration = Duration::from_secs(30);
 
 /// Something to do when the time comes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -176,7 +178,12 @@ impl Policy {
     ) -> Option<(Duration, Task)> {
         let is_drafted = self.drafted.since.is_some() && self.recent.demand < Demand::Checkpoint;
         let first_step = if is_drafted { Task::Store } else { Task::Capture };
-        let store = self.store_at(around).filter(|_| !is_storing).map(|at| (at, first_step));
+        let store = self.store_at(around).filter(|_| !is_storing).map(|at| {
+            let is_leaving_memory = !around.backlog.is_out_of_room && !self.has_memory(around);
+            let waits = !is_drafted && is_leaving_memory && self.recent.demand == Demand::Nothing;
+            let last_draft = self.last_draft.filter(|_| waits);
+            (last_draft.map_or(at, |(last, _)| at.max(last + WRITE_AWAITED_FOR)), first_step)
+        });
         if guest == Guest::Asleep {
             return store.filter(|_| is_drafted);
         }
@@ -199,17 +206,17 @@ impl Policy {
         self.active_at + self.limits.sleep_after * 3 / 4
     }
 
-    fn draft_at(
-        &self,
-        Conditions { standing, backlog, memory }: &Conditions,
-        guest: Guest,
-    ) -> Option<Duration> {
-        // A capture can hold the guest's memory twice, and merging drafts holds them once more.
+    /// A capture can hold the guest's memory twice, and merging drafts holds them once more.
+    fn has_memory(&self, Conditions { backlog, memory, .. }: &Conditions) -> bool {
         let needed_bytes = self.guest_bytes.saturating_mul(2).saturating_add(backlog.bytes);
-        if backlog.bytes >= IN_MEMORY_BYTES_MAX && !memory.can_spare(needed_bytes) {
+        backlog.bytes < IN_MEMORY_BYTES_MAX || memory.can_spare(needed_bytes)
+    }
+
+    fn draft_at(&self, around: &Conditions, guest: Guest) -> Option<Duration> {
+        if !self.has_memory(around) {
             return None;
         }
-        let limit = match standing {
+        let limit = match around.standing {
             Standing::Fed => Some(self.limits.draft),
             // They go to its own disk, for a restart.
             Standing::Alone => Some(self.limits.sole_checkpoint),
@@ -276,6 +283,26 @@ mod tests {
         let mut policy = Policy::new(CheckpointLimits::default(), Cost::default(), Duration::ZERO);
         policy.handle_storing(seconds(10));
         policy
+    }
+
+    #[test]
+    fn a_checkpoint_waits_for_the_last_heap_to_leave_memory_but_not_for_ever() {
+        let mut policy = checkpointed();
+        policy.handle_capture(seconds(10), TICK, Demand::Nothing);
+        policy.handle_storing(seconds(10));
+        policy.handle_run(seconds(5), 128 << 20);
+        policy.handle_chunk(seconds(15), 200);
+        let memory = Memory { capacity_bytes: 512 << 20, used_bytes: 280 << 20 };
+        for (bytes, is_out_of_room, at) in
+            [(0, false, 15), (128 << 20, false, 40), (128 << 20, true, 15)]
+        {
+            let backlog = Backlog { bytes, is_out_of_room, ..Backlog::default() };
+            let around = Conditions { backlog, memory, ..Conditions::default() };
+            assert_eq!(
+                policy.next(&around, Guest::Busy, false),
+                Some((seconds(at), Task::Capture))
+            );
+        }
     }
 
     /// How many captures and checkpoints ten minutes of streaming bring.

@@ -208,3 +208,18 @@ async fn an_owner_whose_file_stays_unreadable_begins_a_new_chain_and_can_seed_an
     a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.unwrap();
     assert!(a.disk.files.lock().contains_key(&file), "it may be a checkpoint's last copy");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_seldom_has_a_corrupt_layer_read_again() {
+    let cluster = Cluster::new();
+    let [a] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.capture(KIB);
+    owner.store().await;
+    sleep(MINUTE).await;
+    let key = owner.history.latest.checkpoint.layers[0].key(PROGRAM);
+    cluster.store.put(&key, "corrupt".into()).await.unwrap();
+    a.disk.leave_free(0);
+    sleep(MINUTE).await;
+    assert!((1..=4).contains(&a.take_damage_reports()) && a.has(&owner));
+}

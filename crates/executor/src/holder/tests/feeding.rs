@@ -320,3 +320,19 @@ async fn a_base_waits_for_a_long_restore_on_the_standby_but_not_for_one_that_nev
     sleep(3 * SECOND).await;
     assert!(b.has(&owner));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_heap_that_is_arriving_keeps_no_other_programs_drafts_out() {
+    let cluster = Cluster::new();
+    let [a, b, standby] = cluster.nodes().await;
+    *standby.platform.memory.lock() = Memory { capacity_bytes: 128 << 20, used_bytes: 80 << 20 };
+    let (mut small, mut large) = (Owner::new(&a, PROGRAM), Owner::new(&b, ProgramId(2)));
+    small.feed(&a, &[&standby]);
+    large.feed(&b, &[&standby]);
+    large.capture(20 * MIB);
+    until(|| b.fed_bytes() > MIB).await;
+    small.capture(KIB);
+    until(|| standby.has(&small)).await;
+    assert!(!standby.has(&large));
+    until(|| standby.has(&large)).await;
+}

@@ -239,6 +239,11 @@ impl Node {
         all.clone()
     }
 
+    pub fn take_damage_reports(&self) -> usize {
+        let all = std::iter::from_fn(|| self.reports.lock().0.try_recv().ok());
+        all.filter(|it| matches!(it, Report::Damaged(_))).count()
+    }
+
     pub fn supply(&self) -> Option<Supply> {
         self.reports().iter().rfind(|(program, _)| *program == PROGRAM).map(|(_, it)| it.supply)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_net::{Inbound, Outbound};
@@ -26,7 +26,8 @@ const SILENCE_MAX: Duration = Duration::from_mins(3);
 /// The standby's side.
 pub struct Received {
     bytes_max: u64,
-    logs: Mutex<BTreeMap<Boot, Weak<Mutex<Excerpts>>>>,
+    /// What the last connection of each log's writer has said. Earlier ones' chunks are dropped.
+    logs: Mutex<BTreeMap<Boot, Arc<Mutex<Excerpts>>>>,
 }
 
 /// Every chunk that an incarnation has in `range` of its log.
@@ -50,26 +51,26 @@ impl Received {
         while let Ok(Ok(run)) = timeout(SILENCE_MAX, inbound.recv::<Run>()).await {
             let owners = {
                 let mut logs = self.logs.lock();
-                logs.insert(run.log, Arc::downgrade(&excerpts));
+                logs.insert(run.log, excerpts.clone());
                 logs.len() as u64
             };
             excerpts.lock().handle_run(run, self.bytes_max / owners);
         }
-        drop((inbound, outbound));
+        let kept = Arc::downgrade(&excerpts);
+        drop((inbound, outbound, excerpts));
         sleep(STALL_MAX).await;
-        drop(excerpts);
-        self.logs.lock().retain(|_, it| it.strong_count() > 0);
+        self.logs.lock().retain(|_, it| Arc::as_ptr(it) != kept.as_ptr());
     }
 
     /// The part of `wanted` that need not be read from the journal, if there is one.
     pub fn excerpt(&self, of: Incarnation, log: Boot, wanted: Range<Position>) -> Option<Excerpt> {
-        let excerpts = self.logs.lock().get(&log)?.upgrade()?;
+        let excerpts = self.logs.lock().get(&log)?.clone();
         excerpts.lock().get(of, wanted)
     }
 
     /// Whether the writer of `log` has forwarded that incarnation's chunks here.
     pub fn has_any_of(&self, incarnation: Incarnation, log: Boot) -> bool {
-        let excerpts = self.logs.lock().get(&log).and_then(Weak::upgrade);
+        let excerpts = self.logs.lock().get(&log).cloned();
         excerpts.is_some_and(|it| it.lock().incarnations.contains_key(&incarnation))
     }
 }

@@ -108,3 +108,35 @@ proptest! {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_connections_chunks_go_as_soon_as_another_replaces_it() {
+    use driftwood_net::{Encoding, Socket, handshake};
+    let (received, mut pair) = (std::sync::Arc::new(Received::new(0)), Pair::default());
+    pair.routes.add(id(0));
+    pair.routes.set_standbys(id(0), &["a"]);
+    let mut records = Vec::new();
+    for _ in 0..2 {
+        let greet = |pipe| {
+            handshake(
+                Socket::new(pipe),
+                Encoding::Compact,
+                driftwood_protocol::FormatRange::SUPPORTED,
+            )
+        };
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let (mut owner, (inbound, outbound)) = tokio::try_join!(greet(near), greet(far)).unwrap();
+        tokio::spawn(received.clone().serve(inbound, outbound));
+        for is_new in [true, false] {
+            owner.1.send(&pair.routes.poll_run(Boot(1), "a", is_new).unwrap()).await.unwrap();
+            pair.write(&[0], 1_000);
+        }
+        drop(owner);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        records
+            .push(received.excerpt(id(0), Boot(1), ALL).unwrap().chunks.pop().unwrap().1.records);
+    }
+    assert!(records[0].is_unique() && !records[1].is_unique());
+    tokio::time::sleep(Duration::from_mins(1)).await;
+    assert!(records[1].is_unique());
+}
