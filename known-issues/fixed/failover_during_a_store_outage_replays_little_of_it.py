@@ -30,7 +30,7 @@ with Cluster("--executors", "2", "--anchors", "1", env={"DRIFTWOOD_MEMORY_MIB": 
     subprocess.run(["mount", "--bind", "-o", "ro", store, store], check=True)
     try:
         time.sleep(80)
-        assert is_answer(get(url + "/ping", timeout=30))
+        assert is_answer(get(url + "/ping", timeout=5))
         c.kill(c.owner("p"))
         request = Request(url + "/ping", timeout=150)
         request.join()
