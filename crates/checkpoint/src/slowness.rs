@@ -12,6 +12,8 @@ const SLOW_TRIAL: Duration = Duration::from_millis(125);
 /// So many trials in a row change the verdict. An idle disk looks better than it is, so the way back is longer.
 const SLOW_TRIALS: u32 = 5;
 const QUICK_TRIALS: u32 = 60;
+/// A trial counts once for each second that it takes, or the slowest disks would be found last. One alone is never enough.
+const TRIAL_WEIGHT_MAX: u32 = SLOW_TRIALS - 1;
 /// For how many trials one suspicion is good.
 const TRIALS_PER_SUSPICION: u32 = 3;
 
@@ -39,7 +41,9 @@ impl Slowness {
     /// One that could not be made says nothing against the disk.
     pub fn handle_trial(&mut self, took: Option<Duration>) {
         let was_slow = took > Some(SLOW_TRIAL);
-        self.contrary = if was_slow == self.is_slow { 0 } else { self.contrary + 1 };
+        let seconds = u32::try_from(took.unwrap_or_default().as_secs()).unwrap_or(u32::MAX);
+        let weight = seconds.saturating_add(1).min(TRIAL_WEIGHT_MAX);
+        self.contrary = if was_slow == self.is_slow { 0 } else { self.contrary + weight };
         if self.contrary >= if was_slow { SLOW_TRIALS } else { QUICK_TRIALS } {
             (self.is_slow, self.contrary) = (was_slow, 0);
         }

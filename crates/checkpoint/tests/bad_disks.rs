@@ -95,10 +95,11 @@ async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_b
     for (ms, is_guest_stuck, seconds, hangs) in [
         (1_000, false, 100, false),
         (10, true, 100, false),
-        (1_000, true, 8, true),
+        (200, true, 8, true),
         (1_000, false, 100, true),
         (10, false, 30, true),
         (10, false, 40, false),
+        (4_000, true, 4, true),
     ] {
         read_ms.store(ms, Ordering::Relaxed);
         for _ in 0..seconds {
