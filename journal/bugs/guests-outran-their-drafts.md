@@ -17,7 +17,7 @@
 **Fix.** Work on drafts that has fallen behind runs at 5: a capture if the last took a second, and the executor's merges for 30 s after one has been starved. Otherwise both stay at 15.
 
 **The stall before the kill.** A request was sent every second through the outage, and every thread sampled while one waited. With four busy loops none of 79 took over 0.7 s, and with a heap of 40 MiB none of 89 took 0.1 s.
-With ten loops, one took 25.5 s. The heartbeat's thread then waited for the core for 0.7 s of each second, and the worker was gone within five seconds, so the answer came from a new incarnation. It was the same slow recovery, with no kill.
+With ten loops, one took 25.5 s, and in a second run 37.6 s. We first suspected a lock that the capture held against its guest. But `events` showed that the executor had been evicted for getting too little CPU time, and that the heir replayed for 36.5 s. It was the same slow failover, with no kill.
 No thread was seen to wait for the store. `failover_during_a_store_outage_replays_little_of_it` allows that request 5 s again, not 30.
 
 **Tests.** `after_a_background_job_has_been_starved_the_next_go_ahead_of_guests`, `a_guest_gets_no_more_of_the_cores_than_its_capture_once_that_is_slow`.
