@@ -23,6 +23,7 @@ import { ByteQueue } from "./queue.js";
 
 const PROTOCOL = "driftwood.resume.1";
 const [MESSAGE_BYTES, AHEAD_BYTES, CONFIRM_BYTES] = [4 << 10, 256 << 10, 16 << 10];
+const MESSAGE_BYTES_MAX = 64 << 10;
 const [PING_AFTER_MS, ANSWER_MS, RETRY_MS, FIRST_WINDOW_MS] = [2000, 3000, 250, 10_000];
 /** The most that those waits are multiplied by. Browsers hold back a page whose sockets keep failing. */
 const PATIENCE_MAX = 4;
@@ -39,7 +40,7 @@ const UNHEARD = { head() {}, bytes() {}, end() {}, error() {} };
 
 /** @type {Set<Connection>} */
 const living = new Set();
-let isPageLeaving = false;
+export let isPageLeaving = false;
 for (const type of ["pagehide", "pageshow"]) {
   globalThis.addEventListener?.(type, () => {
     if (isPageLeaving === (type === "pagehide")) return;
@@ -125,6 +126,8 @@ export class Connection {
   #lostAt;
   /** @type {number | undefined} Known once it has been accepted. */
   #windowMs;
+  /** How far this socket's anchor lets a page that is leaving run ahead. */
+  #leavingBytes = AHEAD_BYTES;
 
   /** Our bytes from `#acknowledged` on. */
   #kept = new ByteQueue();
@@ -153,6 +156,11 @@ export class Connection {
   /** What has been written and has not left yet. */
   get unsentBytes() {
     return this.#acknowledged + this.#kept.length - this.#sent;
+  }
+
+  /** Whether an anchor may have the request. */
+  get hasLeft() {
+    return this.#opens > 0;
   }
 
   /** @param {Uint8Array} bytes */
@@ -224,9 +232,12 @@ export class Connection {
 
   #flush() {
     if (!this.#socket || this.#hasSaidBye) return;
-    while (!this.#isInputDropped && this.unsentBytes > 0 && this.#sent < this.#acknowledged + AHEAD_BYTES) {
+    // A page that is leaving will hear no `ack`.
+    if (isPageLeaving) this.#say({ type: "leaving", sent: this.#sent + this.unsentBytes });
+    const [aheadBytes, messageBytes] = isPageLeaving ? [this.#leavingBytes, MESSAGE_BYTES_MAX] : [AHEAD_BYTES, MESSAGE_BYTES];
+    while (!this.#isInputDropped && this.unsentBytes > 0 && this.#sent < this.#acknowledged + aheadBytes) {
       const start = this.#sent - this.#acknowledged;
-      const bytes = this.#kept.bytes.subarray(start, Math.min(start + MESSAGE_BYTES, AHEAD_BYTES));
+      const bytes = this.#kept.bytes.subarray(start, Math.min(start + messageBytes, aheadBytes));
       this.#socket.send(bytes);
       this.#sent += bytes.length;
       // On a slow line, a ping behind all the input would be answered too late.
@@ -236,8 +247,6 @@ export class Connection {
       this.#hasSaidBye = true;
       this.#say({ type: "bye" });
       if (this.#hasInputAtStake) this.#awaitGoodbye();
-    } else if (isPageLeaving) {
-      this.#say({ type: "leaving", sent: this.#sent + this.unsentBytes });
     }
   }
 
@@ -325,6 +334,7 @@ export class Connection {
     this.#earlier?.close();
     [this.#earlier, this.#socket, this.#next, this.#hasSaidBye] = [this.#socket, this.#next, undefined, false];
     [this.#sent, this.#confirmed, this.#heardAt] = [this.#acknowledged, this.#received, performance.now()];
+    this.#leavingBytes = AHEAD_BYTES;
     const ageMs = Math.ceil(this.#sinceFirstOpen?.() ?? 0);
     this.#sinceFirstOpen ??= stopwatch();
     this.#say({
@@ -409,6 +419,7 @@ export class Connection {
         this.#earlier = undefined;
         const wasPaused = this.#lostAt !== undefined;
         [this.#windowMs, this.#lostAt] = [message.window_ms, undefined];
+        this.#leavingBytes = message.leaving_bytes ?? AHEAD_BYTES;
         return wasPaused ? this.#events.paused?.(false) : undefined;
       }
       case "head":

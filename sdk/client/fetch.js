@@ -1,9 +1,10 @@
 // The standard fetch, over a connection that resumes.
 
 import { BodyReader } from "./body.js";
-import { Connection, resolve } from "./connection.js";
+import { Connection, isPageLeaving, resolve } from "./connection.js";
 
 /** @typedef {import("./connection.js").Dial} Dial */
+/** @typedef {(urls: string[], head: import("./connection.js").RequestHead, events: import("./connection.js").Events) => Connection} Connect */
 
 const WITHOUT_BODY = [204, 205, 304];
 const REDIRECTS = [301, 302, 303, 307, 308];
@@ -19,50 +20,97 @@ const decompression = (format) => new DecompressionStream(/** @type {Compression
 
 /** @param {Dial} dial @param {() => ReadableWritablePair} [brotli] */
 export function fetchWith(dial, brotli = () => decompression("brotli")) {
+  /** @type {Connect} */
+  const connect = (urls, head, events) => new Connection(dial, urls, head, events);
   /**
    * @param {import("./connection.js").Urls | Request} input
    * @param {RequestInit} [init]
    * @returns {Promise<Response>}
    */
   return async function fetch(input, init) {
-    let urls = resolve(input instanceof Request ? input.url : input, "http");
+    const urls = resolve(input instanceof Request ? input.url : input, "http");
     const request = new Request(input instanceof Request ? input : urls[0], init);
-    const headers = new Headers(request.headers);
     // Node lets go of a request's own signal when the request is collected.
     const signal = init?.signal ?? (input instanceof Request ? input : request).signal;
-    let [method, body] = [request.method, new Uint8Array(await request.arrayBuffer())];
-
-    for (let redirects = 0; ; redirects++) {
-      const response = await exchange(dial, urls, { method, headers, body, signal }, brotli);
-      const location = response.headers.get("location");
-      if (!REDIRECTS.includes(response.status) || location === null || request.redirect === "manual") {
-        await checkIntegrity(response, request.integrity);
-        return Object.defineProperties(response, { url: { value: urls[0] }, redirected: { value: redirects > 0 } });
-      }
-      await response.body?.cancel();
-      if (request.redirect === "error" || redirects === REDIRECTS_MAX) throw new TypeError("fetch failed: a redirect");
-      if (response.status === 303 ? method !== "HEAD" : response.status < 303 && method === "POST") {
-        [method, body] = ["GET", new Uint8Array()];
-        for (const name of ["encoding", "language", "location", "type"]) headers.delete(`content-${name}`);
-      }
-      const target = new URL(location, urls[0]);
-      if (!urls.some((url) => new URL(url).origin === target.origin)) {
-        for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
-        return nativeFetch(target, { method, headers, signal, integrity: request.integrity, ...(body.length > 0 && { body }) });
-      }
-      urls = urls.map((url) => new URL(url).origin + target.pathname + target.search);
-    }
+    /** @param {Connect} through */
+    const send = (through) => followRedirects(through, urls, request, signal, brotli);
+    return request.keepalive && globalThis.document ? outlivePage(request, connect, send) : send(connect);
   };
 }
 
 /**
- * @param {Dial} dial
+ * A page that is being unloaded sees no handshake end. So the browser gets a `keepalive` request that no anchor can have yet.
+ * @param {Request} request
+ * @param {Connect} connect
+ * @param {(through: Connect) => Promise<Response>} send
+ * @returns {Promise<Response>}
+ */
+function outlivePage(request, connect, send) {
+  if (isPageLeaving) return nativeFetch(request);
+  return new Promise((respond, reject) => {
+    const spare = request.clone();
+    /** @type {Connection | undefined} */
+    let first;
+    let isHandedOver = false;
+    const handOver = () => {
+      if (first?.hasLeft || isHandedOver) return;
+      isHandedOver = true;
+      first?.close();
+      respond(nativeFetch(spare));
+    };
+    addEventListener("pagehide", handOver);
+    const sent = send((...what) => {
+      if (isHandedOver) throw new TypeError("the browser has the request");
+      const connection = connect(...what);
+      first ??= connection;
+      return connection;
+    });
+    sent.then(respond, reject).finally(() => removeEventListener("pagehide", handOver));
+  });
+}
+
+/**
+ * @param {Connect} connect
+ * @param {string[]} urls
+ * @param {Request} request
+ * @param {AbortSignal} signal
+ * @param {() => ReadableWritablePair} brotli
+ * @returns {Promise<Response>}
+ */
+async function followRedirects(connect, urls, request, signal, brotli) {
+  const headers = new Headers(request.headers);
+  let [method, body] = [request.method, new Uint8Array(await request.arrayBuffer())];
+
+  for (let redirects = 0; ; redirects++) {
+    const response = await exchange(connect, urls, { method, headers, body, signal }, brotli);
+    const location = response.headers.get("location");
+    if (!REDIRECTS.includes(response.status) || location === null || request.redirect === "manual") {
+      await checkIntegrity(response, request.integrity);
+      return Object.defineProperties(response, { url: { value: urls[0] }, redirected: { value: redirects > 0 } });
+    }
+    await response.body?.cancel();
+    if (request.redirect === "error" || redirects === REDIRECTS_MAX) throw new TypeError("fetch failed: a redirect");
+    if (response.status === 303 ? method !== "HEAD" : response.status < 303 && method === "POST") {
+      [method, body] = ["GET", new Uint8Array()];
+      for (const name of ["encoding", "language", "location", "type"]) headers.delete(`content-${name}`);
+    }
+    const target = new URL(location, urls[0]);
+    if (!urls.some((url) => new URL(url).origin === target.origin)) {
+      for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
+      return nativeFetch(target, { method, headers, signal, integrity: request.integrity, ...(body.length > 0 && { body }) });
+    }
+    urls = urls.map((url) => new URL(url).origin + target.pathname + target.search);
+  }
+}
+
+/**
+ * @param {Connect} connect
  * @param {string[]} urls
  * @param {{method: string, headers: Headers, body: Uint8Array, signal: AbortSignal}} request
  * @param {() => ReadableWritablePair} brotli
  * @returns {Promise<Response>}
  */
-function exchange(dial, urls, { method, headers, body, signal }, brotli) {
+function exchange(connect, urls, { method, headers, body, signal }, brotli) {
   return new Promise((respond, reject) => {
     signal.throwIfAborted();
     /** @type {ReadableStreamDefaultController<Uint8Array>} */
@@ -97,7 +145,7 @@ function exchange(dial, urls, { method, headers, body, signal }, brotli) {
       new ByteLengthQueuingStrategy({ highWaterMark: READ_AHEAD_BYTES }),
     );
 
-    const connection = new Connection(dial, urls, { method, headers: [...headers], body_bytes: body.length }, {
+    const connection = connect(urls, { method, headers: [...headers], body_bytes: body.length }, {
       head: ({ status, reason, headers }) => orFail(() => {
         const init = { status, statusText: asBytes(reason), headers: new Headers(headers.map(([name, it]) => [name, asBytes(it)])) };
         const hasBody = method !== "HEAD" && !WITHOUT_BODY.includes(status);

@@ -198,7 +198,12 @@ impl Relay {
                     self.port.with(Stream::handle_silence);
                     return Poll::Ready(());
                 }
-                Limit::Silence => self.timer = Timer::Off,
+                Limit::Silence => {
+                    if !wants_input {
+                        self.session.probe();
+                    }
+                    self.timer = Timer::Off;
+                }
                 Limit::None | Limit::Close | Limit::Linger => return Poll::Ready(()),
             }
             again = true;

@@ -244,7 +244,7 @@ impl Connection {
 
     fn handle_message(&mut self, message: ToClient) -> Result<(), Malformed> {
         match message {
-            ToClient::Accepted { window_ms } => {
+            ToClient::Accepted { window_ms, .. } => {
                 (self.open.is_new, self.socket.is_accepted) = (false, true);
                 self.window = Some(Duration::from_millis(window_ms));
             }

@@ -8,6 +8,8 @@ pub const SUBPROTOCOL: &str = "driftwood.resume.1";
 pub const MESSAGE_BYTES_MAX: usize = 64 << 10;
 /// How far a client may run ahead of the last `Ack`. So an anchor can always read on to the next `Confirm`.
 pub const INPUT_WINDOW_BYTES: usize = 256 << 10;
+/// The same after `Leaving`, since a page that is being unloaded cannot wait for an `Ack`.
+pub const LEAVING_WINDOW_BYTES: usize = 64 << 20;
 /// A client confirms at least this often.
 pub const CONFIRM_BYTES: u64 = 32 << 10;
 /// The longest binary message that we send. A browser shows nothing of one until it is whole, so even on a slow line
@@ -97,7 +99,12 @@ impl Default for Request {
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToClient {
     /// The connection is on this socket now, and will wait so long for the next.
-    Accepted { window_ms: u64 },
+    /// After `Leaving`, the client may run `leaving_bytes` ahead of the last `Ack`.
+    Accepted {
+        window_ms: u64,
+        #[serde(default)]
+        leaving_bytes: usize,
+    },
     /// The answer's head, on every socket.
     Head { status: u16, reason: String, headers: Vec<(String, String)> },
     /// The client's bytes before this offset are in the journal.

@@ -25,7 +25,7 @@ use crate::questions::run_errand;
 /// Executors are asked once the leader has had so long, which is several times what a creation takes.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(200);
 /// As long as a failover may stall a user.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Directory(Mutex<State>);

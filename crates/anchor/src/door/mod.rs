@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 pub use address::{Address, take_ticket};
-pub use directory::Directory;
+pub use directory::{Directory, LOOKUP_TIMEOUT};
 use driftwood_http::{Notice, Request, StatusCode};
 use driftwood_protocol::control::{AnchorSettings, UrlKey, millis};
 use driftwood_protocol::egress::allows;

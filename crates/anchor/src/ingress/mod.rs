@@ -7,6 +7,7 @@ mod host_paths;
 mod idle;
 mod resuming;
 mod route;
+mod waiting;
 
 use std::future::pending;
 use std::io;
@@ -110,11 +111,9 @@ async fn attend(
             by_name::admit(hub.clone(), visitor, exit, user);
             return Ok(());
         }
-        Some(Reception::Resuming(route)) => tokio::select! {
-            biased;
-            () = hub.gate.until(Stage::HandedOver) => return Ok(()),
-            admission = timeout(IDLE_TIMEOUT, resuming::admit(hub, &mut visitor.wire, *route)) => admission??,
-        },
+        Some(Reception::Resuming(route)) => {
+            return resuming::attend(hub, visitor.wire, exit, route).await;
+        }
         None => return close(visitor.wire).await,
     };
     conclude(visitor.wire, admission).await

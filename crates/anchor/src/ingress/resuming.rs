@@ -9,18 +9,21 @@ use driftwood_http::websocket::frame::TEXT;
 use driftwood_http::{Headers, Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::naming::Lookup;
 use driftwood_protocol::stream::{Claim, Opening};
-use driftwood_resuming::frames::{Decoder, accept_key, encode_json};
+use driftwood_resuming::frames::{Decoder, accept_key};
 use driftwood_resuming::message::{
-    self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL, ToClient, header_bytes,
+    self, FromClient, MESSAGE_BYTES_MAX, Open, SUBPROTOCOL, header_bytes,
 };
 use ring::digest::{SHA256, digest};
 use tokio::io::AsyncWriteExt;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::forwarded::is_claim;
 use super::route::{Destination, Route};
-use super::{Admission, IDLE_TIMEOUT, by_name, explain, open_stream};
+use super::waiting::WaitingSocket;
+use super::{Admission, IDLE_TIMEOUT, by_name, conclude, explain, open_stream};
 use crate::door::Purpose;
+use crate::handover::{Exit, Stage};
 use crate::hub::{Hub, Port};
 use crate::relay::ATTACH_TIMEOUT;
 use crate::session::tunnel::{Tunnel, refusal};
@@ -45,16 +48,52 @@ const RESERVED: [&str; 11] = [
 ];
 const RESERVED_PREFIXES: [&str; 3] = ["sec-", "proxy-", "driftwood-"];
 const PROTOCOL_HEADER: &str = "sec-websocket-protocol";
-/// While a connection that is being taken up waits for its program to be found.
-const PONG_EVERY: Duration = Duration::from_secs(1);
-const MOVE_AFTER: Duration = Duration::from_secs(5);
 
 pub fn is_asked_for(route: &Route) -> bool {
     route.wants_websocket && route.request.headers.lists(PROTOCOL_HEADER, SUBPROTOCOL)
 }
 
-/// If this is cancelled, the user only has to connect again.
-pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<Admission> {
+/// If this is cancelled, the user only has to connect again. Once its ticket or JWT has been checked, it leaves
+/// the queue of strangers, as a [standard user](by_name::admit) does.
+pub async fn attend(
+    hub: &Arc<Hub>,
+    mut wire: Wire,
+    exit: Option<Exit>,
+    route: Box<Route>,
+) -> io::Result<()> {
+    let ((authenticated, is_authenticated), own_hub) = (oneshot::channel(), hub.clone());
+    let mut attending = Box::pin(async move {
+        let admitting = admit(&own_hub, &mut wire, *route, authenticated);
+        let admission = tokio::select! {
+            biased;
+            () = own_hub.gate.until(Stage::HandedOver) => return Ok(()),
+            admission = timeout(IDLE_TIMEOUT, admitting) => admission??,
+        };
+        drop(exit);
+        conclude(wire, admission).await
+    });
+    tokio::select! {
+        biased;
+        attended = &mut attending => return attended,
+        Ok(()) = is_authenticated => {}
+    }
+    let own_hub = hub.clone();
+    hub.scheduler.spawn(async move {
+        tokio::select! {
+            biased;
+            _ = attending => {}
+            () = own_hub.idle_users.until_displaced() => {}
+        }
+    });
+    Ok(())
+}
+
+async fn admit(
+    hub: &Arc<Hub>,
+    wire: &mut Wire,
+    route: Route,
+    authenticated: oneshot::Sender<()>,
+) -> io::Result<Admission> {
     let key = route.request.headers.values("sec-websocket-key").next().unwrap_or_default();
     let answer = format!(
         "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
@@ -74,41 +113,31 @@ pub async fn admit(hub: &Arc<Hub>, wire: &mut Wire, route: Route) -> io::Result<
         Err(problem) => return refuse(problem.into()),
     };
     let age = Age { stated: Duration::from_millis(open.age_ms), at: answered_at };
-    let mut connecting = Box::pin(connect(hub, &route, &open, age));
-    // A user who is told to move leaves a socket that would have lasted. So it must not take this one for
-    // lost while its program's name cannot be looked up, or its window would run out in a long outage.
-    let connected = loop {
-        match timeout(PONG_EVERY, &mut connecting).await {
-            Ok(connected) => break connected,
-            Err(_) if open.is_new => {}
-            Err(_) => {
-                let mut frames = Vec::new();
-                encode_json(&ToClient::Pong, None, &mut frames);
-                if answered_at.elapsed() >= MOVE_AFTER {
-                    encode_json(&ToClient::Move, None, &mut frames);
-                }
-                wire.write_all(&frames).await?;
-                wire.flush().await?;
-            }
+    let mut socket = WaitingSocket::new(wire, decoder, &open);
+    let connecting = Box::pin(connect(hub, &route, &open, age, authenticated));
+    let port = match socket.keep_during(hub, connecting).await {
+        Some(Ok(port)) => port,
+        Some(Err(notice))
+            if notice.status != StatusCode::SERVICE_UNAVAILABLE || socket.has_waited_in_vain() =>
+        {
+            return refuse(notice);
         }
+        Some(Err(_)) | None => return Ok(Admission::Answered(socket.dismissal())),
     };
-    drop(connecting);
-    let port = match connected {
-        Ok(port) => port,
-        // Another anchor may take it.
-        Err(notice) if notice.status == StatusCode::SERVICE_UNAVAILABLE => {
-            return Ok(Admission::Answered(Vec::new()));
-        }
-        Err(notice) => return refuse(notice),
-    };
-    let mut session = Session::tunnel(Tunnel::new(route.site, decoder, &open));
+    let mut session = Session::tunnel(Tunnel::new(route.site, socket.into_decoder(), &open));
     port.with(|stream| session.handle_input(&[], stream));
     Ok(Admission::Admitted(port, Box::new(session)))
 }
 
 /// A ticket or a JWT is checked only now. The method and the bearer are in `open`, and a page cannot read why
 /// a handshake has failed.
-async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result<Port, Notice> {
+async fn connect(
+    hub: &Arc<Hub>,
+    route: &Route,
+    open: &Open,
+    age: Age,
+    authenticated: oneshot::Sender<()>,
+) -> Result<Port, Notice> {
     let mut own = own_headers(&open.request)?;
     route.site.sanitize_request(&mut own);
     let mut head = merge(route.request.clone(), &open.request, &own);
@@ -123,6 +152,7 @@ async fn connect(hub: &Arc<Hub>, route: &Route, open: &Open, age: Age) -> Result
             let settings = hub.settings().await;
             let (proof, login) =
                 door::authenticate(hub, &settings, address, &mut head, purpose).await?;
+            _ = authenticated.send(());
             let lookup = Lookup { name: address.name.clone(), proof, may_create: open.is_new };
             by_name::open(
                 hub,

@@ -21,6 +21,7 @@ use driftwood_http::websocket::{self, frame};
 use driftwood_http::{Body, Malformed, Notice, Request, ResponseReader, StatusCode};
 use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES, WINDOW_BYTES_MIN};
 use driftwood_protocol::upgrade::STATE_HEADER;
+use driftwood_resuming::message::{INPUT_WINDOW_BYTES, LEAVING_WINDOW_BYTES};
 use framer::Framer;
 use outgoing::Outgoing;
 use pings::{Piece, PingFilter};
@@ -124,6 +125,8 @@ impl Session {
         };
         let limit_bytes = match self.stage {
             Stage::WebSocket(..) | Stage::Raw(Outgoing::WebSocket(_)) => WEBSOCKET_INPUT_BYTES_MAX,
+            Stage::Tunnel(ref tunnel) if tunnel.held_bytes() > INPUT_WINDOW_BYTES => return false,
+            Stage::Tunnel(_) => LEAVING_WINDOW_BYTES + 1,
             _ => INPUT_BYTES_MAX,
         };
         unasked_bytes < UNASKED_BYTES_MAX && stream.demand(limit_bytes) != Demand::Full
@@ -138,6 +141,13 @@ impl Session {
     pub fn check_silence(&mut self, is_cut_off: bool) -> bool {
         let Stage::Tunnel(tunnel) = &mut self.stage else { return false };
         tunnel.check_silence(is_cut_off, &mut self.outbox)
+    }
+
+    /// See [`Tunnel::probe`].
+    pub fn probe(&mut self) {
+        if let Stage::Tunnel(tunnel) = &self.stage {
+            tunnel.probe(&mut self.outbox);
+        }
     }
 
     pub fn is_tunnel(&self) -> bool {

@@ -10,7 +10,8 @@ use driftwood_protocol::stream::{Ending, Failure, WINDOW_BYTES};
 use driftwood_protocol::upgrade::STATE_HEADER;
 use driftwood_resuming::frames::{Decoder, encode, encode_json};
 use driftwood_resuming::message::{
-    FromClient, INPUT_WINDOW_BYTES, NORMAL_CLOSURE, Open, PIECE_BYTES, ToClient, header_text,
+    FromClient, INPUT_WINDOW_BYTES, LEAVING_WINDOW_BYTES, NORMAL_CLOSURE, Open, PIECE_BYTES,
+    ToClient, header_text,
 };
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,13 @@ impl Tunnel {
         false
     }
 
+    /// For a socket that is not being read. Only a write can show that a page which was leaving has gone.
+    pub fn probe(&self, outbox: &mut Vec<u8>) {
+        if self.leaving_at.is_some() && outbox.is_empty() {
+            encode(PING, &[], None, outbox);
+        }
+    }
+
     pub fn handle_input(&mut self, bytes: &[u8], stream: &mut Stream, outbox: &mut Vec<u8>) {
         self.presence = Presence::Heard;
         if !self.is_closed() {
@@ -173,7 +181,7 @@ impl Tunnel {
     /// The socket carries no more input. Returns whether the program has been sent all that it did carry.
     /// Until then, call it again whenever the stream changes.
     pub fn handle_socket_end(&mut self, stream: &mut Stream) -> bool {
-        if let Some(offset) = self.leaving_at.take()
+        if let Some(offset) = self.leaving_at
             && !stream.has_had_goodbye()
         {
             if offset == self.sent && !matches!(self.input, Input::Body(_)) {
@@ -183,6 +191,7 @@ impl Tunnel {
             }
             stream.handle_goodbye();
         }
+        self.leaving_at = None;
         stream.suspend() || self.pass_goodbye_on(stream)
     }
 
@@ -261,11 +270,15 @@ impl Tunnel {
         let begins_frame = |first: &u8| [TEXT, BINARY, CLOSE, PING, PONG].contains(&(first ^ 0x80));
         let may_be_frames = self.sent > 0 || bytes.first().is_none_or(begins_frame);
         self.sent = self.sent.saturating_add(bytes.len() as u64);
+        let (window_bytes, excess) = match self.leaving_at {
+            None => (INPUT_WINDOW_BYTES, "more than 256 KiB were sent beyond the last `ack`"),
+            Some(_) => {
+                (LEAVING_WINDOW_BYTES, "more than `leaving_bytes` were sent beyond the last `ack`")
+            }
+        };
         match &mut self.input {
-            _ if self.sent - self.acknowledged > INPUT_WINDOW_BYTES as u64
-                || self.sent == u64::MAX =>
-            {
-                return Err(Malformed("more than 256 KiB were sent beyond the last `ack`"));
+            _ if self.sent - self.acknowledged > window_bytes as u64 || self.sent == u64::MAX => {
+                return Err(Malformed(excess));
             }
             Input::Body(length) if self.sent > *length => {
                 return Err(Malformed("the body is longer than `body_bytes`"));
@@ -323,7 +336,8 @@ impl Tunnel {
     fn report_progress(&mut self, stream: &Stream, outbox: &mut Vec<u8>) {
         if let (Phase::Claiming, Some(window_ms)) = (self.phase, stream.granted_window_ms()) {
             self.phase = Phase::Open;
-            encode_json(&ToClient::Accepted { window_ms }, None, outbox);
+            let leaving_bytes = LEAVING_WINDOW_BYTES;
+            encode_json(&ToClient::Accepted { window_ms, leaving_bytes }, None, outbox);
         }
         let sent = self.input_from.saturating_add(stream.acknowledged_bytes()).min(self.sent);
         if std::mem::replace(&mut self.acknowledged, sent) < sent {

@@ -291,3 +291,44 @@ async fn every_ping_of_a_quiet_user_is_answered() {
         assert_eq!(answer, Ok(json!({"type": "pong"})));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_first_request_by_name_waits_as_long_as_a_standard_one_and_gets_its_answer() {
+    let rig = Rig::on_pipes().await;
+    let _executor = rig.executor().await;
+    let mut user = Tunnel::open(&rig, &path_with_ticket(u64::MAX), json!({})).await;
+    let (began, mut message) = (Instant::now(), json!({"type": "pong"}));
+    while message["type"] == "pong" {
+        message = timeout(Duration::from_secs(2), user.next()).await.unwrap();
+    }
+    assert_eq!(message["status"], 503, "{message}");
+    assert!((30..35).contains(&began.elapsed().as_secs()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_request_by_name_can_be_withdrawn_from_an_anchor_that_is_cut_off() {
+    let rig = Rig::on_pipes().await;
+    let mut user = Tunnel::open(&rig, &path_with_ticket(u64::MAX), json!({})).await;
+    user.until("move").await;
+    user.say(json!({"type": "withdraw"})).await;
+    assert_eq!(user.next().await, json!({"type": "withdrawn"}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_is_leaving_need_not_wait_for_acks() {
+    let rig = Rig::on_pipes().await;
+    let (mut executor, mut user) = (rig.executor().await, Tunnel::take_up_websocket(&rig).await);
+    let serial = executor.accept().await;
+    executor.write(serial, SWITCHING);
+    user.until("head").await;
+    executor.crash();
+    let input = MESSAGE.repeat(400_000);
+    user.say(json!({"type": "leaving", "sent": input.len()})).await;
+    for piece in input.chunks(60_000) {
+        user.send(BINARY, piece).await;
+    }
+    drop(user);
+    executor.resume(rig.link().await).await;
+    let expected = [&input[..], b"\x88\x82\0\0\0\0\x03\xe9"].concat();
+    assert!(timeout(MINUTE, executor.read(serial, expected.len())).await.unwrap() == expected);
+}

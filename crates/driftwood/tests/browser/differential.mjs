@@ -36,5 +36,21 @@ if (new URL(url).hostname === "127.0.0.1") {
     for (const deadline = Date.now() + 60_000; cli("logs", "probe").match(/-draft/g)?.length !== 2; await setTimeout(100)) {
       assert.ok(Date.now() < deadline, cli("logs", "probe"));
     }
+
+    // So does a `keepalive` request, whether it is made before the client has heard of the page's end, or after.
+    for (const [body, isAfter] of [["before", false], ["after", true]]) {
+      await page.goto(answering(url, answer("text/html", "<body>")));
+      await page.evaluate(async ({ url, body, isAfter }) => {
+        const post = () => resuming.fetch(`${url}accept`, { method: "POST", body, keepalive: true });
+        if (!isAfter) addEventListener("pagehide", post);
+        const resuming = await import("/driftwood-client/index.js");
+        if (isAfter) addEventListener("pagehide", post);
+      }, { url, body, isAfter });
+      await page.goto(`${url}show`);
+      const uploaded = () => page.evaluate(async (url) => (await fetch(`${url}accept`)).text(), url);
+      for (const deadline = Date.now() + 60_000; (await uploaded()) !== String(body.length); await setTimeout(100)) {
+        assert.ok(Date.now() < deadline, `the request that was made ${body} is lost`);
+      }
+    }
   });
 }

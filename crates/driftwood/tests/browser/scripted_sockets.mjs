@@ -2,7 +2,10 @@
 
 import assert from "node:assert/strict";
 import { afterEach, beforeEach, mock, test } from "node:test";
-import { Connection } from "../../../../sdk/client/connection.js";
+
+const page = new EventTarget();
+globalThis.addEventListener = page.addEventListener.bind(page);
+const { Connection } = await import("../../../../sdk/client/connection.js");
 
 beforeEach(() => {
   mock.timers.enable({ apis: ["setTimeout", "Date"] });
@@ -18,7 +21,7 @@ function connect({ urls = ["ws://a", "ws://b"], sockets = [], handshakesMax } = 
   const errors = [];
   const dial = (url, _, events) => {
     const sent = [];
-    const send = (it) => sent.push(typeof it === "string" ? JSON.parse(it) : { type: "bytes" });
+    const send = (it) => sent.push(typeof it === "string" ? JSON.parse(it) : { type: "bytes", length: it.length });
     const socket = { url, events, sent, send, close: () => (socket.isClosed = true) };
     sockets.push(Object.assign(socket, { hear: (it) => events.message(JSON.stringify(it)), types: () => sent.map((it) => it.type) }));
     return socket;
@@ -139,4 +142,18 @@ test("a quiet socket is kept for as long as its pings are answered, and no longe
   assert.deepEqual([sockets.length, socket.isClosed], [1, undefined]);
   pass(6000);
   assert.ok(socket.isClosed);
+});
+
+test("a page that is leaving says so, and then runs as far ahead as its anchor allows", () => {
+  for (const [leaving_bytes, expected] of [[64 << 20, 300_000], [undefined, 256 << 10]]) {
+    const { connection, next } = connect();
+    const socket = next();
+    socket.hear({ ...ACCEPTED, leaving_bytes });
+    page.dispatchEvent(new Event("pagehide"));
+    socket.sent.length = 0;
+    connection.write(new Uint8Array(300_000));
+    page.dispatchEvent(new Event("pageshow"));
+    assert.equal(socket.sent.reduce((sum, it) => sum + (it.length ?? 0), 0), expected);
+    assert.deepEqual(socket.sent[0], { type: "leaving", sent: 300_000 });
+  }
 });

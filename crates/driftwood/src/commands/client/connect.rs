@@ -5,7 +5,7 @@ use std::io::{self, BufRead};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use driftwood_anchor::Trust;
 use driftwood_controller::api::Client;
 use driftwood_http::Response;
@@ -13,7 +13,7 @@ use driftwood_http::websocket::frame::{BINARY, CLOSE, PING, PONG, TEXT};
 use driftwood_resuming::frames::{Decoder, encode};
 use driftwood_resuming::{Dialler, carry};
 use futures::future::{FutureExt, join};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::net::TcpStream;
 use tokio::signal::ctrl_c;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -143,12 +143,12 @@ async fn talk(mut stream: DuplexStream, path: &str) -> anyhow::Result<()> {
         head.status
     );
 
-    let ((reader, mut writer), (frames, mut unsent)) = (split(stream), mpsc::channel(16));
-    let lines = frames.clone();
+    let ((reader, writer), (lines, unsent)) = (split(stream), mpsc::channel(16));
+    let (pong, owed_pong) = watch::channel(Vec::new());
     let reading = on_thread(move || send_lines(&lines));
     let (messages, unprinted) = mpsc::channel(16);
     let printed = on_thread(move || print_messages(unprinted));
-    let receiving = receive_messages((&received[length..]).chain(reader), &frames, messages);
+    let receiving = receive_messages((&received[length..]).chain(reader), &pong, messages);
     let mut printing = pin!(async {
         let mut printed = pin!(printed);
         tokio::select! {
@@ -156,15 +156,29 @@ async fn talk(mut stream: DuplexStream, path: &str) -> anyhow::Result<()> {
             printed = &mut printed => printed,
         }
     });
-    let sending = async {
-        while let Some(frame) = unsent.recv().await
-            && writer.write_all(&frame).await.is_ok()
-        {}
-    };
     tokio::select! {
         printed = &mut printing => printed,
         Err(error) = reading => Err(error),
-        () = sending => printing.await,
+        () = send_frames(writer, unsent, owed_pong) => printing.await,
+    }
+}
+
+/// Returns if a write fails. A pong goes before the lines that wait, and stands for earlier ones.
+async fn send_frames(
+    mut writer: impl AsyncWrite + Unpin,
+    mut lines: mpsc::Receiver<Vec<u8>>,
+    mut pong: watch::Receiver<Vec<u8>>,
+) {
+    loop {
+        let frame = tokio::select! {
+            biased;
+            Ok(()) = pong.changed() => pong.borrow_and_update().clone(),
+            Some(line) = lines.recv() => line,
+            else => return,
+        };
+        if writer.write_all(&frame).await.is_err() {
+            return;
+        }
     }
 }
 
@@ -196,7 +210,7 @@ fn print_messages(mut messages: mpsc::Receiver<Vec<u8>>) -> anyhow::Result<()> {
 
 async fn receive_messages(
     mut reader: impl AsyncRead + Unpin,
-    frames: &mpsc::Sender<Vec<u8>>,
+    pong: &watch::Sender<Vec<u8>>,
     messages: mpsc::Sender<Vec<u8>>,
 ) -> anyhow::Result<()> {
     let (mut decoder, mut received) = (Decoder::new(MESSAGE_BYTES_MAX), vec![0; BUFFER_BYTES]);
@@ -205,13 +219,13 @@ async fn receive_messages(
         while let Some((opcode, payload)) = decoder.poll()? {
             match opcode {
                 TEXT | BINARY => _ = messages.send([&payload[..], b"\n"].concat()).await,
-                PING => _ = frames.try_send(frame(PONG, &payload)),
+                PING => _ = pong.send_replace(frame(PONG, &payload)),
                 CLOSE => return check_close(&payload),
                 _ => {}
             }
         }
     }
-    Ok(())
+    bail!("the program ended the connection without a Close frame, so messages may be missing")
 }
 
 /// Fails unless the program is done, is going away, or gives no code.
@@ -234,6 +248,29 @@ fn frame(opcode: u8, payload: &[u8]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_pong_goes_before_the_input_that_waits() {
+        let ((lines, unsent), (pong, owed_pong)) = (mpsc::channel(1), watch::channel(Vec::new()));
+        lines.send(frame(TEXT, b"line")).await.unwrap();
+        receive_messages(&b"\x89\x01p\x88\0"[..], &pong, mpsc::channel(1).0).await.unwrap();
+        drop((lines, pong));
+        let (mut sent, mut decoder) = (Vec::new(), Decoder::new(BUFFER_BYTES));
+        send_frames(&mut sent, unsent, owed_pong).await;
+        decoder.push(&sent);
+        for expected in [(PONG, &b"p"[..]), (TEXT, b"line")] {
+            let (opcode, payload) = decoder.poll().unwrap().unwrap();
+            assert_eq!((opcode, &payload[..]), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_end_without_a_close_is_an_error() {
+        for output in [&b"\x81\x02hi"[..], b"\x81\x05hi"] {
+            let pong = watch::Sender::default();
+            assert!(receive_messages(output, &pong, mpsc::channel(1).0).await.is_err());
+        }
+    }
 
     #[test]
     fn a_close_that_reports_a_failure_is_an_error() {
