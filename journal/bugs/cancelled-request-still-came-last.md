@@ -17,5 +17,4 @@ To do it whenever an anchor is away loses a program's last request in any blip.
 `a_closed_request_is_called_off_once_a_later_one_is_answered_through_another_anchor`.
 
 **Cost, and what is left.** Calls behind a closed `DELETE` of their child wait for a controller. In the last case a request that was written and closed is dropped, where it used to come late.
-One that has already left for an anchor which then stalls can still come last. That anchor may stop between its last check and its write, and a foreign server knows no fence,
-so only holding all later requests for a silent anchor could prevent it. A child's host could fence it, if calls said which earlier ones had been closed. That is not built.
+One that has already left for an anchor which then stalls has [an entry of its own](cancelled-request-waited-in-a-stalled-anchor.md).

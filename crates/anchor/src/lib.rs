@@ -36,6 +36,7 @@ mod resolver;
 mod rhythm;
 mod session;
 mod site;
+mod staleness;
 mod switchboard;
 mod trust;
 mod wire;
