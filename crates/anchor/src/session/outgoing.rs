@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use driftwood_http::{Body, Malformed, Request, ResponseReader, may_have_ended};
+use driftwood_http::{Body, Malformed, Request, Response, ResponseReader, may_have_ended};
 use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +16,12 @@ use super::pings::{Piece, PingFilter};
 
 /// The pongs to earlier pings than these reach the server twice, which the RFC allows.
 const ANSWERED_MAX: usize = 64;
+/// A connection is no longer followed once more than this is pipelined behind an unanswered request.
+const PIPELINED_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outgoing {
-    /// So far it has been HTTP/1.1, with one request at a time, and any of them may upgrade.
+    /// So far it has been HTTP/1.1, and any request may upgrade.
     Http(Box<Exchange>),
     WebSocket(Box<Client>),
     Opaque,
@@ -78,7 +80,7 @@ impl Outgoing {
 /// One request and its answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Exchange {
-    /// The start of the request's head.
+    /// The start of the request's head. Once that is whole, the requests that are pipelined behind this one.
     head: Vec<u8>,
     asked: Option<Asked>,
     answer: ResponseReader,
@@ -98,14 +100,20 @@ const OUT_OF_TURN: Malformed = Malformed("these bytes belong to no exchange");
 impl Exchange {
     fn follow_request(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
         if let Some(asked) = &mut self.asked {
-            return take_all(&mut asked.body, bytes);
+            self.head.extend_from_slice(&bytes[asked.body.advance(bytes)?..]);
+        } else {
+            self.head.extend_from_slice(bytes);
+            self.read_request(self.head.len() - bytes.len())?;
         }
-        self.head.extend_from_slice(bytes);
-        if may_have_ended(&self.head, self.head.len() - bytes.len())
+        (self.head.len() <= PIPELINED_BYTES_MAX).then_some(()).ok_or(OUT_OF_TURN)
+    }
+
+    fn read_request(&mut self, seen_bytes: usize) -> Result<(), Malformed> {
+        if may_have_ended(&self.head, seen_bytes)
             && let Some((request, length)) = Request::parse(&self.head)?
         {
             let mut body = request.body()?;
-            take_all(&mut body, &std::mem::take(&mut self.head)[length..])?;
+            self.head = self.head[length + body.advance(&self.head[length..])?..].to_vec();
             let expects_no_body = ["HEAD", "CONNECT"].contains(&request.method.as_str());
             let wants_websocket = request.headers.lists("upgrade", "websocket");
             self.asked = Some(Asked { body, expects_no_body, wants_websocket });
@@ -115,34 +123,48 @@ impl Exchange {
 
     /// Gives the WebSocket, if these bytes accept one.
     fn follow_answer(&mut self, bytes: &[u8]) -> Result<Option<Box<Client>>, Malformed> {
-        let asked = self.asked.ok_or(OUT_OF_TURN)?;
-        match &mut self.answer_body {
-            Some(body) => take_all(body, bytes)?,
-            None => self.answer.push(bytes),
-        }
-        while self.answer_body.is_none()
-            && let Some(head) = self.answer.poll_head()?
-        {
-            if head.status == 101 {
-                let is_websocket = asked.wants_websocket
-                    && asked.body.is_complete()
-                    && head.headers.lists("upgrade", "websocket");
-                let extended = head.headers.contains("sec-websocket-extensions");
-                return is_websocket.then(|| Some(Client::new(extended))).ok_or(OUT_OF_TURN);
-            } else if !head.is_interim() {
-                let body = self.answer_body.insert(head.body(asked.expects_no_body)?);
-                take_all(body, std::mem::take(&mut self.answer).rest())?;
+        let mut after_head;
+        let mut bytes = bytes;
+        while !bytes.is_empty() {
+            let asked = self.asked.ok_or(OUT_OF_TURN)?;
+            let mut body = match self.answer_body {
+                Some(body) => body,
+                None => {
+                    self.answer.push(bytes);
+                    let Some(head) = self.poll_final_head()? else { break };
+                    if head.status == 101 {
+                        let is_websocket = asked.wants_websocket
+                            && asked.body.is_complete()
+                            && self.head.is_empty()
+                            && head.headers.lists("upgrade", "websocket");
+                        let extended = head.headers.contains("sec-websocket-extensions");
+                        return is_websocket
+                            .then(|| Some(Client::new(extended)))
+                            .ok_or(OUT_OF_TURN);
+                    }
+                    after_head = std::mem::take(&mut self.answer);
+                    bytes = after_head.rest();
+                    head.body(asked.expects_no_body)?
+                }
+            };
+            bytes = &bytes[body.advance(bytes)?..];
+            self.answer_body = Some(body).filter(|it| !it.is_complete());
+            if body.is_complete() {
+                self.asked = asked.body.is_complete().then_some(None).ok_or(OUT_OF_TURN)?;
+                self.read_request(0)?;
             }
-        }
-        if self.answer_body.is_some_and(Body::is_complete) {
-            *self = asked.body.is_complete().then(Self::default).ok_or(OUT_OF_TURN)?;
         }
         Ok(None)
     }
-}
 
-fn take_all(body: &mut Body, bytes: &[u8]) -> Result<(), Malformed> {
-    (body.advance(bytes)? == bytes.len()).then_some(()).ok_or(OUT_OF_TURN)
+    fn poll_final_head(&mut self) -> Result<Option<Response>, Malformed> {
+        loop {
+            match self.answer.poll_head()? {
+                Some(head) if head.status != 101 && head.is_interim() => {}
+                head => return Ok(head),
+            }
+        }
+    }
 }
 
 /// The anchor's part in a WebSocket whose client is the program.

@@ -63,6 +63,22 @@ async fn a_ping_gets_one_pong_between_frames_in_a_stall_and_the_program_still_se
 }
 
 #[tokio::test(start_paused = true)]
+async fn pings_are_answered_though_requests_were_pipelined_before_the_upgrade() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    let requests =
+        format!("HEAD / HTTP/1.1\r\n\r\nPUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\nme{UPGRADE}");
+    let head = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+    let answers = format!("{head}{head}ok{SWITCHING}");
+    let ((early, late), (first, rest)) = (requests.split_at(30), answers.split_at(head.len()));
+    for exchanges in [&[(&*requests, &*answers)][..], &[(early, first), (late, rest)]] {
+        let (mut upstream, _) = after(&rig, &mut executor, exchanges).await;
+        let answered = assert_ping_is_answered(&mut upstream, b"there?");
+        tokio::time::timeout(std::time::Duration::from_secs(1), answered).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_added_to_a_connection_that_is_no_websocket() {
     let rig = Rig::on_pipes().await;
     let mut executor = rig.executor().await;
