@@ -173,6 +173,9 @@ impl Recorder {
             {
                 self.admit_own(Record::Network(next));
             }
+            if let (Ok(()), Input::Frame(id, Frame::End { .. })) = (&admitted, &input) {
+                self.state.host.net.streams.confirm_goodbye(*id);
+            }
             if let (Err(InvalidArrival), Input::Frame(id, _)) = (admitted, &input)
                 && let Some(reset) = self.state.host.net.streams.abort(*id)
             {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::stream::{Claim, Failure, Opening};
+use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{FormatLevel, Frame, StreamId};
 use driftwood_runtime::{Input, Step};
 
@@ -155,4 +155,19 @@ fn a_refusal_tells_an_anchor_of_level_3_that_no_connection_is_left_to_take_up() 
         let refusal = if is_told { Frame::Release } else { Frame::Reset(Failure::Aborted) };
         assert_eq!(guest.peer(user).final_frame, Some(refusal));
     }
+}
+
+#[test]
+fn a_goodbye_is_acknowledged_before_the_guest_has_read_up_to_it_and_the_input_then_needs_no_anchor()
+{
+    let mut guest = ScriptedGuest::new();
+    let (user, fd) = answered(&mut guest);
+    guest.peer(user).sender.write(b"body");
+    guest.peer(user).sender.end(Ending::Clean);
+    guest.write(fd, "answer").unwrap();
+    assert!(guest.peer(user).sender.is_finished());
+    guest.lose_anchor(ANCHOR);
+    guest.run_until_idle();
+    assert_eq!(guest.read(fd), Ok("GET / HTTP/1.1\r\n\r\nbody".into()));
+    assert_eq!(guest.read(fd), Ok(String::new()));
 }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::stream::{Claim, Failure, Receiver, ReceiverState, Sender};
+use driftwood_protocol::stream::{Claim, Ending, Failure, Receiver, ReceiverState, Sender};
 use driftwood_protocol::{Boot, Frame, Offset, StreamId};
 
 use super::pings::Pings;
@@ -165,6 +165,18 @@ impl Streams {
         }
         let was_repeated = claim.is_new && claim.attempt > 1 && self.placed.contains_key(&id);
         was_repeated.then_some(Arrival::KeepName(claim.name))
+    }
+
+    /// Acknowledges a user's goodbye, and all before it, though the guest has yet to read that. It is in the
+    /// journal and no more can come, so the user need not stay.
+    pub fn confirm_goodbye(&mut self, id: StreamId) {
+        let key = self.placed.get(&id).filter(|key| self.resumables.open.contains_key(key));
+        if let Some(Stream { receiver, .. }) = key.map(|key| self.get(*key))
+            && receiver.ending() == Some(Ending::Clean)
+            && !receiver.unread().is_empty()
+        {
+            self.final_frames.push_back((id, Frame::Ack(receiver.progress().offset)));
+        }
     }
 
     /// Moves a connection to the stream `id`, or else changes nothing.
