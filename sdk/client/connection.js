@@ -1,5 +1,6 @@
 // One connection to a program, over any number of sockets. Driftwood's docs/resuming-protocol.md has the messages.
 
+import { isPageLeaving, pageFollowers } from "./page.js";
 import { ByteQueue } from "./queue.js";
 
 /**
@@ -40,14 +41,7 @@ const UNHEARD = { head() {}, bytes() {}, end() {}, error() {} };
 
 /** @type {Set<Connection>} */
 const living = new Set();
-export let isPageLeaving = false;
-for (const type of ["pagehide", "pageshow"]) {
-  globalThis.addEventListener?.(type, () => {
-    if (isPageLeaving === (type === "pagehide")) return;
-    isPageLeaving = !isPageLeaving;
-    living.forEach((connection) => connection.followPage());
-  });
-}
+pageFollowers.add(() => living.forEach((connection) => connection.followPage()));
 
 /** @returns {string} */
 function newSecret() {

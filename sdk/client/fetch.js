@@ -1,7 +1,9 @@
 // The standard fetch, over a connection that resumes.
 
 import { BodyReader } from "./body.js";
-import { Connection, isPageLeaving, resolve } from "./connection.js";
+import { brotliDecoder } from "./brotli.js";
+import { Connection, resolve } from "./connection.js";
+import { isPageLeaving, pageFollowers } from "./page.js";
 
 /** @typedef {import("./connection.js").Dial} Dial */
 /** @typedef {(urls: string[], head: import("./connection.js").RequestHead, events: import("./connection.js").Events) => Connection} Connect */
@@ -18,8 +20,27 @@ const nativeFetch = globalThis.fetch;
 /** @param {string} format It throws if the platform lacks it. */
 const decompression = (format) => new DecompressionStream(/** @type {CompressionFormat} */ (format));
 
-/** @param {Dial} dial @param {() => ReadableWritablePair} [brotli] */
-export function fetchWith(dial, brotli = () => decompression("brotli")) {
+/** @type {import("./brotli.js").Dictionary | undefined} */
+let dictionary;
+
+/** @param {string} url @returns {Promise<import("./brotli.js").Dictionary>} */
+async function dictionaryAt(url) {
+  const response = await nativeFetch(new URL("/driftwood-client/brotli.json", url));
+  if (!response.ok) throw new TypeError(`fetch failed: the anchor has no dictionary for brotli (status ${response.status})`);
+  return response.json();
+}
+
+/** @param {string[]} urls Any of their anchors has the dictionary. @returns {ReadableWritablePair} */
+function browsersBrotli(urls) {
+  try {
+    return decompression("brotli");
+  } catch {
+    return brotliDecoder(async () => (dictionary ??= await Promise.any(urls.map(dictionaryAt))));
+  }
+}
+
+/** @param {Dial} dial @param {(urls: string[]) => ReadableWritablePair} [brotli] */
+export function fetchWith(dial, brotli = browsersBrotli) {
   /** @type {Connect} */
   const connect = (urls, head, events) => new Connection(dial, urls, head, events);
   /**
@@ -33,7 +54,7 @@ export function fetchWith(dial, brotli = () => decompression("brotli")) {
     // Node lets go of a request's own signal when the request is collected.
     const signal = init?.signal ?? (input instanceof Request ? input : request).signal;
     /** @param {Connect} through */
-    const send = (through) => followRedirects(through, urls, request, signal, brotli);
+    const send = (through) => followRedirects(through, urls, request, signal, () => brotli(urls));
     return request.keepalive && globalThis.document ? outlivePage(request, connect, send) : send(connect);
   };
 }
@@ -58,14 +79,14 @@ function outlivePage(request, connect, send) {
       first?.close();
       respond(nativeFetch(spare));
     };
-    addEventListener("pagehide", handOver);
+    pageFollowers.add(handOver);
     const sent = send((...what) => {
       if (isHandedOver) throw new TypeError("the browser has the request");
       const connection = connect(...what);
       first ??= connection;
       return connection;
     });
-    sent.then(respond, reject).finally(() => removeEventListener("pagehide", handOver));
+    sent.then(respond, reject).finally(() => pageFollowers.delete(handOver));
   });
 }
 

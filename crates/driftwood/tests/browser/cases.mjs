@@ -20,6 +20,8 @@ export async function outcomes({ fetch, WebSocket }, url) {
 
   const cases = {
     chunks: () => text(saying("200 OK\r\nTransfer-Encoding: chunked", "2%0d%0ahi%0d%0a0%0d%0a%0d%0a")),
+    brotli: () => coded("br"),
+    brotliWords: () => text(saying("200 OK\r\nContent-Encoding: br", "%1b%1f%00%f8%25%00%42%98%da%82%98%1f%00")),
     cutShort: () => text(saying("200 OK\r\nContent-Length: 5", "hi")),
     redirect: async () => (await text(saying("303 See Other\r\nLocation: /show"), { method: "POST" })).split("\n")[0],
     failure: async () => (await fetch(saying("500 No\r\nContent-Length: 0"))).status,
@@ -63,8 +65,6 @@ export async function outcomes({ fetch, WebSocket }, url) {
         return text(`${url}accept`);
       },
     });
-  } else {
-    cases.brotli = () => coded("br");
   }
   const results = {};
   for (const [name, run] of Object.entries(cases)) results[name] = await run().catch((error) => `throws ${error.name}`);

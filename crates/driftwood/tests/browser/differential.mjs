@@ -15,6 +15,7 @@ function compare(standard, resuming) {
 
 if (new URL(url).hostname === "127.0.0.1") {
   compare(await outcomes(globalThis, url), await outcomes(await import(`${CLIENT}/node.js`), url));
+  await import("./brotli.mjs");
 } else {
   await withPage({ width: 400, height: 400 }, async (page) => {
     await page.goto(answering(url, answer("text/html", `<base href="${url}"><body>`)));
@@ -47,10 +48,8 @@ if (new URL(url).hostname === "127.0.0.1") {
         if (isAfter) addEventListener("pagehide", post);
       }, { url, body, isAfter });
       await page.goto(`${url}show`);
-      const uploaded = () => page.evaluate(async (url) => (await fetch(`${url}accept`)).text(), url);
-      for (const deadline = Date.now() + 60_000; (await uploaded()) !== String(body.length); await setTimeout(100)) {
-        assert.ok(Date.now() < deadline, `the request that was made ${body} is lost`);
-      }
+      const uploaded = async (url) => (await fetch(`${url}accept`, { signal: AbortSignal.timeout(60_000) })).text();
+      assert.equal(await page.evaluate(uploaded, url), String(body.length));
     }
   });
 }
