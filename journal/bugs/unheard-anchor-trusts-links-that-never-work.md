@@ -11,3 +11,4 @@ every executor would name every program that has peers to the leader for ten sec
 **Tests.** `an_unheard_anchor_asks_through_its_good_link_though_its_bad_ones_look_open` and `a_question_is_relayed_on_the_links_that_work_while_another_does_not`.
 
 **Cost.** If an unheard anchor's only good link has itself just followed a short one, its programs move up to 10 s later. If that link never lasts 10 s, they do not move. No format changes.
+[Attaching on demand](../attach-on-demand.md) has since replaced this rule, and its cost.

@@ -31,3 +31,11 @@ Those without a link to a fix are from reading the code.
 | A server's repeated events are passed on. | Fixed | [They are dropped, or are an error](../bugs/resumed-answer-repeated-events.md). |
 | A resuming client's first token expires, and its connection breaks. | Fixed | An open connection is taken up with an expired credential. |
 | A model call that is attempted again is billed again. | No fix is possible | Only the provider can honour the key. `retry = "never"` gives a 424 instead. |
+| Pings get no pong after a request that is pipelined before the WebSocket's. | Fixed | [Such requests are followed](../bugs/pipelined-request-turned-pongs-off.md). |
+| A ping gets no pong in a stall behind 64 MiB, or half of what is left of the share. | No fix is possible | [Its payload lies behind bytes that may not be dropped](../bugs/ping-behind-a-large-message.md), and an anchor's room is finite. A native server that has stalled answers none either. |
+| An answer that moves off a slow anchor meets a provider that refuses to go on. | Open | [It has a test and a design](../bugs/moved-answer-meets-a-refusal.md), and no fix has been built. |
+| A named call that times out behind a redirect gets a 424. | Not a bug | The second URL may have carried it out, and the repeat goes to the first with other bytes. That server need not redirect again, and would then carry it out under a second key. So it is in doubt, as the manual says of any repeat that differs. Test: `a_repeat_of_a_try_that_timed_out_behind_a_redirect_is_not_sent_to_the_first_url`. |
+| A turn that is tied to a silent anchor waits about 35 s for its error. | No fix is possible | [For 30 s a dead anchor looks like a paused one](../bugs/turn-waits-for-a-silent-anchor.md), which must lose nothing. |
+| An anchor that the controller hears, and no executor reaches, is never declared dead. | Not a bug | Guarantee 8 resets no connection of a living anchor, and names this wait. Resuming users and repeatable effects move away. To serve the rest, streams would have to pass through a controller or another anchor, which neither does. |
+| An unheard anchor whose only good link never lasts 10 s gets no program moved. | Fixed | Since [programs attach on demand](../attach-on-demand.md), it asks through every link whose executor has a leader, whatever its age. Test: `an_unheard_anchor_asks_in_every_round_though_no_link_lasts`. |
+| A cancelled request waits in a stalled anchor, and arrives after a later one. | Fixed for a stall of over 3 s; for the rest no fix is possible | [The anchor has it repeated](../bugs/cancelled-request-waited-in-a-stalled-anchor.md). |

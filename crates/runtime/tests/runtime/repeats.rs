@@ -183,6 +183,15 @@ fn one_try_may_make_several_requests_but_is_not_repeated_if_one_was_carried_out(
 }
 
 #[test]
+fn a_repeat_of_a_try_that_timed_out_behind_a_redirect_is_not_sent_to_the_first_url() {
+    under_every_disruption(|guest| {
+        exchange(guest, &named(1, 0), "307 ");
+        time_out(guest, "model:80", &named(1, 0).replace("/v1", "/v2"));
+        assert_refused(guest, "model:80", &named(1, 1));
+    });
+}
+
+#[test]
 fn a_busy_program_gives_no_repeat_a_new_key() {
     let guest = &mut ScriptedGuest::new();
     exchange(guest, &named(1, 0), "200 ");

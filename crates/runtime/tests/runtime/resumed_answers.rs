@@ -177,3 +177,21 @@ fn a_fork_neither_takes_up_nor_cancels_its_parents_answer() {
         assert_eq!(guest.program.streams(), []);
     }
 }
+
+/// Open: see `journal/bugs/moved-answer-meets-a-refusal.md`.
+#[test]
+#[should_panic(expected = "the answer broke")]
+fn an_answer_whose_move_is_refused_goes_on_through_its_first_anchor() {
+    let guest = &mut ScriptedGuest::new();
+    let (fd, first) = (guest.connect("model:80").unwrap(), egress(ANCHOR, 1));
+    guest.write(fd, REQUEST).unwrap();
+    send(guest, first, &[Piece::Id("r"), events("1", "one")], 0);
+    assert_eq!(guest.read(fd), Ok("one".into()));
+    guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+    guest.program.deliver(Input::AnchorInDoubt(ANCHOR));
+    assert_eq!(guest.read(fd), Err(AGAIN));
+    cut(guest, egress(OTHER_ANCHOR, 1), Failure::Unreachable);
+    assert_eq!(guest.read(fd), Err(AGAIN), "the answer broke");
+    send(guest, first, &[Piece::Last(b"end")], 0);
+    assert_eq!(guest.read(fd), Ok("end".into()));
+}

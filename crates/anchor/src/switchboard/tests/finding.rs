@@ -207,6 +207,21 @@ fn few_links_at_a_time_relay_questions_and_only_those_whose_executors_have_a_lea
 }
 
 #[test]
+fn an_unheard_anchor_asks_in_every_round_though_no_link_lasts() {
+    let mut board = Switchboard::new(REQUEST_BYTES_DEFAULT, 1 << 20);
+    board.allow(&[Boot(1)]);
+    board.admit(PROGRAM).unwrap();
+    (0..3).for_each(|_| _ = round(&mut board, &[]));
+    for link in (1..20).map(LinkId) {
+        assert!(board.open_link(link, Boot(1)));
+        let ping = ToAnchor::Ping { echo: Round(0), has_leader: true, pace: Pace::Gathered };
+        board.handle_message(link, ping);
+        round(&mut board, &[link]);
+        assert!(received(&mut board, link).iter().any(|it| matches!(it, FromAnchor::Inquire(_))));
+    }
+}
+
+#[test]
 fn a_relay_carries_each_question_once_a_round_in_lists_of_bounded_length() {
     use driftwood_protocol::control::LIST_ITEMS_MAX;
     let mut board = Switchboard::new(REQUEST_BYTES_DEFAULT, 1 << 20);
