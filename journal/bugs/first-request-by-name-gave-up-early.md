@@ -2,7 +2,7 @@
 
 **Found by** an independent review of the clients, by reading.
 
-**How it showed.** While no leader can look a name up, a standard request waits for 30 s. A resuming one failed well before that.
+**How it showed.** While no leader can look a name up, a standard request waits for 30 s. With the controller and executors paused for 28 s, it got its answer, and a resuming one failed.
 
 **Cause.** Nobody answered a new user's pings during the lookup, so it took each socket for lost. It also stayed in the queue of strangers, whose timeout is shorter than the lookup's.
 
