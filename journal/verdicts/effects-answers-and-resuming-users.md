@@ -38,4 +38,4 @@ Those without a link to a fix are from reading the code.
 | A turn that is tied to a silent anchor waits about 35 s for its error. | No fix is possible | [For 30 s a dead anchor looks like a paused one](../bugs/turn-waits-for-a-silent-anchor.md), which must lose nothing. |
 | An anchor that the controller hears, and no executor reaches, is never declared dead. | Not a bug | Guarantee 8 resets no connection of a living anchor, and names this wait. Resuming users and repeatable effects move away. To serve the rest, streams would have to pass through a controller or another anchor, which neither does. |
 | An unheard anchor whose only good link never lasts 10 s gets no program moved. | Fixed | Since [programs attach on demand](../attach-on-demand.md), it asks through every link whose executor has a leader, whatever its age. Test: `an_unheard_anchor_asks_in_every_round_though_no_link_lasts`. |
-| A cancelled request waits in a stalled anchor, and arrives after a later one. | Fixed for a stall of over 3 s; for the rest no fix is possible | [The anchor has it repeated](../bugs/cancelled-request-waited-in-a-stalled-anchor.md). |
+| A cancelled request waits in a stalled anchor, and arrives after a later one. | No fix is possible for a foreign server | [Only the receiver could refuse it](../bugs/cancelled-request-waited-in-a-stalled-anchor.md). |

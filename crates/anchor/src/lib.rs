@@ -36,7 +36,6 @@ mod resolver;
 mod rhythm;
 mod session;
 mod site;
-mod staleness;
 mod switchboard;
 mod trust;
 mod wire;

@@ -21,7 +21,6 @@ use crate::egress;
 use crate::handover::Stage;
 use crate::hub::{Hub, Port};
 use crate::rhythm::Rhythm;
-use crate::staleness::Staleness;
 use crate::switchboard::LinkId;
 
 /// Frames stay in their streams until the socket has room, so a token waits behind this at most.
@@ -104,15 +103,10 @@ async fn read_loop(
     has_received: &AtomicBool,
     pinged_at: &Mutex<Instant>,
 ) -> io::Result<()> {
-    let mut staleness = Staleness::new(Instant::now());
     loop {
         for _ in 0..CALLS_PER_TURN {
             let mut next = Some(inbound.recv::<ToAnchor>().await?);
             has_received.store(true, Ordering::Relaxed);
-            staleness.handle_read(Instant::now());
-            if staleness.needs_new_link() {
-                return Err(io::Error::other("requests waited on it while this anchor stalled"));
-            }
             while let Some(message) = next {
                 match &message {
                     ToAnchor::Ping { .. } => *pinged_at.lock() = Instant::now(),
@@ -130,10 +124,7 @@ async fn read_loop(
                     ToAnchor::Credentials(credentials) => hub.adopt_credentials(credentials),
                     _ => {}
                 }
-                let dial = match staleness.skips(&message) {
-                    true => None,
-                    false => hub.switchboard().handle_message(link, message),
-                };
+                let dial = hub.switchboard().handle_message(link, message);
                 if let Some(dial) = dial {
                     egress::open(Port::new(hub.clone(), dial.slot), dial.opening);
                 }
