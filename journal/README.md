@@ -4,7 +4,7 @@ One entry for each decision: the problem, the options and their numbers, and wha
 is written when its decision is made, so its figures are of that day. Current ones are in
 [the benchmarks](../docs/benchmarks.md).
 
-[Bugs](bugs/README.md) have a folder of their own.
+[Bugs](bugs/README.md) have a folder of their own, and so do the [verdicts](verdicts) on the failures that older entries admit.
 [What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
 
 **One program**
@@ -30,7 +30,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Measuring what users feel](what-users-feel.md)
 - [Deleting modules](deleting-modules.md)
 - [Tokens and the audit log](tokens-and-the-audit-log.md)
-- [Backups](backups.md), and [a review of them and of rollbacks](review-of-rollbacks-and-backups.md), which are unfinished on the branch `undo`
+- [Backups](backups.md), and [a review of them and of rollbacks](review-of-rollbacks-and-backups.md), which were left unfinished on the branch `undo`, now lost
 - [Machines that come and go](spot-machines.md)
 
 **Connections**

@@ -1,6 +1,6 @@
 # A zone full of sleepers
 
-*This change is not in 0.4.0, since it came after the last promise check. It is on the branch `scale`, at `0043eff1`, with the cheaper wakes of [the same runs](control-plane-at-full-size.md).*
+*This change is not in 0.4.0, since it came after the last promise check. It was on the branch `scale`, which is lost, with the cheaper wakes of [the same runs](control-plane-at-full-size.md).*
 
 With 100,000 sleepers on 60 executors, the loss of a zone stalled users for 2.77 and 3.09 s at p99 ([run V](control-plane-at-full-size.md#a-million-and-300-executors-at-their-full-sizes)). The aim is 2 s.
 The verdicts came on time. The seals then took a second, against 30 ms in a rack whose sleepers were in the store, and the restores took 0.9 s more.

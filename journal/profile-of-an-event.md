@@ -46,7 +46,7 @@ Together, and scaled by the anchors, they save 24 µs. They were not timed apart
 
 ## Not kept
 
-The code is on the branch `cost-knobs`. Counts of bytes are from six clusters of 30 programs that ran side by side for 73 s.
+The code was on the branch `cost-knobs`, which is lost. Counts of bytes are from six clusters of 30 programs that ran side by side for 73 s.
 
 | Idea | Gain by itself | Why not |
 |---|---|---|

@@ -175,6 +175,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Python, TypeScript and Go
 
+- [Python wrote only 64 KiB](python-wrote-only-64-kib.md)
 - [Dropped answers delayed JavaScript's collector](dropped-answers-delay-the-collector.md)
 - [A Go program that dialled `127.0.0.1` logged that no rule allows `localhost`](go-logs-a-refusal-of-localhost.md)
 - [`numpy.append` ended a Python program for good](numpy-append-ends-the-program.md)
@@ -205,6 +206,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Security
 
+- [A join token could pose as any host](a-join-token-could-pose-as-any-host.md)
 - [Another user of the machine got a stopped cluster's token](a-local-user-got-the-token-from-a-stopped-cluster.md)
 - [Any user of the machine could take over `up --replicated`](a-local-user-took-over-a-replicated-cluster.md)
 - [A program could drive the operator's terminal](a-program-drove-the-operators-terminal.md)
@@ -244,21 +246,46 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 The independent reviews that found these were made by models.
 
+- [A command hung at a follower that had lost the leader](a-command-hung-at-a-follower.md)
 - [A cut-off anchor kept a withdrawn login and secret](a-cut-off-anchor-kept-a-withdrawn-login-and-secret.md)
+- [A distant command starved beside nearer ones](a-distant-command-starved.md)
+- [A failover turned away the users who had waited for it](a-failover-turned-waiting-users-away.md)
 - [A new fork ignored its own drafts](a-fork-ignored-its-own-drafts.md)
+- [A hiccup during a metadata outage stopped an executor's programs until it ended](a-hiccup-in-a-metadata-outage-stopped-programs.md)
+- [A large manifest deployed, and started nothing](a-large-manifest-deployed-and-started-nothing.md)
 - [One large layer of 0.3.0 failed the whole backup](a-large-old-layer-failed-the-backup.md)
 - [A late try undid later commands](a-late-try-undid-later-commands.md)
 - [An executor that was shutting down took no program back](a-leaving-executor-took-no-program-back.md)
+- [A parent with a long name could start no child](a-long-name-could-start-no-child.md)
+- [A long sleeper's timer lost each outage](a-long-sleepers-timer-lost-each-outage.md)
+- [A move waited for a minute at a standby that could not restore](a-move-waited-at-a-standby-that-could-not-restore.md)
+- [A program that has just been released waits for a leader](a-move-waits-for-a-leader.md)
+- [A passing fault refused a rescue or an upgrade](a-passing-fault-refused-a-rescue.md)
+- [A removed child was said not to have been started](a-removed-child-was-said-not-to-have-started.md)
+- [A rescue waited for four minutes for an order that had been lost](a-rescue-waited-for-a-lost-order.md)
 - [A restored family contradicted itself](a-restored-family-contradicted-itself.md)
 - [A revoked token finished its call](a-revoked-token-finished-its-call.md)
 - [A rule for children came to mean another team's app](a-rule-for-children-came-to-mean-another-teams-app.md)
+- [A sleeper kept a connection whose rule had gone](a-sleeper-kept-a-connection-whose-rule-had-gone.md)
+- [A start failed on a moment's lag](a-start-failed-on-a-moments-lag.md)
 - [A team got a secret under a name that it once had](a-team-got-a-secret-under-a-name-that-it-once-had.md)
+- [A withdrawn login waited out a partition](a-withdrawn-login-waited-out-a-partition.md)
+- [An evicted executor kept the anchor beside it healthy](a-zombie-kept-its-anchor-healthy.md)
 - [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)
 - [A program's end lost its output](an-end-lost-the-programs-output.md)
+- [The command of 0.4.0 made an incomplete backup of a raised cluster](an-older-command-made-an-incomplete-backup.md)
 - [An unreadable record counted as absent](an-unreadable-record-counted-as-absent.md)
+- [An unused port stayed closed for as long as faults kept coming](an-unused-port-stayed-closed-under-faults.md)
+- [An upgrade went ahead with no leader, and its program then served nobody](an-upgrade-went-ahead-with-no-leader.md)
+- [An anchor's death broke a large resuming download](anchors-death-broke-a-download.md)
 - [Answers showed more than a token may see](answers-showed-more-than-a-token-may-see.md)
+- [A background answer that broke before its first event was created again](background-answer-was-created-again.md)
+- [A backup left out a console that was sound](backup-left-out-a-sound-console.md)
+- [A busy family held up every backup, and could be copied torn](busy-family-held-up-backups-and-was-torn.md)
+- [Calls to children hung while one anchor had lost the leader](calls-to-children-hung-behind-one-dead-link.md)
 - [An answer's cancellation was lost with its anchor](cancellation-was-lost-with-its-anchor.md)
 - [A cancelled request could still undo a later one](cancelled-request-overtaken.md)
+- [A cancelled request still came last, held later ones up for good, or was lost](cancelled-request-still-came-last.md)
 - [A cancelled request was sent seconds later](cancelled-request-was-sent-later.md)
 - [A change of socket broke a large download](change-of-socket-broke-a-download.md)
 - [A user who left put the old code out of a rescue's reach](close-frame-counted-as-an-answer.md)
@@ -266,64 +293,110 @@ The independent reviews that found these were made by models.
 - [A copy of a local cluster acted on the original](copy-of-a-local-cluster-acted-on-the-original.md)
 - [A copy of the metadata sealed the original's logs](copy-sealed-the-originals-logs.md)
 - [Corners of custody](corners-of-custody.md)
+- [`cp` could not reach a name that is a URL](cp-could-not-reach-a-name-that-is-a-url.md)
 - [`cp` wrote a file twice](cp-wrote-a-file-twice.md)
+- [Cron joined a day field such as `*/2` by "or"](cron-joined-a-stepped-day-by-or.md)
 - [Half an answer ended cleanly, though its rule said `resume`](cut-answer-ended-cleanly.md)
 - [`--dir` lost to a variable, and `rm` hit another cluster](dir-flag-lost-to-a-variable.md)
 - [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
 - [A program's exit cut its resuming user's output](exit-cut-a-resuming-users-output.md)
+- [An expired ticket woke its program, and kept it from `[lifetime] idle`](expired-ticket-kept-its-program.md)
 - [A credential's expiry closed a resuming connection](expiry-closed-a-resuming-connection.md)
 - [A failed program's state was out of reach](failed-programs-state-was-out-of-reach.md)
 - [Files had no permissions, or no time of change](files-had-no-permissions-or-time-of-change.md)
+- [One flipped bit in its cluster's id kept a bookie down](flipped-bit-in-a-cookie-kept-a-bookie-down.md)
+- [A `node:http` handler that flushed its whole answer lost the upload](flushed-answer-lost-the-upload.md)
+- [One forged copy of a journal entry hid the good ones](forged-entry-hid-its-good-copies.md)
 - [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
+- [A fork inherited its parent's unseen damage](fork-inherited-unseen-damage.md)
 - [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
+- [Good JWTs were refused](good-jwts-were-refused.md)
 - [A state handler waited for a clock that stood still](handler-waited-for-a-stopped-clock.md)
 - [An anchor's replacement got a waiting request refused](handover-refused-a-waiting-request.md)
 - [Effects that an operator had held back were sent after all](held-effects-were-sent-after-all.md)
 - [A time that overflowed panicked whoever read it](huge-duration-panicked.md)
 - [`key retire` deleted the key to a last good copy](key-retire-ignored-known-damage.md)
+- [One write of the lease in 2³² was not fenced](lease-was-unfenced-at-a-count-of-minus-one.md)
 - [A lifetime counted the time without a leader](lifetime-counted-the-time-without-a-leader.md)
 - [A lifetime deleted a program that `cp` had just written to](lifetime-deleted-a-program-that-cp-had-written-to.md)
 - [A lifetime deleted a restored program that had been in use](lifetime-deleted-a-restored-program.md)
 - [A lifetime deleted programs whose users waited for a paused leader](lifetime-deleted-programs-whose-users-waited.md)
+- [`logs` called an empty output lost](logs-called-an-empty-output-lost.md)
 - [Metadata nodes believed an anchor on their peer's machine](metadata-nodes-believed-an-anchor-on-their-peers-machine.md)
+- [The metadata nodes' default heap did not hold a million programs](metadata-nodes-heap-was-too-small.md)
+- [`migrate` hung, or did not last](migrate-hung-or-did-not-last.md)
 - [A new request was refused after an outage that was longer than its window](move-refused-a-new-request.md)
 - [Moves and upgrades kept an idle program for ever](moves-kept-an-idle-program-for-ever.md)
+- [New code that exited with 0 deleted the state](new-code-that-exited-deleted-the-state.md)
 - [A new rule changed an effect that was under way](new-rule-changed-an-effect-under-way.md)
+- [The newer metadata disks looked old when they came back](newer-metadata-disks-looked-old.md)
+- [No alarm fired beside 256 connections](no-alarm-fired-beside-256-connections.md)
+- [`node:fs` emptied a link's target, closed a handle under its write, and starved timers](node-files-ended-in-microtasks.md)
 - [Streams of `node:fs` dropped data, and common packages did not load](node-fs-streams-dropped-data.md)
 - [A `node:http` server dropped an upload that it had accepted](node-server-dropped-an-accepted-upload.md)
+- [`finished` resolved before a stream had written anything](node-streams-finished-before-their-writes.md)
+- [Nodes ignored a corrected clock](nodes-ignored-a-corrected-clock.md)
 - [Nodes used two copies of the store, under a green status](nodes-used-two-copies-of-the-store.md)
 - [Metadata that was put back had all newer data deleted](old-metadata-had-newer-data-deleted.md)
+- [Output that 0.4.0 had stored passed for that of a later failure](old-output-passed-for-a-later-failures.md)
+- [One program's children stalled every question from its anchor](one-programs-children-stalled-an-anchors-questions.md)
+- [One team could use up the leader's pools](one-team-used-up-the-leaders-pools.md)
 - [A call that 512 others had overtaken never reached its child](overtaken-call-never-reached-a-child.md)
+- [A paused anchor could deliver a resuming user's first request again](paused-anchor-delivered-a-first-request-again.md)
+- [Pauses of single journal nodes added up in a metadata outage](pauses-of-journal-nodes-used-up-the-ledgers.md)
+- [A plain layer that was put on an executor's disk was accepted](planted-plain-layer-was-accepted.md)
 - [Python died of a reset that it catches natively](python-died-of-a-reset.md)
 - [Python's and Go's paths were text](python-paths-were-text.md)
+- [Quotas and limits counted too little](quotas-counted-only-what-was-saved.md)
+- [A refused effect went out under a new key](refused-effect-was-sent-under-a-new-key.md)
+- [`replay` could not download a layer of over 1 GiB](replay-could-not-download-a-large-layer.md)
+- [A replay ran out of native stack where its run had not](replay-ran-out-of-native-stack.md)
+- [A rescue hid what new code had confirmed to servers](rescue-hid-what-new-code-had-confirmed.md)
 - [The new rescue still lacked inputs that had been answered](rescue-lacked-answered-inputs.md)
 - [A rescue from the last wait lacked the turns in the journal that was gone](rescue-skipped-the-journal-that-was-gone.md)
 - [Rescues were refused, or lacked answered turns](rescue-took-chunks-for-turns.md)
+- [A rescue was refused after a long answer](rescue-was-refused-after-a-long-answer.md)
 - [A restore erased the new cluster's quotas](restore-erased-quotas.md)
 - [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
 - [A resumed answer repeated events](resumed-answer-repeated-events.md)
+- [Resumed answers were spliced, cut or reset](resumed-answer-was-spliced-cut-or-reset.md)
 - [The resuming client differed silently from the standard classes](resuming-client-differed-from-the-standard.md)
 - [The resuming client took slowness for loss](resuming-client-took-slowness-for-loss.md)
 - [A resuming request was carried out twice, or refused for no reason](resuming-request-was-repeated-or-refused.md)
+- [Advice to move cost resuming users what a standard client kept](resuming-user-was-moved-out-of-its-connection.md)
 - [A resuming user was spliced onto a restored history](resuming-user-was-spliced-onto-a-restored-history.md)
 - [An anchor that no executor reached kept its resuming users, or gave them up](resuming-user-was-stuck-or-given-up-at-an-anchor.md)
 - [A resuming user's last input was lost](resuming-users-last-input-was-lost.md)
 - [A retried parent reached the child that its rescue had taken over](retried-parent-reached-its-rescues-child.md)
+- [`retry` succeeded for programs that had failed again](retry-succeeded-for-programs-that-failed-again.md)
 - [A roll missed a first call that began after a second](roll-missed-a-late-first-call.md)
 - [A bad release took down every program of its app](roll-outran-its-failures.md)
+- [A roll trusted programs that had shown nothing](roll-trusted-programs-that-had-shown-nothing.md)
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
+- [An SDK's repeat went out with its old key and a new rule's headers](sdks-repeat-had-its-old-key-and-new-headers.md)
 - [A server's silent address hid its others](silent-address-hid-the-others.md)
 - [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
+- [Slow commits passed for an outage, and every command failed](slow-commits-passed-for-an-outage.md)
+- [A slow listing was taken for a dead metadata node](slow-listing-was-taken-for-a-dead-server.md)
 - [A metadata node could save a tree that it was still loading](snapshot-of-a-tree-that-was-being-loaded.md)
+- [A sound cluster took itself for a copy](sound-cluster-took-itself-for-a-copy.md)
 - [SQLite was locked by a directory](sqlite-was-locked-by-a-directory.md)
+- [State that no fork can have (open)](state-that-no-fork-can-have.md)
+- [A stop or a trap dropped output that had been written](stop-dropped-written-output.md)
 - [An anchor that stopped in good order failed calls to children](stopping-anchor-failed-calls-to-children.md)
+- [Under a new leader, a successor served before a witness was heard](successor-served-before-a-witness-was-heard.md)
+- [The API differed from its reference](the-api-differed-from-its-reference.md)
 - [The audit log missed changes, readings and refusals](the-audit-log-missed-changes-and-refusals.md)
 - [A move, a full disk or a long sleep dropped a program's last good copy](the-last-good-copy-was-dropped.md)
 - [The tickets of a name with no program could not be revoked](tickets-of-a-name-with-no-program-could-not-be-revoked.md)
 - [A connection under TLS 1.2 went silent after 2^24 records](tls-1-2-connection-went-silent.md)
+- [A TLS 1.2 key's use was counted anew after a handover](tls-keys-use-was-not-handed-over.md)
 - [A socket never connected again, and `serve` mislabelled answers](typescript-socket-never-connected-again.md)
 - [One upgrade crashed every executor, and others were tried without end](upgrade-crashed-every-executor.md)
 - [An upgrade dropped the files of a TypeScript program of 0.3.0](upgrade-dropped-old-typescript-files.md)
 - [An upgrade left the files ahead of the state](upgrade-left-files-ahead-of-the-state.md)
 - [An upgrade outlived its command](upgrade-outlived-its-command.md)
+- [Users waited for ever, though a sound executor reached their anchor](users-waited-beside-an-executor-that-reached-their-anchor.md)
+- [What a rescue needed had one copy, and was given up](what-a-rescue-needed-had-one-copy.md)
+- [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
