@@ -17,3 +17,6 @@ An anchor asks a new leader nothing before it has that leader's settings, or the
 A waiting stream that is handed to an anchor's successor loses its mark. Below format level 3 only the leader brings the news, and an executor may be quicker.
 
 **Test.** `a_user_who_waits_with_a_login_that_has_been_withdrawn_never_reaches_the_program`.
+
+**A mistake in this fix,** which the next review found. A user whose request had been journaled, by an executor that then died, was also told to try again, and so could do it twice. One that has been announced now gets a 502
+that says so. The test is `a_user_whose_program_may_have_had_its_request_is_not_told_to_try_again`.

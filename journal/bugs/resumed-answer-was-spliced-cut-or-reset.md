@@ -32,3 +32,10 @@ Also `after_a_close_neither_silence_nor_the_next_number_proves_anything`, `nothi
 **Cost, and what is left.** One more `GET` where it asks twice, which a server that begins anew may bill. A server that hands each event out only once, under ids that do not count up, is no longer resumed.
 A server whose bodies end with their connection, and which holds the `GET` for a whole answer open, makes that end in an error after all its events.
 There `resume` is worse than none. But it sends the same bytes as one whose rest is slow, so either that is so or half an answer ends cleanly, and guarantee B decides.
+
+**Two mistakes in this fix,** which the next review found.
+
+- The official MCP server begins each `GET` that has nothing to replay with a new id and no data, so the two requests never agreed, and a tool's result was lost. After a true cut, such an event is now taken as proof.
+  The test is `a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed`.
+- Eight hang-ups counted as the server's word, but that is how a dead server looks behind a TCP proxy, and half an answer ended cleanly. A hang-up now proves nothing.
+  So with a server that ends bodies only by closing, and hangs up on every such `GET`, a whole answer ends in an error.

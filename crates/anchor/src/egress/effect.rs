@@ -402,7 +402,8 @@ impl Attempt<'_> {
             }
             Some(Err(AttemptError::Lost(error))) => match error.kind() {
                 io::ErrorKind::TimedOut => (Setback::Silence, error),
-                _ => (Setback::Stumble, error),
+                // That is how a dead server looks behind a proxy that forwards TCP.
+                _ => (Setback::Outage, error),
             },
             None => {
                 wire.take_if(|_| question.upload.is_done()).into_iter().for_each(upstreams::close);

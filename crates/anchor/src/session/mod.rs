@@ -396,6 +396,10 @@ impl Session {
 /// What a user is told of a broken stream: a close code, a status and a reason.
 fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str) {
     match failure {
+        _ if stream.is_login_revoked() && stream.is_announced() => {
+            let reason = "the app's `auth` has changed, and the program may have had this request";
+            (INTERNAL_ERROR, StatusCode::BAD_GATEWAY, reason)
+        }
         _ if stream.is_login_revoked() => {
             (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, crate::door::Login::WITHDRAWN)
         }

@@ -224,6 +224,25 @@ async fn a_user_who_waits_with_a_login_that_has_been_withdrawn_never_reaches_the
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_user_whose_program_may_have_had_its_request_is_not_told_to_try_again() {
+    let Product(rig, _) = Product::with_jwks_at("http://127.0.0.1").await;
+    rig.controller.abort();
+    let mut executor = rig.executor().await;
+    let request = format!("GET /apps/chat/a/?ticket={} HTTP/1.1\r\n\r\n", token(1, &Value::Null));
+    let mut user = rig.user(&request).await;
+    sleep(Duration::from_secs(1)).await;
+    let holder = Holder { url: PROGRAM.into(), tenure: Tenure(PROGRAM.0) };
+    executor.send(ToAnchor::Named("chat/a".into(), holder));
+    while !matches!(executor.next().await, driftwood_protocol::link::FromAnchor::Frame(..)) {}
+    executor.crash();
+    let version = CredentialsVersion { term: Term(2), changes: 0 };
+    let none = EncryptedCredentials::new(&settings().url_key, version, &Credentials::default());
+    let link = rig.link().await;
+    link.to_anchor.send(ToAnchor::Credentials(none)).unwrap();
+    assert_eq!(&user.read_head().await[9..12], "502");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_private_jwks_that_the_operator_has_not_allowed_is_never_called() {
     for origin in ["http://localhost", "https://localhost"] {
         let mut product = Product::with_jwks_at(origin).await;

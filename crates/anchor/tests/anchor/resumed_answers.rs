@@ -160,6 +160,14 @@ async fn an_answer_that_ends_with_its_connection_is_whole_only_if_its_server_has
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed() {
+    let priming = |id: &str| format!("id: {id}\ndata: \n\n");
+    let rest = |id| sized(&(priming(id) + "^" + &ids("z")), 0);
+    let got = answer(LastEventId, &[&sized(&priming("a"), 1), &rest("b"), &rest("c")]).await;
+    assert_eq!(got, (priming("a") + &priming("b") + &ids("z"), true));
+}
+
 /// What an end shows, or what a server's way with the requests after it does.
 #[derive(Clone, Copy, Debug)]
 enum Shows {
@@ -178,7 +186,7 @@ fn reactions(start: &str, rest: &str) -> Vec<(Vec<String>, Shows)> {
     let mut all = vec![
         (always(""), Shows::Whole),
         (always(&sized("", 0)), Shows::Whole),
-        (always("HTTP"), Shows::Whole),
+        (always("HTTP"), Shows::Nothing),
         (always(start), Shows::Whole),
         (always(&format!("data: hello\n\n{start}")), Shows::Whole),
         (each(|n| ids(&format!("{n}x {n}y"))), Shows::Whole),

@@ -30,10 +30,12 @@ impl Recorder {
     /// The first input that need not wait. Call [`Self::keep_waiting_users`] after the last.
     pub(super) fn next_input(&mut self) -> Option<Input> {
         let Mode::Live(live) = &mut self.mode else { return None };
-        let (Burst { waiting, is_given_up, .. }, host) = (&mut live.burst, &self.state.host);
+        let (Burst { waiting, since, is_given_up, .. }, host) = (&mut live.burst, &self.state.host);
+        // The rest of a burst waits until the guest rests, or it would take the streams that the turns of
+        // the first users are about to need.
         // Users are admitted in the order of their serials, so none may pass one that waits.
         let must_wait = !waiting.is_empty()
-            || host.net.streams.is_backlog_full()
+            || (since.is_some() || host.net.streams.is_backlog_full())
                 && !*is_given_up
                 && host.exit_code().is_none()
                 && host.is_runnable();

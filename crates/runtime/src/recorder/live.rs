@@ -126,9 +126,6 @@ impl Recorder {
                     self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
                 }
             }
-            while let Some(reset) = self.state.host.net.streams.call_off_overtaken(&input) {
-                self.admit_own(Record::Network(reset));
-            }
             let streams = &self.state.host.net.streams;
             let record = match &input {
                 Input::Frame(id, frame) => streams

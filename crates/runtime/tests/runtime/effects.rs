@@ -406,7 +406,7 @@ fn abandoned_requests_cannot_fill_the_executors_memory() {
 }
 
 #[test]
-fn a_closed_request_is_called_off_once_a_later_one_is_answered_through_another_anchor() {
+fn a_closed_request_is_not_dropped_because_a_later_one_is_answered_through_another_anchor() {
     under_every_disruption(|guest| {
         let mut request = |address| {
             let fd = guest.connect(address).unwrap();
@@ -422,6 +422,6 @@ fn a_closed_request_is_called_off_once_a_later_one_is_answered_through_another_a
         answer(guest, egress(OTHER_ANCHOR, 1));
         assert_eq!(guest.read(later), Ok(ANSWER.into()));
         let ends = [1, 2, 3].map(|it| guest.peer(egress(ANCHOR, it)).final_frame.is_some());
-        assert_eq!(ends, [true, false, false]);
+        assert_eq!(ends, [false; 3]);
     });
 }

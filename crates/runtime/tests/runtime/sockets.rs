@@ -129,6 +129,27 @@ fn a_burst_beyond_the_backlog_is_admitted_as_the_guest_accepts_it() {
 }
 
 #[test]
+fn the_rest_of_a_burst_takes_no_stream_that_the_first_users_turns_need() {
+    let guest = &mut ScriptedGuest::new();
+    let listener = guest.get("listen", &[], b"").unwrap();
+    let address = b"cache:6379";
+    for _ in 0..128 {
+        guest.program.deliver(command("sock_accept", &[listener, 0, OUT], (0, 0), b""));
+    }
+    for _ in 0..128 {
+        guest.program.deliver(command(
+            "connect",
+            &[DATA, address.len() as u64, OUT],
+            (0, 0),
+            address,
+        ));
+    }
+    let users = Vec::from_iter((0..200).map(|_| guest.connect_user()));
+    guest.run_until_idle();
+    assert_eq!(users.iter().filter(|it| guest.peer(**it).final_frame.is_none()).count(), 128);
+}
+
+#[test]
 fn a_guest_that_never_blocks_or_accepts_has_the_rest_of_a_burst_refused_in_the_end() {
     let code = crate::guests::wat(
         r#"(module (import "wasi_snapshot_preview1" "sched_yield" (func $yield (result i32)))

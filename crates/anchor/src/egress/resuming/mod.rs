@@ -395,6 +395,11 @@ impl Events {
             && was_at_seam
             && meaning != Meaning::SignOfLife
         {
+            // An MCP server that has nothing to replay begins each stream with a new id and no data.
+            let is_priming = name.is_some() && sse::data(bytes).is_none_or(|it| it.is_empty());
+            if is_priming && seam.cursor.stage == Stage::Running {
+                seam.proof = Proof::Given;
+            }
             seam.handle_first(name, id)?;
         }
         self.ready.extend_from_slice(bytes);

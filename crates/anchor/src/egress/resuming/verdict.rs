@@ -15,9 +15,9 @@ const STUMBLES_MAX: u8 = 8;
 pub enum Setback {
     /// The server will not go on, has nothing to add, or begins again.
     Refusal,
-    /// A 409, a 500 or a hang-up. That may pass, or be how this server takes any such request.
+    /// A 409 or a 500. That may pass, or be how this server takes any such request.
     Stumble,
-    /// It says that it cannot answer just now, or its stream has broken.
+    /// It says that it cannot answer just now, hangs up, or its stream has broken.
     Outage,
     /// It neither goes on nor ends.
     Silence,

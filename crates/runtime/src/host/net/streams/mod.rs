@@ -11,7 +11,6 @@ mod departures;
 mod handover;
 mod holding;
 mod output;
-mod overtaking;
 mod parents_calls;
 mod pings;
 mod resting;
