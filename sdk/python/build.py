@@ -54,10 +54,26 @@ def refuse_clusters_keys(path):
             )
 
 
+def refuse_stray_link(path: Path, project: Path) -> None:
+    """A link in somebody else's project can lead to anything that whoever builds it may read."""
+    if not path.is_symlink():
+        return
+    refusal = f"cannot give {path} to programs: it leads"
+    if not path.exists():
+        fail(f"{refusal} nowhere", "remove the link")
+    real = path.resolve()
+    if not real.is_relative_to(project.resolve()):
+        remedy = "copy that into the project; if it is a package, list its path among the dependencies"
+        fail(f"{refusal} out of the project, to {real}", remedy)
+    if any(real == parent.resolve() for parent in path.parents):
+        fail(f"{refusal} back to a directory that it is in", "remove the link")
+
+
 def copy(source, destination):
     def left_out(parent, names):
         left = [name for name in names if is_left_out(Path(parent, name))]
         for name in sorted(set(names) - set(left)):
+            refuse_stray_link(Path(parent, name), Path(source))
             refuse_clusters_keys(Path(parent, name))
         return left
 

@@ -1,5 +1,6 @@
 """What the scripts in this directory share. They run on the author's machine, with its Python."""
 
+import codecs
 import os
 import shutil
 import subprocess
@@ -36,10 +37,20 @@ def renew(directory):
     return directory
 
 
+def read_text(path: Path) -> str:
+    """Of a file that an author has saved. Windows' tools begin one with a mark, and some write UTF-16."""
+    data = path.read_bytes()
+    try:
+        text = data.decode("utf-16" if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig")
+    except UnicodeDecodeError as error:
+        fail(f"cannot read {path.name}: {error}", "save it as UTF-8")
+    return text.replace("\r\n", "\n")
+
+
 def read_toml(path):
     from pip._vendor import tomli  # The standard library has a parser only from Python 3.11 on.
 
     try:
-        return tomli.loads(path.read_text(encoding="utf-8"))
+        return tomli.loads(read_text(path))
     except tomli.TOMLDecodeError as error:
         fail(f"{path.name} is not valid: {error}", "correct it")

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from host import read_toml
+from host import read_text, read_toml
 
 # A name with versions or a remote address, and markers. pip takes a name that ends like an archive's for a path.
 FROM_ELSEWHERE = re.compile(
@@ -28,7 +28,7 @@ class Requirements(NamedTuple):
 def read(project):
     listing, pyproject, lock = (project / name for name in ("requirements.txt", "pyproject.toml", "uv.lock"))
     if listing.exists():
-        return Requirements(listing.read_text(encoding="utf-8"))
+        return Requirements(read_text(listing))
     if not pyproject.exists():
         return Requirements("")
     wanted = read_toml(pyproject).get("project", {}).get("dependencies", [])

@@ -78,9 +78,10 @@ pub fn create(dir: &Path, language: Language) -> anyhow::Result<String> {
 /// The manifest at or in `path`: its text, and what it says, with paths that work from here.
 pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
     let path = if path.is_dir() { path.join(MANIFEST) } else { path.to_owned() };
-    let text = fs::read_to_string(&path)
-        .with_context(|| format!("cannot read {}", path.display()))
-        .help("`driftwood new` starts a project")?;
+    let cannot_read = || format!("cannot read {}", path.display());
+    let bytes =
+        fs::read(&path).with_context(cannot_read).help("`driftwood new` starts a project")?;
+    let text = decode(&bytes).with_context(cannot_read).help("save it as UTF-8")?;
     let mut manifest: Manifest = text.parse().with_context(|| path.display().to_string())?;
     let dir = path.with_file_name("");
     if let Some((_, Language::Typescript)) = language_of(&dir) {
@@ -91,7 +92,16 @@ pub fn read_manifest(path: &Path) -> anyhow::Result<(String, Manifest)> {
     Ok((text, manifest))
 }
 
-/// The same, for a project whose module must be there.
+/// Windows' tools begin a file with a mark, and PowerShell writes UTF-16.
+fn decode(bytes: &[u8]) -> anyhow::Result<String> {
+    if let Some((units, [])) = bytes.strip_prefix(b"\xff\xfe").map(<[u8]>::as_chunks) {
+        let units = units.iter().copied().map(u16::from_le_bytes);
+        return Ok(char::decode_utf16(units).collect::<Result<_, _>>()?);
+    }
+    Ok(str::from_utf8(bytes)?.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// As `read_manifest`, for a project whose module must be there.
 pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
     let (text, manifest) = read_manifest(path)?;
     fs::metadata(&manifest.module)
@@ -202,6 +212,16 @@ mod tests {
         read_with("other.json").unwrap();
         let error = read_with(SCRIPT).unwrap_err().to_string();
         assert!(error.contains("cannot use more than 2 GiB"), "{error}");
+    }
+
+    #[test]
+    fn a_manifest_is_read_as_windows_saves_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let text = "\u{feff}name = 'agent'\r\nmodule = 'agent.wasm'\r\n";
+        for bytes in [Vec::from(text), text.encode_utf16().flat_map(u16::to_le_bytes).collect()] {
+            fs::write(dir.path().join(MANIFEST), bytes).unwrap();
+            assert_eq!(read_manifest(dir.path()).unwrap().1.name, "agent");
+        }
     }
 
     #[test]

@@ -31,6 +31,38 @@ fn a_python_build_packs_nothing_of_a_local_cluster() -> Result<()> {
         let complaint = complaint(script)?.unwrap_or_default();
         assert!(complaint.contains(&format!("{named} to programs")), "{script}: {complaint}");
     }
-    assert_eq!(complaint("up .driftwood; up ..; touch ../shared.py; ln -s ../shared.py .")?, None);
+    assert_eq!(
+        complaint("up .driftwood; up ..; mkdir lib; touch lib/a.py; ln -s lib/a.py .")?,
+        None
+    );
+    Ok(())
+}
+
+#[test]
+fn a_python_build_follows_only_links_that_stay_in_the_project() -> Result<()> {
+    for (script, why) in [
+        ("touch ../key; ln -s ../key data", "out of the project"),
+        ("mkdir ../keys; ln -s ../keys .hidden; ln -s .hidden data", "out of the project"),
+        ("ln -s . data", "back to a directory"),
+        ("ln -s data data", "nowhere"),
+    ] {
+        let complaint = complaint(script)?.unwrap_or_default();
+        assert!(complaint.contains(&format!("data to programs: it leads {why}")), "{complaint}");
+    }
+    assert_eq!(complaint("mkdir lib ../env; ln -s lib other; ln -s ../env .venv")?, None);
+    Ok(())
+}
+
+#[test]
+fn requirements_are_read_as_windows_saves_them() -> Result<()> {
+    let project = tempfile::tempdir()?;
+    let script = "import pathlib, requirements, sys
+project = pathlib.Path(sys.argv[1])
+for encoding in ('utf-8', 'utf-16-le', 'utf-16-be'):
+    (project / 'requirements.txt').write_bytes('\\ufeffsix\\r\\n'.encode(encoding))
+    assert requirements.read(project).wanted.split() == ['six'], encoding";
+    let mut python = Command::new("python3");
+    python.args(["-Bc", script]).arg(project.path());
+    ensure!(python.current_dir(guest::repository().join("sdk/python")).status()?.success());
     Ok(())
 }
