@@ -9,7 +9,8 @@ const EDITS = {
   ...STREAM_EDITS,
   // See guest/node/fs.js.
   "@jsonjoy.com/fs-node/lib/volume.js": (source) => replace(source, /Promise\.resolve\(\)(?=\s*\.then)/g, "__driftwood.turnOfFiles()", "the start of calls on files"),
-  "assert/build/internal/util/comparisons.js": compareHiddenState,
+  "assert/build/internal/util/comparisons.js": (source) =>
+    replace(compareHiddenState(source), /val1 == val2/, "$& || Object.is(val1, val2)", "the loose comparison, which must take NaN for itself"),
   "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
   "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),

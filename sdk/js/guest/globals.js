@@ -48,6 +48,17 @@ delete globalThis.location;
 
 keepAliveWhileReading();
 
+// The engine starts afresh only after a text that has ended well. Otherwise it would keep the next one's byte order mark.
+const { decode: engineDecode } = TextDecoder.prototype;
+TextDecoder.prototype.decode = function decode(bytes = undefined, options = undefined) {
+  try {
+    return engineDecode.call(this, bytes, options);
+  } catch (error) {
+    if (this.fatal && !options?.stream) engineDecode.call(this);
+    throw error;
+  }
+};
+
 // Libraries tell these apart by their tags.
 for (const name of ["AbortSignal", "Blob", "File", "FormData", "Headers", "Request", "Response", "URL", "URLSearchParams", "WebSocket"]) {
   Object.defineProperty(globalThis[name].prototype, Symbol.toStringTag, { value: name, configurable: true });

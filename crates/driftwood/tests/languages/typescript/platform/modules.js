@@ -1,5 +1,6 @@
 // Node's built-in modules and globals.
 
+import { deepEqual } from "node:assert";
 import assert from "node:assert/strict";
 import crypto from "node:crypto";
 import { tracingChannel } from "node:diagnostics_channel";
@@ -207,4 +208,12 @@ probe("names", () => {
   const { member } = { member: async () => await 1 };
   const { field } = new (class { field = () => {}; })();
   return [described, BODIES, echo, kept, byDefault, inner, member, field, AbortSignal, Blob, Headers, ReadableStream, Request, Response, URL].map(({ name }) => name);
+});
+
+probe("NaN is loosely itself", () => deepEqual([NaN], [NaN]));
+
+probe("a decoder starts afresh once it has thrown", () => {
+  const decoder = new TextDecoder("utf-8", { fatal: true });
+  assert.throws(() => decoder.decode(Uint8Array.of(97, 255)));
+  return [decoder.decode(Uint8Array.of(239, 187, 191, 97)).length, decoder.decode()];
 });
