@@ -33,7 +33,7 @@ The languages' own tests were run once, on a workspace.
 
 **Go 1.26,** with `-short`: `io/fs`, `path/filepath`, `archive/tar` and `archive/zip` pass. In `os`, 1,421 pass and 198 skip themselves. `TestLchown` fails, as there are no owners. `TestLargeCopyViaNetwork` was left out, as it dials its own listener.
 
-**CPython.** No package that we could install has 3.14's tests, so these are Debian's for 3.11: `os`, `posix`, `posixpath`, `stat`, `fileio`, `glob`, `pathlib`, `shutil`, `tempfile`, `tarfile` and `zipfile`. **That package has none for `sqlite3`, so those were not run.**
+**CPython.** No package that we could install has 3.14's tests, so these are Debian's for 3.11: `os`, `posix`, `posixpath`, `stat`, `fileio`, `glob`, `pathlib`, `shutil`, `tempfile`, `tarfile` and `zipfile`.
 Of 2,205, 773 skip themselves and 211 fail:
 
 | | Why |
@@ -45,3 +45,6 @@ Of 2,205, 773 skip themselves and 211 fail:
 | 1 | `fpathconf` does not look at its descriptor. |
 | 1 | A file's private `_blksize` is the default, and not `st_blksize`. |
 | 1 | It needs `_testcapi`. |
+
+That package has none for `sqlite3`, so those are 3.9's, as Debian ships them for PyPy. Of 298, 2 skip themselves and 23 fail. Of those, 22 fail in a native 3.14 too, and the last starts a process.
+One of the 22 shows a difference: `sqlite3.threadsafety` is 0 in a program, whose SQLite has no mutexes, and 3 natively.

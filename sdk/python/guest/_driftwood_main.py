@@ -29,6 +29,7 @@ import _driftwood.adapt
 import _driftwood.calls
 import _driftwood.extensions
 import _driftwood.pairs
+import _driftwood.signals
 import _driftwood.sqlite
 import _driftwood.transports
 from _driftwood import clocks, draws, entropy, finalizers, hooks, local_time, preload, scheduler, share, upgrade

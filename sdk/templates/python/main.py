@@ -9,6 +9,7 @@ import json
 import os
 from pathlib import Path
 
+from bodies import WithBody
 from openai import AsyncOpenAI, OpenAIError
 from websockets.asyncio.server import broadcast, serve
 
@@ -56,6 +57,7 @@ async def talk(socket):
 
 
 def serve_page(connection, request):
+    """Other routes go here. They have `request.method`, `request.path` and `connection.body`."""
     if "Upgrade" in request.headers:
         return None
     response = connection.respond(200, PAGE)
@@ -76,7 +78,9 @@ def driftwood_restore(state):
 async def main():
     # Whatever listens, on any port, gets the connections made to the program's URLs. Without
     # pings, a program that has nothing to do can be put to sleep.
-    async with serve(talk, "127.0.0.1", 8080, process_request=serve_page, ping_interval=None) as server:
+    async with serve(
+        talk, "127.0.0.1", 8080, create_connection=WithBody, process_request=serve_page, ping_interval=None
+    ) as server:
         await server.serve_forever()
 
 

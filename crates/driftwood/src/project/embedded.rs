@@ -26,8 +26,11 @@ pub const GO_TEMPLATE: Tree = &[
     file!("templates/go", "main.go"),
 ];
 
-pub const PYTHON_TEMPLATE: Tree =
-    &[file!("templates/python", "main.py"), file!("templates/python", "requirements.txt")];
+pub const PYTHON_TEMPLATE: Tree = &[
+    file!("templates/python", "bodies.py"),
+    file!("templates/python", "main.py"),
+    file!("templates/python", "requirements.txt"),
+];
 
 pub const TYPESCRIPT_TEMPLATE: Tree = &[
     file!("templates/typescript", "main.ts"),
@@ -88,6 +91,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/quad.py"),
     file!("python", "guest/_driftwood/scheduler.py"),
     file!("python", "guest/_driftwood/share.py"),
+    file!("python", "guest/_driftwood/signals.py"),
     file!("python", "guest/_driftwood/sqlite.py"),
     file!("python", "guest/_driftwood/strftime.py"),
     file!("python", "guest/_driftwood/threads.py"),

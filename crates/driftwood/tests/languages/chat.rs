@@ -10,9 +10,17 @@ use crate::DRIFTWOOD;
 use crate::streams::User;
 
 pub fn get(url: &str) -> Result<String> {
+    ask("GET", url, "\r\n")
+}
+
+pub fn post(url: &str, body: &str) -> Result<String> {
+    ask("POST", url, &format!("Content-Length: {}\r\n\r\n{body}", body.len()))
+}
+
+fn ask(method: &str, url: &str, rest: &str) -> Result<String> {
     let (host, path) = url.trim_start_matches("ws://").split_once('/').context("no path")?;
     let mut socket = TcpStream::connect(host)?;
-    write!(socket, "GET /{path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n")?;
+    write!(socket, "{method} /{path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n{rest}")?;
     let mut response = String::new();
     socket.read_to_string(&mut response)?;
     Ok(response)

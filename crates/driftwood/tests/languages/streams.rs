@@ -10,6 +10,7 @@ use tungstenite::stream::MaybeTlsStream;
 use tungstenite::{Message, WebSocket};
 
 use crate::DRIFTWOOD;
+use crate::chat::post;
 use crate::project::{APP, Project};
 use crate::upgrades::upgrade_and_fork;
 
@@ -146,6 +147,10 @@ fn stream_from_openai(language: &str) -> Result<()> {
     project.write("driftwood.toml", &manifest.replace("https://api.openai.com", provider.url()))?;
     let (cluster, mut user) = stream_through_faults(&project, &provider)?;
     reload_during_an_answer(&cluster, &provider, &mut user)?;
+    if language == "python" {
+        let answer = post(&cluster.program(PROGRAM)?.urls["anchor-0"], "order=7")?;
+        assert!(answer.contains("</html>"), "a request with a body reached no handler: {answer}");
+    }
     upgrade_and_fork(language, &project, &provider, &cluster, user)
 }
 

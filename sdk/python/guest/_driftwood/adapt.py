@@ -21,12 +21,9 @@ truststore = sys.modules["truststore"] = types.ModuleType("truststore")
 truststore.SSLContext = ssl.SSLContext
 truststore.inject_into_ssl = truststore.extract_from_ssl = lambda: None
 
-# An event loop keeps a pair of sockets with which signals and other threads wake it. There are no
-# signals here, and the scheduler wakes it for less.
-for name in ("add_signal_handler", "remove_signal_handler"):
-    setattr(asyncio.SelectorEventLoop, name, lambda *arguments: None)
 
-
+# An event loop keeps a pair of sockets with which signals and other threads wake it. No signal comes
+# from outside here, and the scheduler wakes it for less.
 def instead_of_pair(name, replacement):
     """A loop that was given another kind of selector keeps its pair."""
     original = getattr(asyncio.SelectorEventLoop, name)

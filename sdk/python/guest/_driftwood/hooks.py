@@ -11,7 +11,7 @@ Hook = Callable[..., int]
 # The addresses of the words that both ends use.
 HOOKS_AT, WORKING_DIRECTORY_AT, IS_NEW_AT, WAITING_AT, WAL_MESSAGE_AT = range(32, 52, 4)
 
-STAT, MADE, SLEEP, OCCUPY, VACATE, ENTER, TEMPORARY, URI, HAS_LOG = _NUMBERS = range(9)
+STAT, MADE, SLEEP, OCCUPY, VACATE, ENTER, TEMPORARY, URI, HAS_LOG, MADE_BY_SQLITE = _NUMBERS = range(10)
 _hooks: list[Hook | None] = [None for _ in _NUMBERS]
 
 

@@ -104,6 +104,10 @@ def mkdir(path: Any, mode: int = 0o777, *, dir_fd: int | None = None) -> None:
         chmod(path, mode & 0o1777 & ~_umask, dir_fd=dir_fd)
 
 
+def masked(mode: int) -> int:
+    return mode & ~_umask
+
+
 def umask(mask: int, /) -> int:
     global _umask
     old, _umask = _umask, operator.index(mask) & 0o777

@@ -7,7 +7,7 @@ from urllib.parse import parse_qsl, quote, urlencode
 
 from _driftwood_arrays import memory
 
-from . import hooks
+from . import hooks, permissions
 
 WAL_MESSAGE = (
     b"the database has changes in its -wal file, and Driftwood has no WAL mode: "
@@ -54,6 +54,17 @@ def _enter(connection: int) -> int:
 def _has_log(path: int) -> int:
     hooks.set_word(hooks.WAL_MESSAGE_AT, hooks.address(WAL_MESSAGE))
     return bool(path) and os.path.isfile(log := hooks.string(path) + b"-wal") and os.path.getsize(log) > 0
+
+
+@hooks.hook(hooks.MADE_BY_SQLITE)
+def _set_permissions(path: int) -> int:
+    """A database obeys the umask, and its journal is no easier to read than it is."""
+    name = hooks.string(path)
+    if name.endswith(b"-journal") and os.path.exists(database := name.removesuffix(b"-journal")):
+        os.chmod(name, os.stat(database).st_mode & 0o777)
+    else:
+        os.chmod(name, permissions.masked(0o644))
+    return 0
 
 
 @hooks.hook(hooks.TEMPORARY)

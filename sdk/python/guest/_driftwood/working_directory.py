@@ -15,6 +15,7 @@ from . import hooks
 from .permissions import replace
 
 _chdir, _getcwd, _lstat, _open, _scandir = os.chdir, os.getcwd, os.lstat, os.open, os.scandir
+_listdir = os.listdir
 
 
 def chdir(path: Any) -> None:
@@ -34,6 +35,18 @@ def getcwd() -> str:
     if hooks.has_started() and not _lstat(".").st_nlink:
         raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
     return _getcwd()
+
+
+def listdir(path: Any = None) -> list[Any]:
+    if not isinstance(path, int):
+        return _listdir(path)
+    own, listed = hooks.word(hooks.WORKING_DIRECTORY_AT), _open(".", os.O_RDONLY | os.O_DIRECTORY, dir_fd=path)
+    hooks.set_word(hooks.WORKING_DIRECTORY_AT, listed)
+    try:
+        return _listdir()
+    finally:
+        hooks.set_word(hooks.WORKING_DIRECTORY_AT, own)
+        os.close(listed)
 
 
 def _find_text() -> None:
@@ -71,4 +84,5 @@ def _following(move: Callable[..., None]) -> Callable[..., None]:
 replace(chdir=chdir, fchdir=lambda fd: chdir(fd if isinstance(fd, int) else fd.fileno()))
 replace(getcwd=getcwd, getcwdb=lambda: os.fsencode(getcwd()))
 replace(rename=_following(os.rename), replace=_following(os.replace))
-os.supports_fd.add(os.chdir)
+replace(listdir=listdir)
+os.supports_fd.update((os.chdir, os.listdir))

@@ -20,6 +20,7 @@
   (import "stock" "sqlite3_step" (func $step (param i32) (result i32)))
   (import "stock" "sqliteDefaultBusyCallback" (func $on_busy (param i32 i32) (result i32)))
   (import "stock" "unixGetTempname" (func $temporary_name (param i32 i32) (result i32)))
+  (import "stock" "unixOpen" (func $open (param i32 i32 i32 i32 i32) (result i32)))
   (import "stock" "unixRead" (func $read (param i32 i32 i32 i64) (result i32)))
   (import "stock" "_Py_fstat" (func $_Py_fstat (param i32 i32) (result i32)))
   (import "stock" "fcntl" (func $fcntl (param i32 i32 i32) (result i32)))
@@ -109,6 +110,15 @@
     (call $prepare (call $enter (local.get 0)) (local.get 1) (local.get 2) (local.get 3) (local.get 4) (local.get 5) (local.get 6)))
   (func (export "sqlite3_blob_open") (param i32 i32 i32 i32 i64 i32 i32) (result i32)
     (call $blob_open (call $enter (local.get 0)) (local.get 1) (local.get 2) (local.get 3) (local.get 4) (local.get 5) (local.get 6)))
+
+  (func (export "unixOpen") (param $vfs i32) (param $path i32) (param i32 i32 i32) (result i32) (local $error i32)
+    (i32.store (i32.const 40) (i32.const 0))
+    (local.set $error (call $open (local.get $vfs) (local.get $path) (local.get 2) (local.get 3) (local.get 4)))
+    (block $no_new_name
+      (br_if $no_new_name (i32.or (local.get $error) (i32.eqz (i32.load (i32.const 40)))))
+      (br_if $no_new_name (i32.or (i32.eqz (local.get $path)) (i32.and (local.get 3) (i32.const 8))))  ;; SQLITE_OPEN_DELETEONCLOSE
+      (drop (call $sqlite_hook (i32.const 9) (local.get $path))))  ;; MADE_BY_SQLITE
+    (local.get $error))
 
   (func (export "unixGetTempname") (param $room i32) (param $name i32) (result i32) (local $error i32)
     (if (i32.eqz (local.tee $error (call $temporary_name (local.get $room) (local.get $name))))

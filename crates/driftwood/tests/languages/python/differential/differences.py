@@ -115,3 +115,9 @@ def case_a_full_tmp_has_no_space_until_some_is_freed():
             assert (file.write(b"more"), file.tell(), os.path.getsize("/tmp/full")) == (4, size + 4, size + 4)
         database.close()
         os.remove("/tmp/full")
+
+
+def case_sqlites_newer_modifiers_beside_its_zones():
+    """The machine's own SQLite may be too old to have these."""
+    query = "select date('2023-02-31 12:00', 'localtime', 'floor'), time('2023-01-01 12:00:00.5', 'subsec', 'utc')"
+    assert sqlite3.connect(":memory:").execute(query).fetchone() == ("2023-02-28", "17:00:00")

@@ -166,4 +166,19 @@ def case_a_database_is_found_from_a_directory_that_has_moved():
     return os.listdir("after")
 
 
+def case_a_database_and_its_journal_obey_the_umask():
+    os.umask(0o77)
+    with contextlib.closing(database("private.db")) as db:
+        os.umask(0o22)
+        db.executescript("begin; insert into notes values(0)")
+        return [oct(os.stat(name).st_mode) for name in ("private.db", "private.db-journal")]
+
+
+def case_a_descriptor_is_listed():
+    os.makedirs("listed/inner")
+    descriptor = os.open("listed", os.O_RDONLY)
+    os.rename("listed", "renamed")
+    return os.listdir(descriptor), os.listdir(descriptor), os.listdir("renamed"), os.close(descriptor)
+
+
 at_the_end = top.cleanup

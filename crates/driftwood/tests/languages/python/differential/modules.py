@@ -216,3 +216,18 @@ def at_the_end():
     left_open.write(text)
     sys.excepthook = lambda kind, error, trace: print("the hook was given", repr(error))
     raise KeyError("the end")
+
+
+def case_a_program_signals_itself():
+    seen = []
+    signal.signal(signal.SIGUSR1, lambda number, _: seen.append(signal.Signals(number).name))
+    for number in (0, signal.SIGWINCH, signal.SIGUSR1):
+        os.kill(os.getpid(), number)
+
+    async def in_a_loop():
+        stopped = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+        os.kill(os.getpid(), signal.SIGTERM)
+        return await stopped.wait()
+
+    return asyncio.run(in_a_loop()), seen, outcome(os.kill, 2**31 - 1, 0)

@@ -84,9 +84,10 @@ def case_sqlites_modifiers():
     def ask():
         database = sqlite3.connect(":memory:")
         chains = [["localtime"], ["UTC"], ["+1 day", "LocalTime", "start of day", "utc"], ["localtimes"], ["utc", None]]
+        chains += [["localtime", only_first] for only_first in ("unixepoch", "AUTO", "julianday")]
         return [
             database.execute(f"select strftime('%Y-%m-%d %H:%M:%f', ?{', ?' * len(chain)})", [start, *chain]).fetchone()
-            for start in ("2020-03-08 02:30:00.123", "2020-11-01 01:30", "2020-11-01 05:59:59.999", "no date")
+            for start in ("2020-03-08 02:30:00.123", "2020-11-01 01:30", "2020-11-01 05:59:59.999", "1900-07-01", "2050-03-20", "no date")
             for chain in chains
         ]
 

@@ -1,8 +1,7 @@
-"""A few odd dates give other results in a program than natively.
+"""Two corners give other results in a program than natively, and no error.
 
-JavaScript's local time is a date that is shifted by the zone's offset, which may pass the last valid one.
-Python's SQLite was compiled without 'localtime', and what stands in for that accepts a modifier after
-it that may only come first.
+In JavaScript a tick comes after a promise, unless a timer has queued both. `chown` succeeds and changes nothing,
+where Linux either changes the owner or fails.
 
 Takes about 60 s.
 """
@@ -13,17 +12,28 @@ from pathlib import Path
 from support.paths import BIN, WORK
 from support.verdict import broken, held
 
-JAVASCRIPT = 'process.env.TZ = "Asia/Tokyo"; console.log(new Date(8.64e15).toDateString());'
-PYTHON = """
-import sqlite3
+JAVASCRIPT = """
+import fs from "node:fs";
 
-query = "select date('2023-02-31 12:00', 'localtime', 'unixepoch')"
-print(*sqlite3.connect(":memory:").execute(query).fetchone())
+fs.stat("/", () => {
+  Promise.resolve("promise").then(console.log);
+  process.nextTick(console.log, "tick");
+});
+"""
+PYTHON = """
+import os
+
+os.mkdir("/tmp/given")
+try:
+    os.chown("/tmp/given", 7, 7)
+    print(os.stat("/tmp/given").st_uid == 7)
+except PermissionError:
+    print(True)
 """
 # Each project's files, and what Node.js or CPython prints.
 CASES = {
-    "javascript": ({"main.js": JAVASCRIPT, "package.json": '{"type": "module"}'}, "Sat Sep 13 275760"),
-    "python": ({"main.py": PYTHON, "requirements.txt": ""}, "None"),
+    "javascript": ({"main.js": JAVASCRIPT, "package.json": '{"type": "module"}'}, "tick\npromise"),
+    "python": ({"main.py": PYTHON, "requirements.txt": ""}, "True"),
 }
 
 
