@@ -17,3 +17,4 @@ Yielding only now and then would be cheaper, but races that are plain in Node.js
 **Cost.** A task for each call that is not synchronous. As in Node.js, other requests now run between a handler's `await`s on files.
 
 The tests are in `languages/typescript/platform/completions.js`. A program needs a new build.
+The case of the socket passes without the fix too, presumably since its rule is `http://`. Only the review's own script, with a `tcp://` rule, has shown that bug and its end.
