@@ -116,6 +116,9 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn tell(&self, news: News) {
+        if let News::Status(incarnation, status) = &news {
+            self.monitor.handle_status(*incarnation, status);
+        }
         _ = self.news.send(news);
     }
 

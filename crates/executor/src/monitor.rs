@@ -1,21 +1,23 @@
-//! An executor's vitals and revoked replays, for whoever asks from outside. It costs nothing until
+//! An executor's vitals, and what becomes of its programs, for whoever asks from outside. It costs nothing until
 //! somebody does.
 
 use std::sync::{Arc, Weak};
 
-use driftwood_protocol::control::{Incarnation, Vitals};
+use driftwood_protocol::control::{Incarnation, Status, Vitals};
 use parking_lot::Mutex;
 
 /// Takes one boot's vitals.
 pub(crate) type Probe = dyn Fn() -> Vitals + Send + Sync;
 
 type RevocationObserver = dyn Fn(Incarnation, &str) + Send + Sync;
+type StatusObserver = dyn Fn(Incarnation, &Status) + Send + Sync;
 
 /// Watches whichever boot is the executor's present one.
 #[derive(Clone, Default)]
 pub struct Monitor {
     probe: Arc<Mutex<Option<Weak<Probe>>>>,
     on_revocation: Option<Arc<RevocationObserver>>,
+    on_status: Option<Arc<StatusObserver>>,
 }
 
 impl Monitor {
@@ -28,6 +30,14 @@ impl Monitor {
         Self { on_revocation: Some(Arc::new(observer)), ..self }
     }
 
+    /// Likewise for each new status of an incarnation.
+    pub fn on_status(
+        self,
+        observer: impl Fn(Incarnation, &Status) + Send + Sync + 'static,
+    ) -> Self {
+        Self { on_status: Some(Arc::new(observer)), ..self }
+    }
+
     /// What it would report next, or `None` while the executor has no log.
     pub fn vitals(&self) -> Option<Vitals> {
         let probe = self.probe.lock().as_ref()?.upgrade()?;
@@ -36,6 +46,12 @@ impl Monitor {
 
     pub(crate) fn watch(&self, probe: &Arc<Probe>) {
         *self.probe.lock() = Some(Arc::downgrade(probe));
+    }
+
+    pub(crate) fn handle_status(&self, incarnation: Incarnation, status: &Status) {
+        if let Some(observer) = &self.on_status {
+            observer(incarnation, status);
+        }
     }
 
     pub(crate) fn handle_revocation(&self, incarnation: Incarnation, why: &str) {

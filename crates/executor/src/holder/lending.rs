@@ -51,7 +51,7 @@ pub struct Lender {
 struct Lent(Arc<Lender>, usize);
 
 impl Holders {
-    /// The controller says that the executors at these `addresses` have the program's chain.
+    /// The executors at these `addresses` should have the program's chain.
     pub fn set_lenders(&self, program: ProgramId, addresses: Vec<String>) {
         self.change(program, |entry| entry.held.lenders = addresses);
     }

@@ -157,9 +157,12 @@ impl Ownership {
 
     fn connect(&mut self, peers: &Peers) {
         let mut old = std::mem::take(&mut self.feeds);
-        for address in
-            self.addresses.iter().flatten().flatten().filter(|_| self.settle_at.is_some())
-        {
+        if self.settle_at.is_none() {
+            return;
+        }
+        let addresses = self.addresses.iter().flatten().flatten();
+        self.holders.set_lenders(self.id.program, addresses.clone().cloned().collect());
+        for address in addresses {
             let known = old.iter().position(|it| it.gauge.peer.address == *address);
             self.feeds.push(known.map(|index| old.swap_remove(index)).unwrap_or_else(|| {
                 let (sender, gauge) = (self.id, Arc::new(Gauge::new(peers.get(address))));

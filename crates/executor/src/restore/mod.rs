@@ -41,6 +41,7 @@ use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::mail::{News, Outbox};
 use crate::modules::Modules;
 use crate::progress::{PROBE_EVERY, Progress, Wait, Watch, waiting_for};
+use crate::retry::PAUSE_MIN;
 use crate::scheduled_worker::ScheduledWorker;
 use crate::scheduler::{Scheduler, Work};
 
@@ -165,9 +166,33 @@ impl Restorer {
         checkpoint: Checkpoint,
         draft: Option<Point>,
     ) -> Result<Replica, RestoreError> {
-        let load = || async { self.load(self.open(spec, &checkpoint, draft).await??).await };
+        let load = || async {
+            let replica = tokio::select! {
+                biased;
+                opened = self.open(spec, &checkpoint, draft) => opened??,
+                lent = self.borrow_in_an_outage(spec, &checkpoint), if draft.is_none() => lent,
+            };
+            self.load(replica).await
+        };
         let epoch = checkpoint.layers.last().map(|layer| layer.epoch).unwrap_or_default();
         self.or_with_fresh_copies(spec, epoch, load(), load).await
+    }
+
+    /// An executor with no room for a sleeper's files leaves them to the store. Its standbys may have them too.
+    async fn borrow_in_an_outage(&self, spec: &Arc<Spec>, checkpoint: &Checkpoint) -> Replica {
+        loop {
+            sleep(PAUSE_MIN).await;
+            if !self.layers.meters.is_store_down() {
+                continue;
+            }
+            let lineage = Lineage { checkpoint: checkpoint.clone(), ..Lineage::default() };
+            let asking = CancellationToken::new().drop_guard();
+            let lender = self.holders.find_lender(&self.network, spec.id, &lineage, asking).await;
+            let lent = self.holders.borrow(spec.id, lender, &checkpoint.layers, |_| false);
+            if let Some((_, chain)) = lent.await {
+                return Replica { chain, ..Replica::new(spec, lineage.checkpoint, None) };
+            }
+        }
     }
 
     /// Replays all of `lineage`'s closed spans, going on from `earlier` if that has the same base.
