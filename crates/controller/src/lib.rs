@@ -51,3 +51,8 @@ pub use vault::Vault;
 pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.history)
 }
+
+/// Likewise its owner, if it has one, and its standbys.
+pub fn holders_in_record(value: &[u8]) -> Option<Vec<driftwood_protocol::Boot>> {
+    Some(records::decode::<records::ProgramRecord>(value).ok()?.holders().collect())
+}

@@ -24,6 +24,7 @@ mod long_sleeps;
 mod lost_holders;
 mod nemesis;
 mod operator;
+mod outages;
 mod peers;
 mod scenario;
 mod short_links;

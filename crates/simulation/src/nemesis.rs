@@ -87,6 +87,10 @@ impl Nemesis {
         self.healed_at = self.healed_at.max(until);
         let hosts = cluster.hosts.iter().copied();
         let others = hosts.clone().chain([Host::Metadata, Host::Store]).filter(|it| *it != host);
+        if matches!(fault, WorkerLoss | Terminate) {
+            let unsettled_until = &mut cluster.history().impairments.unsettled_until;
+            *unsettled_until = Some(until).max(*unsettled_until);
+        }
         match fault {
             Kill => cluster.kill(host, until),
             PowerCut => cluster.cut_power(host, until),
@@ -132,11 +136,7 @@ impl Nemesis {
                 self.note(bookie, Impairment::Unreliable, until);
                 cluster.disk(bookie).fill(until);
             }
-            Outage => {
-                let store = chance::pick(&[Host::Metadata, Host::Store]);
-                self.note(store, Impairment::Paused, until);
-                net::silence(store, until);
-            }
+            Outage => self.silence(chance::pick(&[Host::Metadata, Host::Store]), until),
             Flakiness => {
                 let service = chance::pick(&[&cluster.metadata_service, &cluster.store_service]);
                 self.note(service.host, Impairment::Unreliable, until);
@@ -246,10 +246,13 @@ impl Nemesis {
         self.note(host, Impairment::CutOffFrom(other), now() + length);
     }
 
+    pub fn silence(&self, store: Host, until: Duration) {
+        self.note(store, Impairment::Paused, until);
+        net::silence(store, until);
+    }
+
     fn lose_holders(&self, until: Duration) {
-        let back_at = chance::within(now()..=until);
-        self.note(Host::Store, Impairment::Paused, back_at);
-        net::silence(Host::Store, back_at);
+        self.silence(Host::Store, chance::within(now()..=until));
         let (all, count) = (self.cluster.all(Host::Executor), chance::pick(&[2, 3]));
         let first = self.any(Host::Executor);
         let lost = all.iter().cycle().skip_while(|it| **it != first).take(all.len().min(count));

@@ -220,7 +220,7 @@ impl Operator {
             }
             let is_overdue = |since| now() > since + 2 * STALL_MAX;
             if is_overdue(began)
-                && is_overdue(self.cluster.history().impairments.stalls_count_from())
+                && is_overdue(self.cluster.history().impairments.commands_count_from())
             {
                 violate(format!("stall: the operator cannot {what}: {last:?}"));
             }

@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, short_links};
+use crate::{changes, long_sleeps, outages, short_links};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -73,6 +73,8 @@ pub enum Scenario {
     LastCopy(Risk),
     /// Two of a program's holders are lost together while the store is out, and stalls are not excused. Or all three are.
     LostHolders,
+    /// Controllers, the metadata or the store are out for long, which no live program may notice.
+    Outages,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
@@ -116,6 +118,7 @@ impl Scenario {
                 | Self::ChangesOfLimits
                 | Self::LastCopy(_)
                 | Self::LostHolders
+                | Self::Outages
                 | Self::RestartAtRackLoss
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
@@ -151,6 +154,7 @@ impl Scenario {
     fn caches(self) -> Caches {
         match self {
             Self::LostHolders => Caches::All,
+            Self::Outages => Caches::AllButTheFirst,
             Self::LastCopy(risk) => risk.caches(),
             _ => Caches::Most,
         }
@@ -191,6 +195,7 @@ impl FromStr for Scenario {
             Self::ChangesAmidDamage,
             Self::ChangesOfLimits,
             Self::LostHolders,
+            Self::Outages,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
             Self::UnheardWithBadLinks,
@@ -226,7 +231,8 @@ pub async fn play(scenario: Option<Scenario>) {
         scenario.limits(it)
     });
     cluster.history().caches = scenario.caches();
-    cluster.history().all_listen = scenario == Scenario::LastCopy(Risk::FreshFork);
+    cluster.history().all_listen =
+        matches!(scenario, Scenario::LastCopy(Risk::FreshFork) | Scenario::Outages);
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     let operator = Operator::new(cluster, may_block);
@@ -290,6 +296,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::LostHolders => {
             crate::lost_holders::play(operator).await;
+            false
+        }
+        Scenario::Outages => {
+            outages::play(operator).await;
             false
         }
         Scenario::TwoShortLinks => {
@@ -544,8 +554,19 @@ async fn retire_keys(operator: &Operator) {
         operator.retire_keys().await;
         let ring = operator.retry("list the keys", async |leader| leader.keys().await).await;
         let retired = 1..ring.keys.first().map_or(0, |key| key.id.0);
-        if ring.keys.len() <= 1 || !retired.is_empty() || now() > began + 2 * SCRUBBED_WITHIN {
+        if ring.keys.len() <= 1 || !retired.is_empty() {
             return retired.for_each(|_| tally("keys retired"));
+        }
+        if now() > began + 2 * SCRUBBED_WITHIN {
+            // Nothing writes an ended program again, or a module that no cache has.
+            let (programs, mut history) = (operator.programs(), operator.cluster.history());
+            let mut subjects = programs.iter().map(|(_, user)| user.program);
+            if !subjects.any(|it| history.subject(it).may_have_ended())
+                && !history.has_executor_without_cache
+            {
+                violate(format!("leak: no old key can be retired: {:?}", ring.keys));
+            }
+            return;
         }
         sleep(Duration::from_secs(10)).await;
     }

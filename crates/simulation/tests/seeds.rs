@@ -109,6 +109,7 @@ fn mark_of(scenario: Scenario) -> Option<&'static str> {
         | Scenario::MovesToUnknownExecutor => Some("programs brought back within reach"),
         Scenario::LastCopy(_) => Some("last good copies put at risk"),
         Scenario::LostHolders => Some("programs that went on while the store was out"),
+        Scenario::Outages => Some("new users served late in an outage"),
         Scenario::TwoShortLinks => Some("effects on a third link that had yet to last"),
         _ => None,
     }
@@ -270,6 +271,11 @@ fn programs_leave_an_executor_whose_disk_hangs() {
 #[test]
 fn a_program_outlives_two_of_its_holders_without_the_store_and_all_three_with_it() {
     assert_survived(Scenario::LostHolders, 0..24);
+}
+
+#[test]
+fn live_programs_run_on_without_controllers_metadata_or_store() {
+    assert_survived(Scenario::Outages, 0..40);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod anchors;
 mod chains;
 mod copies;
 mod drops;
+mod holders;
 mod nodes;
 mod workers;
 
@@ -75,6 +76,8 @@ struct Computer {
     disk: Disk,
     cache_disk: CacheDisk,
     cache: Option<Cache>,
+    /// Whether other executors can feed this one, and borrow from it.
+    listens: bool,
     controller: Option<Handle>,
     executor: Option<Monitor>,
     anchor: Option<driftwood_anchor::Monitor>,

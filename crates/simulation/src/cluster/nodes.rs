@@ -32,10 +32,10 @@ impl Cluster {
         match host {
             Host::Executor(_) => {
                 let must_listen = self.history().all_listen;
-                let ran = self
-                    .executor(host)
-                    .run(draft_listener(host, must_listen).await, terminate)
-                    .await;
+                let (executor, listener) =
+                    (self.executor(host), draft_listener(host, must_listen).await);
+                self.on(host, |computer| computer.listens = listener.is_some());
+                let ran = executor.run(listener, terminate).await;
                 ran.expect("all nodes are of one build");
             }
             Host::Anchor(_) => self.run_anchor(host, terminate).await,
@@ -56,6 +56,10 @@ impl Cluster {
         let cluster = Arc::downgrade(self);
         let monitor = Monitor::default().on_revocation(move |id, why| {
             cluster.upgrade().inspect(|cluster| cluster.history().handle_revocation(id, why));
+        });
+        let cluster = Arc::downgrade(self);
+        let monitor = monitor.on_status(move |id, status| {
+            cluster.upgrade().inspect(|cluster| cluster.history().handle_status(id, status));
         });
         self.on(host, |computer| computer.executor = Some(monitor.clone()));
         // Each boot of a machine counts its uptime from somewhere else.
@@ -98,7 +102,12 @@ impl Cluster {
         let disk = self.cache_disk(host);
         let is_drawn = !disk.keys().is_empty() || !chance::one_in(5);
         let caches = self.history().caches;
-        let keeps_copies = caches == Caches::All || caches == Caches::Most && is_drawn;
+        let keeps_copies = match caches {
+            Caches::None => false,
+            Caches::Most => is_drawn,
+            Caches::AllButTheFirst => host != Host::Executor(0),
+            Caches::All => true,
+        };
         self.history().has_executor_without_cache |= !keeps_copies;
         let cache =
             if keeps_copies { Cache::new(disk, store, u64::MAX) } else { Cache::none(store) };

@@ -21,8 +21,8 @@ use self::anchors::Anchors;
 pub use self::cause::Cause;
 use self::effects::Effects;
 pub use self::effects::{Attempt, EffectId, Outcome};
-pub use self::impairments::Impairment;
 use self::impairments::Impairments;
+pub use self::impairments::{Impairment, Needs};
 use self::programs::ProgramHistory;
 use crate::guest::Record;
 use crate::world::{Host, tally, violate};
@@ -35,6 +35,7 @@ pub const STALL_MAX: Duration = Duration::from_secs(30);
 pub enum Caches {
     None,
     Most,
+    AllButTheFirst,
     All,
 }
 

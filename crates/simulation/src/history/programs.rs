@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::ProgramId;
-use driftwood_protocol::control::{Incarnation, Outcome};
+use driftwood_protocol::control::{Incarnation, Outcome, Status};
+use driftwood_protocol::{Epoch, ProgramId};
 
 use super::changes::Changes;
-use super::{Cause, History};
+use super::{Cause, History, Needs};
 use crate::guest::EXIT_CODE;
 use crate::world::{now, tally, violate};
 
@@ -27,6 +27,11 @@ pub struct ProgramHistory {
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
     pub was_retried: bool,
+    /// The newest that has had a status.
+    epoch: Option<Epoch>,
+    /// When it was last released, and since when it has been live after that.
+    released_at: Duration,
+    live_since: Option<Duration>,
     /// When its replays diverged.
     revoked_at: Vec<Duration>,
     /// When a user first lost a connection that only the program's end could explain.
@@ -34,7 +39,7 @@ pub struct ProgramHistory {
 }
 
 impl ProgramHistory {
-    pub(super) fn may_have_ended(&self) -> bool {
+    pub fn may_have_ended(&self) -> bool {
         self.may_stop || self.may_exit || self.may_trap || !self.revoked_at.is_empty()
     }
 
@@ -47,6 +52,35 @@ impl ProgramHistory {
 impl History {
     pub fn subject(&mut self, program: ProgramId) -> &mut ProgramHistory {
         self.programs.entry(program).or_default()
+    }
+
+    pub fn handle_status(&mut self, Incarnation { program, epoch }: Incarnation, status: &Status) {
+        let subject = self.subject(program);
+        if Some(epoch) < subject.epoch {
+            return;
+        }
+        subject.epoch = Some(epoch);
+        match status {
+            Status::Running(_) | Status::Sleeping => _ = subject.live_since.get_or_insert(now()),
+            Status::Released(_)
+            | Status::PutAway(..)
+            | Status::Upgraded(..)
+            | Status::Ended(..) => {
+                if subject.live_since.take().is_some() {
+                    subject.released_at = now();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether nothing at all excuses a wait that `began` then.
+    pub fn must_run_on(&self, program: ProgramId, needs: &Needs, began: Duration) -> bool {
+        self.programs.get(&program).is_some_and(|it| {
+            let absence = it.released_at..it.live_since.unwrap_or(Duration::MAX);
+            let is_sound = !it.may_have_ended() && !it.is_damaged && !self.has_early_corruption;
+            is_sound && self.impairments.must_run_on(needs, began, &absence)
+        })
     }
 
     /// Damaged state must be noticed before it is run, so only a faulty processor explains a

@@ -15,10 +15,14 @@ use super::bad_network::BadNetwork;
 use super::transcript::{CloseReason, Transcript};
 use crate::cluster::{Cluster, Lulls, user_address};
 use crate::guest::Command;
-use crate::history::{Cause, History, STALL_MAX};
+use crate::history::{Cause, History, Needs, STALL_MAX};
 use crate::world::net::{self, Stream};
 use crate::world::{Host, Pid, chance, now, sleep, tally, violate};
 
+/// No turn takes longer unless it has stalled.
+const TURN_MAX: Duration = Duration::from_secs(10);
+/// Most turns are over by then, and need not pay for a look at every disk.
+const STORE_WATCHED_AFTER: Duration = Duration::from_secs(3);
 const PONG_WITHIN: Duration = Duration::from_secs(1);
 /// So that a sustained fault often begins while some connection is full, which must hold up no
 /// other.
@@ -107,6 +111,8 @@ impl User {
             has_closed: false,
             resumes,
             reading_paused_until: Duration::ZERO,
+            store_needed_at: Duration::ZERO,
+            has_slept_on_store: false,
         };
         let Err(end) = visit.converse(faults_over).await;
         tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
@@ -131,6 +137,10 @@ struct Visit<'a> {
     resumes: bool,
     /// It reads nothing before this.
     reading_paused_until: Duration,
+    /// When, in a long wait, its program was last found to need the store.
+    store_needed_at: Duration,
+    /// Whether, in this wait, no executor has had room for its sleeping program. That is a limit of promise 27.
+    has_slept_on_store: bool,
 }
 
 impl Visit<'_> {
@@ -266,10 +276,24 @@ impl Visit<'_> {
     }
 
     /// A whole turn counts, and not just a silence, as echoes would hide an effect that hangs.
-    fn check_stall(&self, began: Duration) {
+    fn check_stall(&mut self, began: Duration) {
+        if now() > began + STORE_WATCHED_AFTER
+            && self.user.cluster.fails_over_from_store(self.user.program)
+        {
+            self.store_needed_at = now();
+        }
+        let is_late = now() > began + TURN_MAX;
+        self.has_slept_on_store = is_late
+            && (self.has_slept_on_store || self.user.cluster.sleeps_on_store(self.user.program));
         let history = self.user.cluster.history();
-        if now() > began + STALL_MAX {
-            let since = self.stall_counts_from(&history, began);
+        if is_late {
+            let needs = self.needs();
+            let must_run_on =
+                !self.has_slept_on_store && history.must_run_on(self.user.program, &needs, began);
+            let (since, limit) = match must_run_on {
+                true => (began, TURN_MAX),
+                false => (self.stall_counts_from(&history, &needs, began), STALL_MAX),
+            };
             // Its outages can follow each other, and an anchor rightly goes on dialling through them.
             let may_be_dialling = self.transcript.awaits_model()
                 && self.transcript.effect_tied_to_an_anchor().is_none();
@@ -277,7 +301,7 @@ impl Visit<'_> {
                 true => history.model_down_for(since),
                 false => Duration::ZERO,
             };
-            if now() > since + STALL_MAX + model_down_for {
+            if now() > since + limit + model_down_for {
                 let outstanding = self.transcript.outstanding();
                 self.report_violation(&format!(
                     "stall: since {since:.3?} it has waited for {outstanding}"
@@ -294,11 +318,27 @@ impl Visit<'_> {
         }
     }
 
+    fn needs(&self) -> Needs {
+        let (cluster, roles) = (&self.user.cluster, self.user.cluster.metadata.roles());
+        let may_use_any = self.user.may_block || self.resumes || self.transcript.effect().is_some();
+        Needs {
+            holders: roles.holders(self.user.program),
+            leaders: roles.leaders(),
+            anchors: if may_use_any { cluster.all(Host::Anchor) } else { vec![self.anchor.host] },
+            store_until: self.store_needed_at,
+        }
+    }
+
     /// Besides a quorum, a turn needs the user's anchor, and the one that its effect cannot leave.
-    fn stall_counts_from(&self, history: &History, began: Duration) -> Duration {
+    fn stall_counts_from(&self, history: &History, needs: &Needs, began: Duration) -> Duration {
         let (impairments, anchors) = (&history.impairments, self.user.cluster.all(Host::Anchor));
-        let waits =
-            |it| [impairments.last_cut_from_executors(it), impairments.last_wait_for_verdict(it)];
+        let last_fault = impairments.stall_counts_from(needs);
+        let waits = |it| {
+            [
+                impairments.last_cut_from_executors(it),
+                impairments.last_wait_for_verdict(it, last_fault),
+            ]
+        };
         let all_waits = anchors.into_iter().flat_map(waits);
         let needed: Vec<_> = match self.transcript.effect_tied_to_an_anchor() {
             // The guest may be blocked in a write to a user at any anchor.
@@ -320,7 +360,7 @@ impl Visit<'_> {
         let own =
             own.into_iter().map(|it| impairments.unreachable_until(it)).max().unwrap_or(began);
         let others = needed.into_iter().map(|wait| wait.end);
-        others.chain([began, own, impairments.stalls_count_from()]).max().unwrap_or(began)
+        others.chain([began, own, last_fault]).max().unwrap_or(began)
     }
 
     /// No socket's loss and no anchor's is an excuse, once the program has answered.

@@ -1,9 +1,13 @@
 //! The metadata store.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use driftwood_metadata::{Error, Memory, Metadata as Contract, Op, Version, Versioned};
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Service;
+use super::roles::Roles;
 use super::service::at_once;
 use crate::world::current;
 use crate::world::moments::{self, Moment};
@@ -12,11 +16,16 @@ use crate::world::moments::{self, Moment};
 pub struct Metadata {
     service: Service,
     table: Memory,
+    roles: Arc<Mutex<Roles>>,
 }
 
 impl Metadata {
     pub fn new(service: Service) -> Self {
-        Self { service, table: Memory::new() }
+        Self { service, table: Memory::new(), roles: Arc::default() }
+    }
+
+    pub fn roles(&self) -> MutexGuard<'_, Roles> {
+        self.roles.lock()
     }
 
     /// Reads directly, with no network delay or faults.
@@ -67,6 +76,10 @@ impl Contract for Metadata {
                 moments::announce(moment, current().host);
             }
         }
-        self.call(move |table| at_once(table.commit(ops))).await
+        let (roles, by) = (self.roles.clone(), current().host);
+        let commit = move |table: Memory| {
+            at_once(table.commit(ops.clone())).inspect(|_| roles.lock().handle_commit(by, ops))
+        };
+        self.call(commit).await
     }
 }

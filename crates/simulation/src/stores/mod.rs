@@ -5,6 +5,7 @@ mod cache;
 mod catalog;
 mod metadata;
 mod objects;
+mod roles;
 mod service;
 mod slowness;
 
@@ -13,6 +14,7 @@ pub use cache::CacheDisk;
 pub use catalog::Catalog;
 pub use metadata::Metadata;
 pub use objects::Objects;
+pub use roles::Term;
 pub use service::Service;
 pub use slowness::Slowness;
 

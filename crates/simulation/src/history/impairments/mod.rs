@@ -1,9 +1,12 @@
 //! What each fault did to which machine and when, and what follows about who could reach whom.
 
+mod stalls;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+pub use self::stalls::Needs;
 use super::STALL_MAX;
 use crate::cluster::rack;
 use crate::world::{Host, now};
@@ -61,13 +64,15 @@ pub struct Impairments {
     hosts: Vec<Host>,
     /// In the order in which they began.
     entries: Vec<Entry>,
+    /// When the last fault ended that may cost a program its executor, though it impairs no machine.
+    pub unsettled_until: Option<Duration>,
     /// Whether a bookie that has just restarted counts towards a quorum, as promise 8 would have it.
     pub counts_restarted_bookies: bool,
 }
 
 impl Impairments {
     pub fn new(hosts: Vec<Host>) -> Self {
-        Self { hosts, entries: Vec::new(), counts_restarted_bookies: false }
+        Self { hosts, entries: Vec::new(), unsettled_until: None, counts_restarted_bookies: false }
     }
 
     /// Notes one that begins now. A fault that is over at once, such as a reset, ends now too.
@@ -81,10 +86,11 @@ impl Impairments {
         down.map(|it| it.time.end).max().unwrap_or_default()
     }
 
-    /// Promise 8 counts a stall from the last fault, and not while there is no quorum.
-    pub fn stalls_count_from(&self) -> Duration {
+    /// A command may need any node and either store, so its wait counts from the last fault anywhere.
+    pub fn commands_count_from(&self) -> Duration {
         let last_fault = self.entries.last().map(|it| it.time.start).unwrap_or_default();
-        last_fault.max(self.last_stretch(|time| !self.has_quorum(time)).end)
+        let is_out = |time| !self.has_quorum(time) || !self.is_sound(Host::Store, time);
+        last_fault.max(self.last_stretch(is_out).end)
     }
 
     /// The last time that `anchor` was out of every sound executor's reach.
@@ -103,10 +109,10 @@ impl Impairments {
         })
     }
 
-    /// The last time that nobody reached `anchor`, up to `VERDICT_WITHIN` after the last fault. No stream
+    /// The last time that nobody reached `anchor`, up to `VERDICT_WITHIN` after `last_fault`. No stream
     /// can be taken from it until it has been silent for longer than a stall may last. One that was
     /// killed is not silent, since its machine refuses connections.
-    pub fn last_wait_for_verdict(&self, anchor: Host) -> Range<Duration> {
+    pub fn last_wait_for_verdict(&self, anchor: Host, last_fault: Duration) -> Range<Duration> {
         let is_killed = |time| {
             let own = || self.in_force(time).filter(|it| it.host == anchor);
             own().next().is_some() && own().all(|it| it.impairment == Impairment::Dead)
@@ -121,7 +127,7 @@ impl Impairments {
         let silence = self.last_stretch(|time| {
             !is_killed(time) && (!self.is_reachable(anchor, time) || is_unregistered(time))
         });
-        silence.start..silence.end.min(self.stalls_count_from() + VERDICT_WITHIN)
+        silence.start..silence.end.min(last_fault + VERDICT_WITHIN)
     }
 
     /// When `anchor` must have learnt what the leader knew at `time`. That is `time` itself, unless
@@ -166,7 +172,6 @@ impl Impairments {
     fn has_quorum(&self, time: Duration) -> bool {
         let is_sound = |host| self.is_sound(host, time);
         is_sound(Host::Metadata)
-            && is_sound(Host::Store)
             && self.journal_has_quorum(time)
             && self.all(is_controller).any(is_sound)
             && self.all(is_executor).any(is_sound)
