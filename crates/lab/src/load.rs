@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
-use crate::check::{Counts, Rules};
+use crate::check::{Counts, Quorum, Rules};
 use crate::client::Client;
 use crate::cpus::Cpus;
 use crate::guest::Language;
@@ -242,6 +242,15 @@ impl Load {
         for observed in &self.observer.harnesses {
             observed.history().handle_expected_death(anchor, by);
         }
+    }
+
+    /// Counts stalls only from the end of `outage`, which leaves too few journal or metadata nodes up until then.
+    pub fn without_quorum(&self, outage: impl FnOnce() -> Result<()>) -> Result<()> {
+        let tell = |quorum| {
+            self.observer.harnesses.iter().for_each(|it| it.history().handle_quorum(quorum));
+        };
+        tell(Quorum::Lost);
+        outage().map(|()| tell(Quorum::BackSince(Instant::now())))
     }
 
     /// How many harnesses have sent any output that was caused after `moment`.

@@ -122,17 +122,19 @@ fn forget_beside_a_laggard(role: Role, is_emptied: bool) -> Result<()> {
     fail_over(&cluster, &load)?;
     let before = cluster.program(&load.program(0))?;
 
-    cluster.pause(up_to_date)?;
-    cluster.kill_all(&[forgetful, before.executor.as_ref().context("no owner")?])?;
-    if is_emptied { cluster.wipe(forgetful) } else { cluster.restore(forgetful, &old_disk) }?;
-    let returning = [forgetful, laggard];
-    std::thread::scope(|scope| {
-        // `up` may wait for them to serve, which they may refuse to do without the third.
-        let up = scope.spawn(|| wait::for_all(&returning, 2, |node| cluster.restart(node)));
-        let pongs = load.counts().pongs;
-        load.wait_until("time to go wrong", |counts| counts.pongs > pongs + 3)?;
-        cluster.resume(up_to_date)?;
-        up.join().expect("no panic")
+    load.without_quorum(|| {
+        cluster.pause(up_to_date)?;
+        cluster.kill_all(&[forgetful, before.executor.as_ref().context("no owner")?])?;
+        if is_emptied { cluster.wipe(forgetful) } else { cluster.restore(forgetful, &old_disk) }?;
+        let returning = [forgetful, laggard];
+        std::thread::scope(|scope| {
+            // `up` may wait for them to serve, which they may refuse to do without the third.
+            let up = scope.spawn(|| wait::for_all(&returning, 2, |node| cluster.restart(node)));
+            let pongs = load.counts().pongs;
+            load.wait_until("time to go wrong", |counts| counts.pongs > pongs + 3)?;
+            cluster.resume(up_to_date)?;
+            up.join().expect("no panic").map(drop)
+        })
     })?;
     load.wait_until_served()?;
     assert!(cluster.program(&load.program(0))?.epoch > before.epoch);

@@ -54,6 +54,7 @@ pub struct History {
     abandoned: u64,
     disconnected_at: Option<Instant>,
     reading_from: Option<Instant>,
+    quorum: Quorum,
     last_turn: u64,
     turn: Option<Turn>,
     notes: VecDeque<(String, Instant)>,
@@ -63,6 +64,15 @@ pub struct History {
     /// The latest time at which the cause of some output was due.
     pub served_upto: Option<Instant>,
     pub counts: Counts,
+}
+
+/// Promise 8 does not count a stall while too few journal or metadata nodes are up.
+#[derive(Clone, Copy, Default)]
+pub enum Quorum {
+    #[default]
+    Unbroken,
+    Lost,
+    BackSince(Instant),
 }
 
 /// What the user does.
@@ -413,10 +423,12 @@ impl History {
 impl History {
     /// Catches the stall that never ends.
     pub fn handle_tick(&self, now: Instant) -> Verdict {
+        let counted = |due: Option<Instant>| due.map(|due| self.counted_from(due, now));
         let awaited = [
-            ("a new connection", self.disconnected_at),
-            ("the answer", self.turn.as_ref().map(Turn::due)),
-            ("an ack", self.notes.front().map(|(_, sent)| *sent)),
+            ("a new connection", counted(self.disconnected_at)),
+            ("the answer", counted(self.turn.as_ref().map(Turn::due))),
+            ("an ack", counted(self.notes.front().map(|(_, sent)| *sent))),
+            // An anchor needs no quorum for this.
             ("a pong", self.ping),
         ];
         for (what, due) in awaited {
@@ -424,6 +436,18 @@ impl History {
             require!(waited <= Some(STALL_LIMIT), Stall, "still waiting for {what}");
         }
         Ok(None)
+    }
+
+    pub fn handle_quorum(&mut self, quorum: Quorum) {
+        self.quorum = quorum;
+    }
+
+    fn counted_from(&self, due: Instant, now: Instant) -> Instant {
+        match self.quorum {
+            Quorum::Unbroken => due,
+            Quorum::Lost => now,
+            Quorum::BackSince(at) => due.max(at),
+        }
     }
 
     fn readable(&self, due: Instant) -> Instant {
@@ -435,7 +459,8 @@ impl History {
         let readable = self.readable(due);
         let kind = if readable > due && kind != WaitKind::Other { WaitKind::Unread } else { kind };
         let wait = Wait { kind, due: readable, arrived };
-        require!(wait.length() <= STALL_LIMIT, Stall, "a user waited {:.1?}", wait.length());
+        let counted = arrived.saturating_duration_since(self.counted_from(readable, arrived));
+        require!(counted <= STALL_LIMIT, Stall, "a user waited {:.1?}", wait.length());
         Ok(Some(wait))
     }
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 
 pub use effects::Attempt;
-pub use history::{History, Rules};
+pub use history::{History, Quorum, Rules};
 
 /// The longest that a user may be kept waiting.
 pub const STALL_LIMIT: Duration = Duration::from_secs(30);

@@ -428,6 +428,22 @@ fn a_stall_is_caught_whether_or_not_it_ends() {
 }
 
 #[test]
+fn a_stall_counts_from_when_the_quorum_is_back_but_a_ping_needs_none() {
+    let mut play = Play::new();
+    play.history.handle_quorum(Quorum::Lost);
+    play.now += 2 * STALL_LIMIT;
+    play.history.handle_tick(play.now).unwrap();
+    play.history.handle_quorum(Quorum::BackSince(play.now));
+    play.history.handle_tick(play.now + STALL_LIMIT).unwrap();
+    let too_late = play.now + STALL_LIMIT + Duration::from_millis(1);
+    assert_breach(play.history.handle_tick(too_late), Breach::Stall);
+
+    play.history.handle_quorum(Quorum::Lost);
+    play.history.handle_ping(play.now);
+    assert_breach(play.history.handle_tick(too_late), Breach::Stall);
+}
+
+#[test]
 fn a_backlog_is_timed_from_when_each_event_was_due() {
     let mut play = Play::new();
     play.now += Duration::from_secs(1);
