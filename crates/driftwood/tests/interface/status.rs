@@ -1,5 +1,7 @@
 //! What `status` says, and the instructions of docs/recovering.md that rest on it.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Role, wait};
@@ -10,13 +12,13 @@ fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
 }
 
-/// A busy machine may overload or hold up a node at any moment, so that does not count.
+/// A busy machine may overload or hold up a node at any moment, so that may show now. But it must pass.
 pub fn assert_green(cluster: &Cluster) -> Result<()> {
     let mut problems = problems(cluster)?;
     problems
         .retain(|problem| !problem.contains(" overloaded: ") && !problem.contains(" suspect: "));
     ensure!(problems.is_empty(), "the status is not green: {problems:?}");
-    Ok(())
+    await_green(cluster)
 }
 
 fn has_problem(cluster: &Cluster, start: &str) -> Result<bool> {
@@ -45,6 +47,44 @@ fn a_failed_program_is_a_problem_until_it_is_removed_and_one_that_ended_well_is_
     cluster.cli(&["down"])?;
     assert!(cluster.cli(&["up", "--detach"])?.contains("program bad is failed"));
     cluster.remove("bad")?;
+    await_green(&cluster)
+}
+
+#[test]
+fn up_does_not_return_in_silence_while_a_node_is_silent() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).up()?;
+    cluster.kill("executor-0")?;
+    cluster.pause("anchor-0")?;
+    await_problem(&cluster, "anchor-0 is suspect")?;
+    let began = Instant::now();
+    let said = cluster.cli(&["up", "--detach"])?;
+    assert!(said.contains("problem: anchor-0"), "{said}");
+    assert!(began.elapsed() >= Duration::from_secs(30), "it did not wait for that to pass");
+    cluster.resume("anchor-0")
+}
+
+/// A leader that was itself held up cannot tell that they are dead, and may evict neither.
+#[test]
+fn executors_that_all_die_while_the_leader_is_paused_are_named_and_any_one_can_take_over()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    let (owner, executors) = (cluster.executor_of("a")?, cluster.names(Role::Executor)?);
+    cluster.pause("controller-0")?;
+    cluster.kill_all(&executors)?;
+    // This is the length of the fault, and no wait for anything.
+    wait::sleep_until(Instant::now() + Duration::from_secs(1))?;
+    cluster.resume("controller-0")?;
+    user.send("count")?;
+    wait::until("`status` to name every executor", || {
+        let problems = problems(&cluster)?.concat();
+        Ok(executors.iter().all(|it| problems.contains(it)))
+    })?;
+    let heir = executors.iter().find(|it| **it != owner).context("there is only one")?;
+    cluster.restart(heir)?;
+    assert_eq!(user.receive()?, "2");
+    cluster.restart(&owner)?;
     await_green(&cluster)
 }
 
