@@ -242,7 +242,11 @@ fn a_long_sleeper_gets_off_an_old_key_and_is_named_if_its_checkpoint_goes_bad() 
     let program = await_long_sleep(&cluster, "dormouse")?;
     empty_disks(&cluster)?;
     cluster.cli(&["key", "rotate"])?;
-    // An idle executor's log would keep the old key for six minutes.
+    wait::for_value("no object to be under the first key", 3 * wait::TIMEOUT, || {
+        let keys = json::<KeysView>(&cluster, &["key", "list"])?.keys;
+        Ok((keys[0].objects == Some(0)).then_some(()))
+    })?;
+    // An idle executor's log would keep the old key for six minutes. The simulation waits for that.
     for executor in cluster.names(Role::Executor)? {
         cluster.kill(&executor)?;
         cluster.restart(&executor)?;
