@@ -3,6 +3,7 @@
 
 mod alarms;
 mod anchors;
+mod as_shipped;
 mod backups;
 mod calls;
 mod children;
