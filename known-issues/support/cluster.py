@@ -11,7 +11,7 @@ import time
 import psutil
 
 from .paths import BIN, WORK
-from .verdict import unsure
+from .verdict import broken, unsure
 from .waiting import PATIENCE_S, until
 
 
@@ -90,11 +90,20 @@ class Cluster:
         return until(executor, PATIENCE_S) or unsure(f"{name} stayed on no executor")
 
     def migrate(self, name, executor):
-        """A busy machine may have had that executor evicted, or the move called off."""
+        """It is repeated only if a busy machine has had an executor evicted meanwhile."""
+
+        def boots():
+            executors = [it for it in self.json("nodes") if it["role"] == "executor"]
+            return {it["name"]: it["boot"] for it in executors if it["state"] != "down"}
 
         def is_there():
-            self.cli("migrate", name, "--to", executor, check=False)
-            return self.owner(name) == executor
+            if executor not in (before := boots()):
+                return False
+            done = self.run(BIN, "migrate", name, "--to", executor)
+            if not done.returncode and self.owner(name) == executor:
+                return True
+            if boots() == before:
+                broken(f"{name} did not move to {executor}, with nobody evicted: {done.stderr}")
 
         if not until(is_there, PATIENCE_S, 1):
             unsure(f"{name} did not move to {executor}")
