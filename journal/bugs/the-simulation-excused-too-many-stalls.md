@@ -24,6 +24,9 @@ An old key that could never be retired also passed in silence. It is now a breac
 
 **What it found.** [One bug](a-sleeper-waited-for-the-store-beside-its-standby.md).
 
+Seed 23 of `Changes` also failed, with no fault: "a fork lacks what its parent's users had seen". The parent had exited just after an upgrade, and such a program is rescued like a failed one, from before the fatal input.
+The checker knew only an order to trap as fatal. For a rescue, and no other fork, it now knows an order to exit too.
+
 **A wrong turn.** The first version overlooked guarded writes, which are all of a leader's. So no executor ever counted, and most seeds with a long cut failed. That at least showed that the check bites.
 
 **What is still wide.** A simulated cluster has two to five executors, and a program has up to three holders, so most executors' faults count. There is no quorum while every executor has some fault, even a slow disk.

@@ -159,6 +159,8 @@ pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) ->
     if is_rescue && child.program.state == ProgramState::Failed {
         violate(format!("lost program: {name} has failed as its parent did"));
     }
+    let before_exit = operator.cluster.history().records_before_exit(user.program);
+    let inherited = if is_rescue { inherited.min(before_exit) } else { inherited };
     operator.cluster.history().handle_fork(user.program, child.program.id, inherited);
     if child.program.held {
         tally("releases");

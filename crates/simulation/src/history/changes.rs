@@ -12,6 +12,8 @@ pub struct Changes {
     latest: Option<(u64, u64)>,
     /// How many records users had seen before any of them told the program to fail.
     sound_records: u64,
+    /// Likewise before any told it to exit.
+    records_before_exit: u64,
     /// In a fork, that count of its parent's when the fork was asked for.
     inherited_records: u64,
 }
@@ -25,6 +27,9 @@ impl History {
         }
         if !subject.may_trap {
             changes.sound_records = changes.sound_records.max(record.serial + 1);
+        }
+        if !subject.may_exit {
+            changes.records_before_exit = changes.sound_records;
         }
         if record.kind != Kind::Echo {
             return;
@@ -48,6 +53,11 @@ impl History {
     /// How many of its records a fork that is asked for now must have.
     pub fn sound_records(&mut self, program: ProgramId) -> u64 {
         self.subject(program).changes.sound_records
+    }
+
+    /// A rescue need have no more. One of new code that has exited begins before the order to exit.
+    pub fn records_before_exit(&mut self, program: ProgramId) -> u64 {
+        self.subject(program).changes.records_before_exit
     }
 
     /// The child may also have inherited an order to end, which its parent was just obeying.
