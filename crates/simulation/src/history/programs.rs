@@ -65,10 +65,10 @@ impl History {
             Status::Released(_)
             | Status::PutAway(..)
             | Status::Upgraded(..)
-            | Status::Ended(..) => {
-                if subject.live_since.take().is_some() {
-                    subject.released_at = now();
-                }
+            | Status::Ended(..)
+                if subject.live_since.is_some() =>
+            {
+                (subject.released_at, subject.live_since) = (now(), None);
             }
             _ => {}
         }
