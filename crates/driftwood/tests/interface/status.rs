@@ -58,7 +58,8 @@ fn up_does_not_return_in_silence_while_a_node_is_silent() -> Result<()> {
     await_problem(&cluster, "anchor-0 is suspect")?;
     let began = Instant::now();
     let said = cluster.cli(&["up", "--detach"])?;
-    assert!(said.contains("problem: anchor-0"), "{said}");
+    let names_it = |line: &str| line.starts_with("problem: ") && line.contains("anchor-0");
+    assert!(said.lines().any(names_it), "{said}");
     assert!(began.elapsed() >= Duration::from_secs(30), "it did not wait for that to pass");
     cluster.resume("anchor-0")
 }
