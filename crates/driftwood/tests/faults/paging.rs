@@ -11,10 +11,11 @@ use crate::{cluster, idle, inspect};
 #[test]
 fn a_live_program_that_needs_a_bad_page_is_restored_again_and_its_heap_is_whole() -> Result<()> {
     let cluster = cluster().executors(1).set("DRIFTWOOD_CHECKPOINT_AFTER_MS", "500");
-    // A sleeper's heir may find the damage before anything wakes it.
-    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "3600000").up()?;
+    let cluster = cluster.set("DRIFTWOOD_SLEEP_AFTER_MS", "1000").up()?;
     let load = Load::start(&cluster, Workload { heap_mb: Range(32, 32), ..idle(1) })?;
     let name = load.program(0);
+    let is_asleep = || Ok(cluster.program(&name)?.state == "sleeping");
+    wait::until("it to sleep", is_asleep)?;
     let large_layers = || -> Result<Vec<_>> {
         let (it, store) = (inspect(&cluster, &name)?, cluster.dir().join("embedded/store"));
         let large = it.history.latest.checkpoint.layers.iter().filter(|it| it.bytes > 4 << 20);
@@ -45,7 +46,10 @@ fn a_live_program_that_needs_a_bad_page_is_restored_again_and_its_heap_is_whole(
         let waited = wait::until("it to be given up for that page", || {
             let program = cluster.program(&name)?;
             ensure!(!["failed", "diverged"].contains(&&*program.state), "it is {}", program.state);
-            Ok(cluster.cli(&["events"])?.contains("a page of its memory could not be fetched"))
+            // If the damage is found before it runs, it goes on from its fallback, or waits if that has
+            // the same layer.
+            let is_given_up = program.epoch == 2 && program.executor.is_none();
+            Ok(program.epoch > 2 || is_given_up || finished.is_finished())
         });
         flip_a_bit()?;
         finished.join().expect("no panic").and(waited)
