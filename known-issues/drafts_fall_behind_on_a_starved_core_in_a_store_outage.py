@@ -2,11 +2,11 @@
 short, so a failover stalls for over 30 s though memory is to spare.
 
 Guarantee 8 holds out 30 s if "one of the program's last two checkpoints" is on the successor's
-disk, as it is here. Each draft is most of the heap, and is compressed and merged at a lower priority
-than the guest's.
+disk, as it is here. Each draft is most of the heap, and the successor replays what follows
+with a tenth of a core.
 
 Steps: on one core, make the store read-only, and have a program keep changing a heap of 300 MiB. After
-20 s, let four other processes compete for the core. After 80 s more, kill the program's executor, and
+20 s, let ten other processes compete for the core. After 80 s more, kill the program's executor, and
 send a request.
 
 What shows: the successor has drafts, but old ones, and the answer takes over 30 s.
@@ -42,7 +42,7 @@ with Cluster("--executors", "2", "--anchors", "1") as c:
     try:
         get(url + "/tick/1/2000")
         time.sleep(20)
-        with other_work(4):
+        with other_work(10):
             time.sleep(80)
             assert is_answer(get(url + "/ping", timeout=10))
             c.kill(c.owner("p"))

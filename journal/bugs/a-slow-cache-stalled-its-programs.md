@@ -16,7 +16,7 @@ the cache times one read of 1 MiB a second, past the page cache, and less the ti
 | Time a read every second, always | Any disk is slow while it is busy. Executors would be emptied just after a rack's loss, with no user suffering. |
 | **Time reads only while a guest is starved** | It takes both the harm and its cause. |
 
-The first version counted five trials however long each took. At 1 MB a second each queued for seconds behind the guest's own reads, and the user still waited 29 to 34 s. A trial now counts once for each second, up to four.
+The first version counted five trials however long each took. At 1 MB a second each queued for seconds behind the guest's own reads, and the user still waited 29 to 34 s. A trial now counts once for each second, up to four, and the user waited 18 and 20 s.
 
 **Test.** `a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_been_quick`.
 

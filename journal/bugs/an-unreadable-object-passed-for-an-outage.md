@@ -12,6 +12,6 @@ Machine code that cannot be read is compiled again.
 
 The review proposed a third condition, which would have needed a new format. The existing report does as well, also beside 0.4.0. The check's answer is still "unknown", so no program is called lost, no copy is dropped, and one good reading ends the matter.
 
-**Test.** `one_unreadable_layer_is_reported_and_is_no_outage_of_the_store`. S3's errors and a slow failure were not tried.
+**Test.** `one_unreadable_layer_is_reported_and_is_no_outage_of_the_store`. It still passes if the wait counts as an outage again, so only a run of real processes has shown that half of the fix. S3's errors and a slow failure were not tried.
 
 **Cost.** Up to two more reads every 10 s, for each read that waits.

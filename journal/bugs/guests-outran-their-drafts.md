@@ -20,6 +20,8 @@
 With ten loops, one took 25.5 s, and in a second run 37.6 s. We first suspected a lock that the capture held against its guest. But `events` showed that the executor had been evicted for getting too little CPU time, and that the heir replayed for 36.5 s. It was the same slow failover, with no kill.
 No thread was seen to wait for the store. `failover_during_a_store_outage_replays_little_of_it` allows that request 5 s again, not 30.
 
+**What is left.** With the fix and four loops, the failover took 8 s and 3 s in two runs. With ten it still took 33.7 s, against 35.8 s, and the eviction before it cost 32.4 s. A tenth of a core replays only 3 s of work in 30, and drafts may be 4 s apart. So the issue stays open, and its script now has ten loops.
+
 **Tests.** `after_a_background_job_has_been_starved_the_next_go_ahead_of_guests`, `a_guest_gets_no_more_of_the_cores_than_its_capture_once_that_is_slow`.
 
 **Cost.** On starved cores a guest that rewrites its heap gets less of them. A worker needs `RLIMIT_NICE` for its part, which the systemd unit grants.

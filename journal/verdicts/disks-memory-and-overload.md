@@ -2,7 +2,7 @@
 
 | The failure | Verdict | Why |
 |---|---|---|
-| Drafts fall behind on a starved core while the store is out, and a request stalls with no other fault | Fixed | [Its file](../bugs/guests-outran-their-drafts.md) |
+| Drafts fall behind on a starved core while the store is out, and a request stalls with no other fault | Open after a real attempt: cured at a fifth of a core, not at a tenth | [Its file](../bugs/guests-outran-their-drafts.md) |
 | A broken link's chunks are outside the limit; an arriving base keeps drafts out; a third heap is in memory; a corrupt layer is read every second | Fixed | [Their file](../bugs/holders-kept-or-repeated-too-much.md) |
 | A layer that fails slowly, or on S3, is not written again | Fixed | [Its file](../bugs/an-unreadable-object-passed-for-an-outage.md). These two cases are by reading. |
 | A repair builds a whole base in memory | Not a bug any more | Large ones take turns, and one that would fill memory to 95% is left to another executor (`executor/src/repair.rs`). |
