@@ -14,9 +14,13 @@ import org.slf4j.Logger;
 public final class Environment {
     public static final String JAAS_CONF_KEY = "java.security.auth.login.config";
 
-    /** A metadata node's {@code user.name} names its cluster, and {@code driftwood.disk} its directory. */
+    /**
+     * A metadata node's {@code user.name} names its cluster, and {@code driftwood.disk} its directory.
+     * {@code driftwood.hung} says whether it is waiting for its disk.
+     */
     private static final List<String> PROPERTIES = List.of(
-            "java.version", "java.vendor", "java.home", "os.name", "os.arch", "os.version", "user.name", "driftwood.disk");
+            "java.version", "java.vendor", "java.home", "os.name", "os.arch", "os.version", "user.name", "driftwood.disk",
+            "driftwood.hung");
 
     private Environment() {}
 

@@ -120,10 +120,13 @@ public final class MetadataServer extends QuorumPeerMain {
         private long deferred;
 
         private final QuorumPeer peer;
+        private final DiskWatch disk;
 
         NotedFiles(File dir, QuorumPeer peer) throws IOException {
             super(dir);
             this.peer = peer;
+            disk = new DiskWatch(peer);
+            disk.start();
         }
 
         /** A follower that catches up stores the writes first and their epoch last, and acknowledges them after both. */
@@ -155,7 +158,7 @@ public final class MetadataServer extends QuorumPeerMain {
 
         @Override
         public boolean append(Request request) throws IOException {
-            boolean isLogged = super.append(request);
+            boolean isLogged = disk.time(() -> super.append(request));
             if (isLogged) {
                 unsynced = request.getHdr().getZxid();
             }
@@ -165,7 +168,10 @@ public final class MetadataServer extends QuorumPeerMain {
         @Override
         public void commit() throws IOException {
             long zxid = unsynced;
-            super.commit();
+            disk.time(() -> {
+                super.commit();
+                return null;
+            });
             if (zxid != 0) {
                 unsynced = 0;
                 noteSynced(zxid);

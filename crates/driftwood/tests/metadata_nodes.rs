@@ -666,11 +666,20 @@ async fn empty_disks_neither_make_a_cluster_where_one_has_run_nor_outvote_the_re
 
 #[tokio::test]
 async fn a_write_that_was_numbered_in_one_epoch_is_not_proposed_in_the_next() {
+    hold_leader("late-proposal").await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_disk_hangs_says_so_and_is_replaced_and_comes_back_with_its_disk() {
+    hold_leader("hung-disk").await;
+}
+
+async fn hold_leader(case: &str) {
     let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
     let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());
     java.args(["-Xmx256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"]);
-    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/LateProposal.java"));
-    java.arg(dir.path()).arg(network.to_string()).kill_on_drop(true);
+    java.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/HeldLeader.java"));
+    java.arg(dir.path()).arg(network.to_string()).arg(case).kill_on_drop(true);
     let output = tokio::time::timeout(TIMEOUT * 4, java.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

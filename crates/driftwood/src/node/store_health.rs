@@ -28,6 +28,10 @@ use crate::{ports, probe};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Reading it shows that the checkpoint store answers, whether or not it exists.
 const PROBE_KEY: &str = "probe";
+/// What `deps/zookeeper/DiskWatch.java` adds to the answer to `envi`.
+const DISK_HANGS: &str = "driftwood.hung=true";
+/// Stands for the answer to `srvr` of a node that says so.
+const HUNG: &str = "Mode: hung";
 
 /// The servers behind one controller's stores. Embedded stores have none.
 pub struct StoreNodes {
@@ -91,7 +95,15 @@ impl StoreNodes {
     async fn ask_metadata(&self) -> Vec<Problem> {
         let network = &*self.security.server_network();
         let ask = async |address: &String| {
-            (self.name("metadata", address), probe::ask(network, address, "srvr").await)
+            let mut report = probe::ask(network, address, "srvr").await;
+            // A follower whose disk hangs is dropped within a second, and then has no mode either.
+            if report.as_ref().is_some_and(|it| !it.contains("Mode: ")) {
+                let environment = probe::ask(network, address, "envi").await;
+                if environment.is_some_and(|it| it.contains(DISK_HANGS)) {
+                    report = Some(HUNG.to_owned());
+                }
+            }
+            (self.name("metadata", address), report)
         };
         let reports = join_all(self.metadata.iter().map(ask)).await;
         let nodes = Kind::MetadataCopies.of(metadata_problems(&reports));
@@ -205,7 +217,9 @@ impl StoreNodes {
 
 /// With a quorum, some node follows a leader or is one.
 fn lost_quorum(reports: &[(String, Option<String>)]) -> Option<String> {
-    let serves = |report: &String| report.contains("Mode: ") && !report.contains("Mode: waiting");
+    let serves = |report: &String| {
+        report.contains("Mode: ") && !report.contains("Mode: waiting") && report != HUNG
+    };
     let is_lost = !reports.is_empty() && !reports.iter().flat_map(|it| &it.1).any(serves);
     is_lost.then(|| "the metadata store has no quorum: it needs two nodes that serve".to_owned())
 }
@@ -240,6 +254,9 @@ fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
         }
         let problem = match report {
             None => "is down: start it again, with an empty disk if its own is lost",
+            _ if has_text(report, HUNG) => {
+                "has a disk that hangs: leave the other metadata nodes up, and replace the disk"
+            }
             _ if has_text(report, "Mode: waiting") => {
                 "may have an old disk, so it waits until both other metadata nodes are up"
             }
@@ -344,6 +361,8 @@ mod tests {
         assert_eq!(named([NOT_SERVING, FOLLOWER, NOT_SERVING]), "ac");
         assert_eq!(named([NOT_SERVING, FOLLOWER, Some("Mode: leader\n")]), "a");
         assert_eq!(named([NOT_SERVING, None, None]), "abc");
+        assert_eq!(named([Some(HUNG), FOLLOWER, FOLLOWER]), "a");
+        assert_eq!(named([Some(HUNG), FOLLOWER, NOT_SERVING]), "a");
     }
 
     #[test]

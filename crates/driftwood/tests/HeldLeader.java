@@ -7,33 +7,58 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Environment;
 import org.apache.zookeeper.ZooDefs.Ids;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /**
- * Holds up a leader's thread with a write that it has numbered, until that server leads again.
- *
- * <p>The three servers run in this process, which exits with 0 once they all have a later write.
+ * Holds up one of a leader's threads. The three servers run in this process, which exits with 0 if the case holds.
  *
  * <pre>
- *   LateProposal DIR NETWORK      the servers listen on NETWORK.1 to NETWORK.3
+ *   HeldLeader DIR NETWORK CASE      the servers listen on NETWORK.1 to NETWORK.3
  * </pre>
  */
-public class LateProposal {
+public class HeldLeader {
     public static void main(String[] args) throws Exception {
         System.setProperty("driftwood.cluster", "1");
         for (int id = 1; id <= 3; id++) {
             start(Files.createDirectory(Path.of(args[0], "node-" + id)), args[1], id);
         }
+        switch (args[2]) {
+            case "late-proposal" -> lateProposal();
+            case "hung-disk" -> hungDisk();
+            default -> Runtime.getRuntime().halt(2);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** Holds a write that has been numbered until the same server leads again. All must then get a later one. */
+    private static void lateProposal() throws Exception {
         for (int tries = 0; tries < 30 && holdAWriteThroughAnElection() != leader(); tries++) {
             // Another server won.
         }
         connect(leader()).create("/later", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
         until(() -> peers().allMatch(peer -> peer.getActiveServer().getZKDatabase().getNode("/later") != null));
-        Runtime.getRuntime().halt(0);
+    }
+
+    /** Every write to the log takes its lock, so holding that stands in for a disk that hangs. */
+    private static void hungDisk() throws Exception {
+        QuorumPeer hung = leader();
+        ZooKeeper client = connect(hung);
+        Field log = FileTxnSnapLog.class.getDeclaredField("txnLog");
+        log.setAccessible(true);
+        Callable<Boolean> saysSo = () -> Environment.list().contains(new Environment.Entry("driftwood.hung", "true"));
+        synchronized (log.get(hung.getTxnFactory())) {
+            client.create("/held", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, (code, path, it, name) -> {}, null);
+            until(saysSo);
+            until(() -> peers().anyMatch(peer -> peer != hung && peer.leader != null && serves(peer)));
+        }
+        until(() -> !saysSo.call() && peers().filter(peer -> peer.leader != null).count() == 1);
+        leader();
     }
 
     /** Returns the server that led before. */
@@ -82,7 +107,7 @@ public class LateProposal {
     /** Waits until all three serve. */
     private static QuorumPeer leader() throws Exception {
         while (true) {
-            List<QuorumPeer> serving = peers().filter(LateProposal::serves).toList();
+            List<QuorumPeer> serving = peers().filter(HeldLeader::serves).toList();
             for (QuorumPeer peer : serving) {
                 if (serving.size() == 3 && peer.leader != null) {
                     return peer;
