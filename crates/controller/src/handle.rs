@@ -36,6 +36,7 @@ pub struct Calls(pub(crate) mpsc::Sender<Call>);
 pub(crate) enum Call {
     Command(Box<Command>, Respond<Answer>),
     Read(Respond),
+    KeepPorts,
 }
 
 /// Answers a caller, once it is known whether the cluster was still this leader's when the call came.
@@ -157,6 +158,13 @@ impl Handle {
     pub async fn past(&self, name: &str) -> Result<Assignment, Refusal> {
         let name = name.to_owned();
         self.read(move |it| it.past(&name)).await?
+    }
+
+    /// Has every reserved port count as announced just now, if this controller leads. Unlike the other calls,
+    /// it needs no metadata store.
+    pub async fn keep_ports(&self) {
+        let Leadership::Leading(calls) = self.leadership.borrow().clone() else { return };
+        _ = calls.0.send(Call::KeepPorts).await;
     }
 
     /// Every node.

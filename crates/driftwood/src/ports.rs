@@ -10,14 +10,16 @@ use driftwood_bookkeeper::{Catalog, NamedLedgers};
 use driftwood_controller::{Handle, Leadership};
 use driftwood_net::Network;
 use driftwood_protocol::timeouts::ANNOUNCE_PORTS_EVERY;
-use futures::future::select_ok;
-use tokio::time::sleep;
+use futures::future::{join_all, select_ok};
+use tokio::time::{sleep, timeout};
 use url::Url;
 
 use crate::node::flags::{Stores, join_address};
 use crate::security::Security;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The leader finds a port overdue once its announcement is 5 s late.
+const LISTING_LATE_AFTER: Duration = Duration::from_secs(2);
 
 /// Every way to write the address of a listener on `listen`, a `host:port`.
 ///
@@ -67,8 +69,20 @@ pub async fn announce_with_stores(
     let (known, network) = ([own, named_by(stores)].concat(), security.network());
     loop {
         let mut ports = known.clone();
-        for catalog in journal.iter().chain(store.iter().map(NamedLedgers::catalog)) {
-            ports.extend(catalog.bookies().await.into_iter().flatten().map(|it| it.address));
+        let catalogs = journal.iter().chain(store.iter().map(NamedLedgers::catalog));
+        let mut listing = join_all(catalogs.map(Catalog::bookies));
+        // The leader must not take a port for unused just because its node cannot be listed.
+        let lists = loop {
+            match timeout(LISTING_LATE_AFTER, &mut listing).await {
+                Ok(lists) => break lists,
+                Err(_) => controller.keep_ports().await,
+            }
+        };
+        for list in lists {
+            match list {
+                Ok(bookies) => ports.extend(bookies.into_iter().map(|it| it.address)),
+                Err(_) => controller.keep_ports().await,
+            }
         }
         let leader = match &*controller.leadership().borrow() {
             Leadership::Following { control_address, .. } => control_address.clone(),

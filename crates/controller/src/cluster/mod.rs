@@ -184,6 +184,8 @@ pub enum Input {
     StillReading(String),
     /// These are some of the cluster's own ports.
     Ports(Vec<String>),
+    /// The stores' nodes cannot be listed, so any port that goes unannounced may be one of theirs.
+    KeepPorts,
     Command(RequestId, Command),
     Committed,
     Sealed(Boot, Range<Position>),
@@ -391,6 +393,7 @@ impl Cluster {
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
             Input::StillReading(name) => self.controllers.handle_still_reading(name, now),
+            Input::KeepPorts => self.settings.keep_ports(now),
             Input::Ports(ports) => {
                 if self.settings.handle_ports(ports, now, &mut self.unsaved) {
                     self.send_anchor_settings();

@@ -186,6 +186,11 @@ impl ClusterSettings {
         self.save_ports(unsaved)
     }
 
+    pub fn keep_ports(&mut self, now: Duration) {
+        self.ports_heard.values_mut().for_each(|heard| *heard = now);
+        self.ports_overdue.clear();
+    }
+
     /// The ports that a node which is up would have announced again, and when each last was.
     pub fn overdue_ports(&self, now: Duration) -> impl Iterator<Item = (&String, Duration)> {
         let all = self.ports_heard.iter().map(|(port, heard)| (port, *heard));

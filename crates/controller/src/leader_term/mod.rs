@@ -305,13 +305,14 @@ impl LeaderTerm {
     }
 
     fn answer(&mut self, call: Call) -> Done {
-        let commit = self.cluster.confirm_leadership();
         match call {
+            Call::KeepPorts => Done::Input(Input::KeepPorts),
             Call::Read(read) => {
-                self.unconfirmed.push((commit, read));
+                self.unconfirmed.push((self.cluster.confirm_leadership(), read));
                 Done::Nothing
             }
             Call::Command(command, reply) => {
+                let commit = self.cluster.confirm_leadership();
                 let request = RequestId(self.next_id());
                 self.replies.insert(request, (commit, reply));
                 Done::Input(Input::Command(request, *command))
