@@ -18,6 +18,7 @@ It never fenced anything, so delaying it risks nothing. A release waits for a co
   And every executor that had hiccuped would be failed over as the outage ended.
 
 **Tests.** `cluster/tests/outages.rs`. Three older tests of the rig took the metadata down *before* an eviction or a release, to hold it half-way. They now take it down just after.
+The test of a backlog counts two more small commits: the new one, and that of the eviction, which its rig used to fold into the next.
 
 **Cost.** The failover after `kill -9` waits for one more commit, which is empty, and so does a move before its release. The failover after a silence waits for none, unless a commit takes over 150 ms.
 

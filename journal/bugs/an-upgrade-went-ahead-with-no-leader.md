@@ -17,3 +17,5 @@ would make a leader that has just ordered another try abandon that too, without 
 **Cost.** The leader commits four times a second while an upgrade waits. The old code still gives its state once, for nothing.
 
 **What is left.** It takes an executor up to a second to miss a leader that has gone silent, and a leader two to miss its store. A hand-over in that time [waits, as a move does](a-move-waits-for-a-leader.md).
+
+**A gap,** which the next review found. The leader withdrew the upgrade but kept it as ordered, and stated it again when the executor reconnected. It now forgets it, and the command orders it afresh after the outage.

@@ -15,3 +15,5 @@ A reading waits only while a changed spec is being saved. No family is copied to
 **Tests.** `a_family_that_never_rests_is_copied_whole_at_the_second_try`, which replaces one that accepted a torn copy, `a_frozen_family_gains_and_loses_no_child_until_its_backup_thaws_it_or_falls_silent` and `a_backup_waits_for_no_commit_that_leaves_the_spec_as_it_is`.
 
 **Cost.** A busy parent's `PUT` or `DELETE` of a child waits for a few round trips of the command, or for 10 s if that is killed just then. Calls to children never wait. The API has one more route.
+
+**In a roll,** the next review showed, a follower of 0.4.0 answered the new route with a 404, which failed the backup. The copy now goes on unfrozen, and is checked as ever.

@@ -18,9 +18,10 @@ To do it whenever an anchor is away loses a program's last request in any blip.
 
 **Cost, and what is left.** Calls behind a closed `DELETE` of their child wait for a controller. In the last case a request that was written and closed is dropped, where it used to come late.
 One that has already left for an anchor which then stalls has [an entry of its own](cancelled-request-waited-in-a-stalled-anchor.md).
-One that has already left for an anchor which then stalls can still come last. That anchor may stop between its last check and its write, and a foreign server knows no fence,
-so only holding all later requests for a silent anchor could prevent it. A child's host could fence it, if calls said which earlier ones had been closed. That is not built.
 
 **The last row's fix was undone.** Another review showed that it dropped large closed requests with no fault: 25 of 40 at 5 MB, where a program had users at two anchors. The host cannot tell an anchor that
 is still taking a request from one that is out of reach, and it took all children of an app for one server. Losing a request is worse than its coming late, so that case is open again.
 Its test now says the opposite, as `a_closed_request_is_not_dropped_because_a_later_one_is_answered_through_another_anchor`.
+
+**A random order.** Requests that waited behind a closed one were woken by tokio's `watch`, in any order. `a_seed_repeats_itself_byte_for_byte_on_any_thread` caught it in seed 1011, which had two outcomes, each half the time.
+The logs first differed after 20 s, and the bytes on the wire showed two effects changing places. They now use `driftwood_net::watch`.

@@ -13,3 +13,5 @@ So a new pattern of that form is stored with croner's `+` before its day of the 
 **Cost.** A schedule from 0.4.0 keeps its old days, even if the same pattern is set again, until it is deleted. An executor of 0.4.0 shows the mark.
 
 **Tests.** `a_day_must_match_both_fields_if_either_begins_with_a_star`, `a_schedule_that_was_stored_without_the_mark_keeps_its_days`.
+
+**The mark waits for level 3.** At first it was stored at any level, and the next review showed that an executor of 0.4.0 gave it back to the program.

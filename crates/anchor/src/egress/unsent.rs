@@ -5,10 +5,11 @@
 //! that the guest has made since, whose work it could undo.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use driftwood_net::watch;
 use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::hub::Port;
 use crate::switchboard::Slot;
@@ -32,12 +33,12 @@ pub enum Reach {
 }
 
 /// Requests that wait behind this one go on when it is dropped, or turns out not to reach them.
-pub type Turn = watch::Sender<Reach>;
+pub type Turn = Arc<watch::Sender<Reach>>;
 
 impl Unsent {
     /// It must be [removed](Self::remove) before `port` is dropped.
     pub fn add(&self, port: &Port, to: Target) -> Turn {
-        let turn = Turn::new(Reach::All);
+        let turn = Turn::new(watch::channel(Reach::All).0);
         let entry = Entry { slot: port.slot(), to, turn: turn.clone() };
         self.with(port, |entries| entries.push(entry));
         turn

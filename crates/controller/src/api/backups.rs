@@ -115,7 +115,11 @@ impl Client {
         members: &BTreeSet<ProgramId>,
     ) -> Result<(), Refusal> {
         let path = format!("/v1/backups/{id}/freeze");
-        self.call(Method::POST, &path, to_json(members)).await.map(drop)
+        match self.call(Method::POST, &path, to_json(members)).await {
+            // A follower of 0.4.0 does not pass this on. The copy is checked all the same.
+            Err(refusal) if refusal.kind == NotFound => Ok(()),
+            answer => answer.map(drop),
+        }
     }
 
     pub(crate) async fn end_backup(&self, id: &str) -> Result<(), Refusal> {

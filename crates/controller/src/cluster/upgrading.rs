@@ -75,7 +75,10 @@ impl Cluster {
         for id in std::mem::take(&mut self.handing_over) {
             let ordered = self.fleet.program(id).filter(|it| it.upgrade_order().is_some());
             match ordered.and_then(|it| it.record.owner()) {
-                Some(owner) if is_out => self.order(owner, Order::Abandon(id)),
+                Some(owner) if is_out => {
+                    self.fleet.change(id, |program| program.upgrade = None);
+                    self.order(owner, Order::Abandon(id));
+                }
                 Some(_) => _ = self.handing_over.insert(id),
                 None => {}
             }

@@ -102,6 +102,13 @@ fn an_upgrade_that_waits_for_its_turn_is_withdrawn_in_an_outage() {
     world.is_metadata_down = true;
     world.pass(secs(3));
     assert!(world.node("e0").unread.contains(&withdrawal));
+
+    world.connect("e0");
+    world.pass(secs(3));
+    assert!(!world.node("e0").unread.iter().any(|it| matches!(it, Order::Upgrade { .. })));
+    (world.is_metadata_down, world.node("e0").defers_orders) = (false, false);
+    world.pass(secs(1));
+    world.command(Command::Upgrade("p0".into(), Upgrade::default())).unwrap();
 }
 
 #[test]
