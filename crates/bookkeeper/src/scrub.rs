@@ -36,6 +36,11 @@ impl Schedule {
             return Vec::new();
         }
         let mut due = Vec::from_iter(ids.iter().copied().filter(|id| self.due_at[id] <= now));
+        // All are due together under a new leader, and leaders that do not last must not each read the same
+        // few. The set of ledgers keeps changing, so it serves to choose where to begin.
+        let sum = ids.iter().fold(0, |sum: u64, id| sum.wrapping_add(id.bits()));
+        let first = sum.checked_rem(due.len() as u64).and_then(|it| usize::try_from(it).ok());
+        due.rotate_left(first.unwrap_or(0));
         due.sort_by_key(|id| self.due_at[id]);
         due
     }
@@ -100,5 +105,24 @@ impl Client {
             }
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn leaders_that_each_read_only_one_ledger_get_round_to_all_that_stay() {
+        let (now, lasting) = (Instant::now(), [1, 2, 3, 4].map(LedgerId::new));
+        let first_read = |passing| {
+            let (mut schedule, ids) =
+                (Schedule::default(), [&lasting[..], &[LedgerId::new(passing)]].concat());
+            assert_eq!(schedule.begin_round(&ids, now), []);
+            schedule.begin_round(&ids, now + FIRST_AFTER)[0]
+        };
+        assert!(BTreeSet::from_iter((10..30).map(first_read)).is_superset(&lasting.into()));
     }
 }

@@ -115,12 +115,11 @@ impl Controller {
             control_address: self.control_address(),
             api_url: self.config.api_url.clone(),
         };
-        let (metadata, network) = (self.stores.metadata.clone(), self.config.network.clone());
         let mut candidate = Candidate::new(
             id,
             contact,
-            metadata,
-            network,
+            &self.stores,
+            self.config.network.clone(),
             self.leadership.clone(),
             self.config.policy.evict_after,
             StdRng::from_rng(&mut self.config.rng),

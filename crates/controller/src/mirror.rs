@@ -67,7 +67,8 @@ pub struct Mirror {
 struct FellBehind;
 
 impl Mirror {
-    /// Returns once it has reached [`Target::Last`]. `is_warm` says meanwhile whether that would be quick.
+    /// Returns once it has reached [`Target::Last`]. `is_warm` says meanwhile whether that would be quick,
+    /// and would leave it with the records that a leader needs.
     pub async fn follow(
         metadata: &Arc<dyn Metadata>,
         clock: Clock,
@@ -125,6 +126,7 @@ impl Mirror {
         is_warm: &watch::Sender<bool>,
     ) -> Result<(), FellBehind> {
         let is_last = |it: &Target| matches!(it, Target::Last(_));
+        let mut could_lead = None;
         loop {
             let wanted = *target.borrow();
             self.read_changes(wanted.number()).await?;
@@ -134,8 +136,13 @@ impl Mirror {
                 continue;
             }
             self.follower.handle_caught_up(self.clock.now());
-            if !is_warm.send_replace(true) {
-                tracing::info!("has read every record");
+            let checked = self.follower.check();
+            is_warm.send_replace(checked.is_ok());
+            if could_lead.replace(checked.is_ok()) != Some(checked.is_ok()) {
+                match checked {
+                    Ok(()) => tracing::info!("has read every record"),
+                    Err(error) => tracing::warn!("could not take over: {error}"),
+                }
             }
             if is_last(&wanted) {
                 return Ok(());

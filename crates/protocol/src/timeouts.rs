@@ -160,6 +160,8 @@ pub const RESIGN_AFTER: Duration = ms(5_000);
 /// The same for a problem that it has had since its election. That is probably an outage, through
 /// which the controllers take turns at this pace.
 pub const RESIGN_AFTER_INHERITED: Duration = ms(15_000);
+/// How long the leader waits for the empty write by which it tests the checkpoint store.
+pub const STORE_TRIAL_TIMEOUT: Duration = ms(4_000);
 
 /// Fails the build unless `terms` add up to at most `limit`.
 const fn fits(terms: &[Duration], limit: Duration, why: &str) {

@@ -4,24 +4,30 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::timeouts::{
-    FOLLOWER_CONTACT_MAX, RESIGN_AFTER, RESIGN_AFTER_INHERITED, TICK,
+    FOLLOWER_CONTACT_MAX, RESIGN_AFTER, RESIGN_AFTER_INHERITED, STORE_TRIAL_TIMEOUT, TICK,
 };
 
 use super::consecutive_ticks;
 use super::fleet::{Executor, Fleet};
 use super::names::Names;
+use crate::election::FromFollower;
 use crate::view::{Cause, Ending};
 
 const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// The records of fewer programs are read before a lease could expire.
 const SLOW_TO_READ_PROGRAMS: usize = 10_000;
+/// A controller that nobody has counted on yet gets so long to read those, before it is a problem.
+const NEWCOMER_READS_WITHIN: Duration = Duration::from_secs(5);
+const ASK_ABOUT_STORE_EVERY: Duration = Duration::from_secs(1);
+/// When an outage ends for all, the leader may lose the trial that is under way. It gets one more.
+const OUTDONE_AFTER: Duration = STORE_TRIAL_TIMEOUT.saturating_mul(2);
 
 #[derive(Default)]
 pub struct Controllers {
     /// When each follower was last heard.
     heard_at: BTreeMap<String, Duration>,
-    /// When each last said that it has yet to read all the records.
-    reading_at: BTreeMap<String, Duration>,
+    /// What each has shown that it can do.
+    abilities: BTreeMap<String, Ability>,
     /// For how many ticks no node at all has spoken.
     alone_ticks: u32,
     /// For how many the leader could not have finished a failover.
@@ -29,10 +35,21 @@ pub struct Controllers {
     has_heard_executor: bool,
 }
 
+#[derive(Default)]
+struct Ability {
+    /// From when it is a problem that it could not take over, if that is what it last said.
+    unready_from: Option<Duration>,
+    next_store_trial_at: Duration,
+    /// The first and the last of an unbroken run of its writes to a store that the leader lacks.
+    store_worked: Option<(Duration, Duration)>,
+}
+
 /// What the rest of the leader knows at a tick.
 pub struct Standing {
     pub hears_nobody: bool,
     pub metadata_outage: Option<Duration>,
+    /// Whether it cannot write to the checkpoint store.
+    pub lacks_store: bool,
     /// How many controllers have ever been seen, with this one.
     pub known: usize,
 }
@@ -42,17 +59,42 @@ impl Controllers {
         self.heard_at.insert(name, now);
     }
 
-    pub fn handle_still_reading(&mut self, name: String, now: Duration) {
-        self.reading_at.insert(name, now);
+    pub fn handle_message(
+        &mut self,
+        name: String,
+        says: FromFollower,
+        is_known: bool,
+        now: Duration,
+    ) {
+        let ability = self.abilities.entry(name).or_default();
+        match says {
+            FromFollower::IsReady(true) => ability.unready_from = None,
+            FromFollower::IsReady(false) => {
+                let from = if is_known { now } else { now + NEWCOMER_READS_WITHIN };
+                ability.unready_from.get_or_insert(from);
+            }
+            FromFollower::StoreWorks => {
+                let run =
+                    ability.store_worked.filter(|(_, last)| now < *last + STORE_TRIAL_TIMEOUT);
+                ability.store_worked = Some((run.map_or(now, |(first, _)| first), now));
+            }
+        }
+    }
+
+    /// Paces the requests that a follower try the checkpoint store.
+    pub fn poll_store_trial(&mut self, follower: &str, now: Duration) -> bool {
+        let due = self.abilities.get_mut(follower).filter(|it| now >= it.next_store_trial_at);
+        due.map(|it| it.next_store_trial_at = now + ASK_ABOUT_STORE_EVERY).is_some()
     }
 
     /// An operator who sees a green `status` goes on to restart the next controller.
     pub fn problem(&self, programs: usize, now: Duration) -> Option<String> {
-        let reading = self.reading_at.iter().filter(|(_, at)| {
-            now < **at + FOLLOWER_SILENCE_MAX && programs >= SLOW_TO_READ_PROGRAMS
-        });
-        Names::from_iter(reading.map(|(name, _)| name))
-            .are("still reading the records, and would be slow to take over: leave the leader up")
+        let is_due = |from| now >= from || programs >= SLOW_TO_READ_PROGRAMS;
+        let unready = self.abilities.iter().filter(|(_, it)| it.unready_from.is_some_and(is_due));
+        Names::from_iter(unready.map(|(name, _)| name).filter(|name| self.is_up(name, now))).are(
+            "not ready to take over, so leave the leader up: if that lasts longer than reading the \
+             records does, check `--secrets-key-file` and the links to the metadata nodes",
+        )
     }
 
     pub fn is_up(&self, follower: &str, now: Duration) -> bool {
@@ -71,9 +113,19 @@ impl Controllers {
         let is_isolated = standing.metadata_outage > Some(RESIGN_AFTER)
             && !self.heard_at.keys().any(|name| self.is_up(name, now));
         let cannot_fail_over = self.has_long_been_blocked(fleet);
-        (is_alone || is_isolated || cannot_fail_over)
+        let is_outdone = self.alone_lacks_store(standing.lacks_store);
+        (is_alone || is_isolated || cannot_fail_over || is_outdone)
             && (standing.known > 1
                 || fleet.executors().values().any(|it| it.vitals.controllers > 1))
+    }
+
+    /// It takes a follower's proof, so that controllers do not take turns through an outage that all share.
+    fn alone_lacks_store(&mut self, lacks_store: bool) -> bool {
+        if !lacks_store {
+            self.abilities.values_mut().for_each(|it| it.store_worked = None);
+        }
+        let mut runs = self.abilities.values().filter_map(|it| it.store_worked);
+        runs.any(|(first, last)| last >= first + OUTDONE_AFTER)
     }
 
     /// A leader that hears no executor, or cannot seal a log though the journal works, can finish no
@@ -98,13 +150,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_follower_is_a_problem_while_it_reads_the_records_of_a_large_cluster() {
-        let mut controllers = Controllers::default();
-        controllers.handle_still_reading("c1".into(), TICK);
-        assert!(
-            controllers.problem(1_000_000, 2 * TICK).unwrap().starts_with("c1 is still reading")
-        );
-        assert_eq!(controllers.problem(100, 2 * TICK), None);
-        assert_eq!(controllers.problem(1_000_000, TICK + FOLLOWER_SILENCE_MAX), None);
+    fn an_unready_follower_is_a_problem_at_once_unless_it_is_new_to_a_small_cluster() {
+        for (is_known, programs, is_at_once) in
+            [(true, 100, true), (false, 1_000_000, true), (false, 100, false)]
+        {
+            let mut controllers = Controllers::default();
+            let mut problem_after = |is_ready, now| {
+                controllers.handle_message(
+                    "c1".into(),
+                    FromFollower::IsReady(is_ready),
+                    is_known,
+                    now,
+                );
+                controllers.handle_follower("c1".into(), now);
+                assert_eq!(controllers.problem(programs, now + FOLLOWER_SILENCE_MAX), None);
+                controllers.problem(programs, now)
+            };
+            let later = TICK + NEWCOMER_READS_WITHIN;
+            assert_eq!(problem_after(false, TICK).is_some(), is_at_once);
+            assert!(problem_after(false, later).unwrap().starts_with("c1 is not ready"));
+            assert_eq!(problem_after(true, later), None);
+        }
     }
 }

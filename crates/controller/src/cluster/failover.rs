@@ -76,7 +76,7 @@ impl Cluster {
         }
         if !hears_nobody {
             // In a quiet cluster, no checkpoint would show that the store is up.
-            if self.fleet.few_lack_store() {
+            if self.fleet.few_lack_store() || self.store_outage().is_some() {
                 self.keep_house(|it, facts| it.try_store(facts.now));
             }
             let reached =
@@ -89,6 +89,7 @@ impl Cluster {
         let standing = Standing {
             hears_nobody,
             metadata_outage,
+            lacks_store: self.store_outage().is_some(),
             known: self.settings.record().controllers.len(),
         };
         if self.controllers.handle_tick(standing, &self.fleet, self.now) {

@@ -34,6 +34,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(300);
 /// So many of the programs that a scan has found are compared with their records in each tick.
 const SCANNED_PER_TICK: usize = 512;
 const TRY_STORE_EVERY: Duration = Duration::from_secs(1);
+/// A generation that takes longer than this to put casts doubt on the checkpoint store.
+const DOUBT_STORE_AFTER: Duration = Duration::from_secs(3);
 /// How long an executor may take from creating its log to joining.
 const ORPHAN_GRACE: Duration = Duration::from_secs(120);
 /// Lets one cleanup cover several of a program's checkpoints.
@@ -53,6 +55,8 @@ pub struct Housekeeping {
     next_scan_at: Duration,
     next_sweep_at: Duration,
     next_store_trial_at: Duration,
+    /// When it began to put a generation, unless that or any later test of the store has succeeded.
+    awaits_store_since: Option<Duration>,
     logs: BTreeMap<Boot, Log>,
     has_listed_logs: bool,
     /// Programs that may have objects to delete, by when their cleanup is due.
@@ -127,6 +131,7 @@ impl Housekeeping {
             next_scan_at: now,
             next_sweep_at: now,
             next_store_trial_at: now,
+            awaits_store_since: None,
             logs: BTreeMap::new(),
             has_listed_logs: false,
             cleanups: BTreeSet::new(),
@@ -202,6 +207,7 @@ impl Housekeeping {
 
     pub fn handle_tick(&mut self, facts: &Facts) {
         if let Some(step) = self.custody.poll_step(facts.now) {
+            self.awaits_store_since.get_or_insert(facts.now);
             self.decisions.push_back(Decision::Launch(match step {
                 Step::Raise => Job::RaiseGeneration(self.tag),
                 Step::Mark => Job::MarkGeneration(self.tag),
@@ -225,6 +231,11 @@ impl Housekeeping {
         }
         self.review_scanned(facts);
         self.launch_jobs(facts);
+    }
+
+    /// For how long its tests of the checkpoint store have failed or hung, if that is long enough to matter.
+    pub fn store_outage(&self, now: Duration) -> Option<Duration> {
+        Some(now.saturating_sub(self.awaits_store_since?)).filter(|it| *it > DOUBT_STORE_AFTER)
     }
 
     pub fn try_store(&mut self, now: Duration) {
@@ -398,6 +409,11 @@ impl Housekeeping {
     pub fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>, facts: &Facts) {
         self.running.retain(|running| running != job);
         self.failed.handle_done(facts.now, job, outcome.as_ref().err());
+        if let (Job::TryStore | Job::MarkGeneration(_), Ok(_))
+        | (_, Ok(Finding::Raise(Raise { failure: None, .. }))) = (job, &outcome)
+        {
+            self.awaits_store_since = None;
+        }
         if let (Job::RaiseGeneration(_) | Job::MarkGeneration(_), Err(why)) = (job, &outcome) {
             return self.custody.handle_failure(facts.now, why.clone());
         }

@@ -25,8 +25,8 @@ pub enum Job {
     ForgetLog(Boot),
     /// List the whole checkpoint store.
     ScanStore,
-    /// Write to the checkpoint store, to tell an outage of the store from one of an executor's link
-    /// to it.
+    /// Write to the checkpoint store, to tell an outage of the store from one of an executor's or
+    /// the leader's link to it.
     TryStore,
     /// Read the console of the program with this uid, which has ended.
     ReadConsole(Incarnation, String),

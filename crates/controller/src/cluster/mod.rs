@@ -126,6 +126,7 @@ use self::unreadable::UnreadableRecords;
 use self::unsaved::{Outdated, Unsaved};
 use self::witnesses::Witnesses;
 use crate::detector::Detector;
+use crate::election::FromFollower;
 use crate::records::{Secrets, Settings, Write, encrypt, encrypt_compactly};
 use crate::view::Refusal;
 use crate::{StorePace, Vault};
@@ -178,10 +179,10 @@ pub enum Input {
     Heartbeat(Heartbeat),
     AnchorReport(SessionId, AnchorReport),
     Disconnected(SessionId, DisconnectReason),
-    /// The controller of this name is ready to take over.
+    /// The controller of this name is alive.
     Follower(String, FormatRange),
-    /// That follower has yet to read all the records.
-    StillReading(String),
+    /// What that follower has said. It comes first.
+    FollowerSays(String, FromFollower),
     /// These are some of the cluster's own ports.
     Ports(Vec<String>),
     /// The stores' nodes cannot be listed, so any port that goes unannounced may be one of theirs.
@@ -392,8 +393,11 @@ impl Cluster {
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
-            Input::StillReading(name) => self.controllers.handle_still_reading(name, now),
             Input::KeepPorts => self.settings.keep_ports(now),
+            Input::FollowerSays(name, says) => {
+                let is_known = self.settings.record().controllers.contains_key(&name);
+                self.controllers.handle_message(name, says, is_known, now);
+            }
             Input::Ports(ports) => {
                 if self.settings.handle_ports(ports, now, &mut self.unsaved) {
                     self.send_anchor_settings();
@@ -482,6 +486,19 @@ impl Cluster {
             self.controllers.handle_follower(name.clone(), self.now);
             self.settings.handle_controller(name, formats, &mut self.unsaved);
         }
+    }
+
+    /// Whether to ask this follower now if it can write to the checkpoint store.
+    pub fn poll_store_trial(&mut self, follower: &str) -> bool {
+        self.settings.format() >= FormatLevel::V3
+            && self.store_outage().is_some()
+            && self.controllers.poll_store_trial(follower, self.now)
+    }
+
+    /// For how long this leader has been unable to write to the checkpoint store. Store nodes take no writes
+    /// without the metadata, so that outage does not count.
+    fn store_outage(&self) -> Option<Duration> {
+        self.housekeeping.store_outage(self.now).filter(|_| self.metadata_outage().is_none())
     }
 
     /// The executor that has been admitted on `session`, if one has.

@@ -3,16 +3,23 @@
 //! There is one sentence for each kind of problem, so the list is short however large the cluster.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Cluster;
-use super::fleet::{Activity, Executor};
+use super::fleet::{Activity, Executor, Program};
 use super::names::{Names, programs_wait};
-use crate::view::{NodeState, NodeView, ONLY_IN_STORE, Problem, ProblemKind as Kind, ProgramState};
+use crate::view::{
+    NodeRole, NodeState, NodeView, ONLY_IN_STORE, Problem, ProblemKind as Kind, ProgramState,
+};
 
 /// Longer than it takes to dial an anchor that has just joined.
 const UNREACHED_MS: u64 = 2_000;
 /// Longer, since a few replacements of an anchor in a row look the same.
 const FLAPPING_MS: u64 = 15_000;
+/// Longer than two of the leader's trials of the store.
+const STORE_OUTAGE_MAX: Duration = Duration::from_secs(12);
+/// By then several others have been tried in a standby's place, if there are any.
+const STANDBY_FILLS_WITHIN: Duration = Duration::from_mins(10);
 
 impl Cluster {
     /// Causes come before their effects.
@@ -22,11 +29,14 @@ impl Cluster {
             Kind::Restore.of(self.restore_problem()),
             absent_nodes(nodes),
             Kind::NodeDown.of(self.controllers.problem(self.fleet.names().len(), self.now)),
+            Kind::Store.of(self.store_problem()),
             self.executor_problems(),
             self.journal_problems(),
             Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),
             self.console_problems(),
+            Kind::Capacity.of(self.anchors_problem(nodes)),
+            Kind::Capacity.of(self.first_request_problem()),
             self.program_problems(),
         ]
         .concat()
@@ -42,6 +52,26 @@ impl Cluster {
         });
         let unreadable = self.unreadable.problem();
         [Kind::Metadata.of(outage.into_iter().chain(unreadable)), self.unsaved.problems()].concat()
+    }
+
+    fn store_problem(&self) -> Option<String> {
+        (self.store_outage()? > STORE_OUTAGE_MAX).then(|| {
+            format!(
+                "{} leads, and cannot write to the checkpoint store: deploys fail",
+                self.leader.name
+            )
+        })
+    }
+
+    /// One that is joining or suspect may serve in a moment, and has a sentence of its own.
+    fn anchors_problem(&self, nodes: &[NodeView]) -> Option<String> {
+        let mut anchors = nodes.iter().filter(|it| it.role == NodeRole::Anchor).peekable();
+        let is_needed = anchors.peek().is_some() || !self.fleet.names().is_empty();
+        let is_closed = |it: &NodeView| {
+            matches!(it.state, NodeState::Draining | NodeState::Drained | NodeState::Down)
+        };
+        (is_needed && anchors.all(is_closed))
+            .then(|| "no anchor serves, so no new user gets in: start or undrain one".to_owned())
     }
 
     fn executor_problems(&self) -> Vec<Problem> {
@@ -147,8 +177,20 @@ impl Cluster {
         ];
         let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
         let unprotected = unprotected.programs_are("short of a standby, until one has been chosen");
-        let standbys = Kind::Standby.of(unprotected.into_iter().chain(self.cold_standbys()));
-        causes.into_iter().chain(unwell).flatten().chain(standbys).collect()
+        let standbys =
+            [Kind::Standby.of(unprotected), self.kind_of_cold_standbys().of(self.cold_standbys())];
+        causes.into_iter().chain(unwell).chain(standbys).flatten().collect()
+    }
+
+    /// Many standbys that fill quickly are ordinary work. One that never does is a fault.
+    fn kind_of_cold_standbys(&self) -> Kind {
+        let has_overdue = |program: &Program| {
+            let mut unready = program.standbys().iter().filter(|it| !it.is_ready());
+            unready.any(|it| self.since(it.since.max(self.elected_at)) > STANDBY_FILLS_WITHIN)
+        };
+        let mut waiting =
+            self.fleet.executors().values().flat_map(|it| self.fleet.each(it.unready()));
+        if waiting.any(has_overdue) { Kind::Executor } else { Kind::Standby }
     }
 
     fn unassigned_problem(&self) -> Option<String> {

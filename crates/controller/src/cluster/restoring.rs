@@ -186,9 +186,9 @@ impl Cluster {
     fn restore_catalog(&mut self, catalog: Catalog) -> Result<Goal, Refusal> {
         let name_of = |app: &Revisions| app.current().app.manifest.name.clone();
         catalog.apps.iter().try_for_each(|app| check_name("an app", &name_of(app)))?;
+        self.settings.restore(&catalog, self.now, &mut self.unsaved)?;
         self.teams.tokens.forget_clock();
         self.unsaved.urgently(Key::Tokens);
-        self.settings.restore(&catalog, self.now, &mut self.unsaved);
         self.fleet.raise_next_id(catalog.next_id.min(ID_MAX));
         let url_key = self.secrets.record().url_key.clone();
         self.secrets = ClusterSecrets::new(Secrets { url_key, ..catalog.secrets });

@@ -117,8 +117,9 @@ impl ClusterSettings {
 
     fn check_room_for_quota(&self, app: &String) -> Result<(), Refusal> {
         let quotas = &self.record.quotas;
-        let bytes: usize = quotas.keys().chain([app]).map(|it| it.len() + QUOTA_BYTES_MAX).sum();
-        if bytes > QUOTAS_BYTES_MAX && !quotas.contains_key(app) {
+        if bytes_of_quotas(quotas.keys().chain([app])) > QUOTAS_BYTES_MAX
+            && !quotas.contains_key(app)
+        {
             return Err(Conflict
                 .because(format!("{} apps have quotas, and no more fit", quotas.len()))
                 .help("remove the quotas of apps that are gone; see `driftwood quota --help`"));
@@ -313,15 +314,32 @@ impl ClusterSettings {
     }
 
     /// Long sleepers' records count by the original's clock, and modules' names by its edition.
-    pub fn restore(&mut self, catalog: &Catalog, now: Duration, unsaved: &mut Unsaved) {
+    pub fn restore(
+        &mut self,
+        catalog: &Catalog,
+        now: Duration,
+        unsaved: &mut Unsaved,
+    ) -> Result<(), Refusal> {
+        // A quota that this cluster was given is the later word.
+        let mut quotas = catalog.quotas.clone();
+        quotas.extend(self.record.quotas.clone());
+        // The backup's own fitted the original's record, even if its release had no limit.
+        if bytes_of_quotas(quotas.keys()) > QUOTAS_BYTES_MAX && quotas.len() > catalog.quotas.len()
+        {
+            return Err(Conflict
+                .because("this cluster's quotas do not fit beside those of the backup")
+                .help("remove this cluster's, and restore again; see `driftwood quota --help`"));
+        }
+        self.record.quotas = quotas;
         (self.record.clock_ms, self.clock_set_at) = (catalog.clock_ms, now);
         self.record.sleep_clock =
             catalog.sleep_lead_ms.map(|lead_ms| SleepClock { tag: 0, lead_ms });
         self.record.edition = catalog.edition;
-        // A quota that this cluster was given is the later word.
-        for (app, quota) in catalog.quotas.clone() {
-            self.record.quotas.entry(app).or_insert(quota);
-        }
         unsaved.urgently(Key::Settings);
+        Ok(())
     }
+}
+
+fn bytes_of_quotas<'a>(apps: impl Iterator<Item = &'a String>) -> usize {
+    apps.map(|app| app.len() + QUOTA_BYTES_MAX).sum()
 }

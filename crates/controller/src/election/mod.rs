@@ -3,17 +3,19 @@
 //! The claim is a compare-and-swap, so when it is made matters for speed only. A controller that cannot
 //! read the lease gives up without having written anything.
 //!
-//! A read costs a quorum write, so there is none while the leader itself keeps saying that all is well.
+//! A read costs a quorum write, so there are few while the leader itself keeps saying that all is well.
 //!
 //! A leader that neither says anything nor renews the lease is replaced in about half a second. One that still
 //! speaks gets longer, since it is only busy or waiting for the metadata store. Both times are counted in reads
 //! that succeeded, so they stretch when this controller or the store is slow too.
 
+mod messages;
 mod watcher;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftwood_checkpoint::Store;
 use driftwood_metadata::{Error, Metadata, Op, Version, Versioned};
 use driftwood_net::Network;
 use driftwood_protocol::timeouts::{
@@ -26,17 +28,19 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::messages::{FromFollower, ToFollower};
 use self::watcher::{Contacts, LeaderWatcher};
 use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
 use crate::mirror::Target;
 use crate::older_cluster::older_leader;
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
-use crate::{Leadership, Unreadable};
+use crate::{Leadership, Stores, Unreadable};
 
 pub struct Candidate {
     cluster: ClusterId,
     contact: Contact,
     metadata: Arc<dyn Metadata>,
+    store: Store,
     network: Arc<dyn Network>,
     leadership: watch::Sender<Leadership>,
     /// Whether a lease in our own name is one that nobody uses: our last process's, or a claim
@@ -135,7 +139,7 @@ impl Candidate {
     pub fn new(
         cluster: ClusterId,
         contact: Contact,
-        metadata: Arc<dyn Metadata>,
+        stores: &Stores,
         network: Arc<dyn Network>,
         leadership: watch::Sender<Leadership>,
         evict_after: Duration,
@@ -147,7 +151,8 @@ impl Candidate {
         Self {
             cluster,
             contact,
-            metadata,
+            metadata: stores.metadata.clone(),
+            store: stores.store.clone(),
             network,
             leadership,
             may_reclaim: true,
@@ -225,6 +230,8 @@ impl Candidate {
                 });
                 let watcher = LeaderWatcher {
                     network: self.network.clone(),
+                    metadata: self.metadata.clone(),
+                    store: self.store.clone(),
                     cluster: self.cluster,
                     address: control_address,
                     name: self.contact.name.clone(),

@@ -1,15 +1,29 @@
-//! A follower's connection to the leader.
+//! A follower's connection to the leader, and its proof that it could take over.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
+use driftwood_checkpoint::Store;
+use driftwood_metadata::Metadata;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Greeting, Up};
-use driftwood_protocol::timeouts::{CONTROL_DIAL_TIMEOUT, LEASE_POLL_EVERY};
+use driftwood_protocol::timeouts::{
+    CONTROL_DIAL_TIMEOUT, LEASE_CONFIRM_EVERY, LEASE_POLL_EVERY, STORE_TRIAL_TIMEOUT,
+};
 use driftwood_protocol::{ClusterId, FormatRange};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::{FromFollower, ToFollower};
+use crate::metadata_writer::{CALL_TIMEOUT, within};
 use crate::mirror::Target;
+use crate::records::LEASE_KEY;
+
+/// For how long a read shows that the metadata store is in reach. The next may time out once.
+const READ_COUNTS_FOR: Duration =
+    LEASE_CONFIRM_EVERY.saturating_add(CALL_TIMEOUT).saturating_add(Duration::from_secs(2));
 
 /// When the leader last said anything, and when it last said that all is well.
 #[derive(Clone, Copy, Default)]
@@ -20,6 +34,8 @@ pub struct Contacts {
 
 pub struct LeaderWatcher {
     pub network: Arc<dyn Network>,
+    pub metadata: Arc<dyn Metadata>,
+    pub store: Store,
     pub cluster: ClusterId,
     /// The leader's.
     pub address: String,
@@ -27,7 +43,7 @@ pub struct LeaderWatcher {
     pub name: String,
     pub contacts: watch::Sender<Contacts>,
     pub target: watch::Sender<Target>,
-    /// Whether this controller has read the records, which each of its answers says.
+    /// Whether this controller has read the records.
     pub is_warm: watch::Receiver<bool>,
 }
 
@@ -42,9 +58,30 @@ impl LeaderWatcher {
     /// may just be behind a firewall, and the two of us would then take the lease from each other in
     /// turn.
     pub async fn run(self) {
+        // The lease has just been read, which is how the leader is known.
+        let read_at = watch::Sender::new(Instant::now());
+        tokio::select! {
+            biased;
+            () = self.follow_until_rejected(&read_at) => {}
+            never = self.keep_reading_lease(&read_at) => match never {},
+        }
+    }
+
+    /// In a quiet cluster nothing else would show that this controller has lost the metadata store.
+    async fn keep_reading_lease(&self, read_at: &watch::Sender<Instant>) -> Infallible {
+        loop {
+            sleep(LEASE_CONFIRM_EVERY).await;
+            while within(CALL_TIMEOUT, self.metadata.get(LEASE_KEY)).await.is_err() {
+                sleep(LEASE_POLL_EVERY).await;
+            }
+            read_at.send_replace(Instant::now());
+        }
+    }
+
+    async fn follow_until_rejected(&self, read_at: &watch::Sender<Instant>) {
         let mut has_answered = false;
         loop {
-            match self.follow().await {
+            match self.follow(read_at).await {
                 Outcome::Answered => has_answered = true,
                 Outcome::Rejected if has_answered => return,
                 Outcome::Rejected | Outcome::Unanswered => sleep(LEASE_POLL_EVERY).await,
@@ -53,7 +90,7 @@ impl LeaderWatcher {
     }
 
     /// Answers the leader's heartbeats for as long as they come.
-    async fn follow(&self) -> Outcome {
+    async fn follow(&self, read_at: &watch::Sender<Instant>) -> Outcome {
         let socket = match timeout(
             CONTROL_DIAL_TIMEOUT,
             self.network.connect_to(driftwood_tls::Role::Controller, &self.address),
@@ -74,20 +111,33 @@ impl LeaderWatcher {
         };
         outbound.push(&Greeting::Follower(self.cluster, self.name.clone(), FormatRange::SUPPORTED));
         let mut has_answered = false;
+        let mut store_trial = JoinSet::new();
         loop {
             let heartbeat = async {
                 outbound.flush().await?;
-                inbound.recv::<Down<u64>>().await
+                inbound.recv::<Down<ToFollower>>().await
             };
             match timeout(CONTROL_DIAL_TIMEOUT, heartbeat).await {
-                Ok(Ok(Down::Message(changes))) => self.handle_reassurance(changes),
+                Ok(Ok(Down::Message(ToFollower::Reassurance(changes)))) => {
+                    self.handle_reassurance(changes)
+                }
+                Ok(Ok(Down::Message(ToFollower::TryStore))) => {
+                    if store_trial.is_empty() {
+                        store_trial.spawn(writes_promptly(self.store.clone()));
+                    }
+                }
                 Ok(Ok(Down::Cluster(theirs))) if theirs == self.cluster => {}
                 // Our leader has left that address.
                 Ok(Ok(Down::Cluster(_))) => return Outcome::Rejected,
                 Ok(Ok(_)) => {
                     has_answered = true;
                     self.contacts.send_modify(|it| it.heard_at = Some(Instant::now()));
-                    outbound.push(&Up::Message(*self.is_warm.borrow()));
+                    let is_ready =
+                        *self.is_warm.borrow() && read_at.borrow().elapsed() < READ_COUNTS_FOR;
+                    outbound.push(&Up::Message(FromFollower::IsReady(is_ready)));
+                    if matches!(store_trial.try_join_next(), Some(Ok(true))) && is_ready {
+                        outbound.push(&Up::Message(FromFollower::StoreWorks));
+                    }
                 }
                 _ if has_answered => return Outcome::Answered,
                 Ok(Err(_)) => return Outcome::Rejected,
@@ -104,4 +154,9 @@ impl LeaderWatcher {
             Target::Unknown | Target::Last(_) => false,
         });
     }
+}
+
+/// It gets half of the leader's time, so that a store which is slow for both makes neither look better.
+async fn writes_promptly(store: Store) -> bool {
+    matches!(timeout(STORE_TRIAL_TIMEOUT / 2, store.try_write()).await, Ok(Ok(())))
 }

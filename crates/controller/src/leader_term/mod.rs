@@ -28,6 +28,7 @@ pub use self::session::announce;
 use self::session::{AnyOrder, Caller, Greeted, Incoming, Outgoing};
 pub use self::tasks::Failure;
 use crate::cluster::{Cluster, DisconnectReason, Input, Output, RequestId, SessionId, TICK};
+use crate::election::ToFollower;
 use crate::handle::{Call, Calls, Respond};
 use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::{Answer, Leadership, Stores};
@@ -219,13 +220,17 @@ impl LeaderTerm {
                     self.sessions.remove(&session);
                     self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
-                Incoming::Follower { session, name, formats, is_warm } => {
-                    if !is_warm {
-                        self.cluster.handle(self.clock.now(), Input::StillReading(name.clone()));
-                    }
+                Incoming::Follower { session, name, formats, says } => {
+                    self.cluster.handle(self.clock.now(), Input::FollowerSays(name.clone(), says));
                     self.cluster.handle(self.clock.now(), Input::Follower(name.clone(), formats));
-                    if self.cluster.may_reassure(&name) {
-                        self.send(session, Down::Message(AnyOrder::Reassurance(self.changes)));
+                    let reassurance = self
+                        .cluster
+                        .may_reassure(&name)
+                        .then_some(ToFollower::Reassurance(self.changes));
+                    let trial =
+                        self.cluster.poll_store_trial(&name).then_some(ToFollower::TryStore);
+                    for message in reassurance.into_iter().chain(trial) {
+                        self.send(session, Down::Message(AnyOrder::Follower(message)));
                     }
                 }
                 Incoming::Successor(term) if term > self.term => return Err(Deposed::Replaced),

@@ -18,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use super::inbox::Inbox;
 use super::quota::Permit;
 use crate::cluster::{DisconnectReason, Input, SessionId};
+use crate::election::{FromFollower, ToFollower};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -48,7 +49,7 @@ pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) ->
 #[expect(clippy::large_enum_variant, reason = "nearly all of them are inputs")]
 pub enum Incoming {
     Input(Input),
-    Follower { session: SessionId, name: String, formats: FormatRange, is_warm: bool },
+    Follower { session: SessionId, name: String, formats: FormatRange, says: FromFollower },
     Successor(Term),
     End(SessionId, DisconnectReason),
 }
@@ -61,8 +62,7 @@ pub type Outgoing = Down<AnyOrder>;
 pub enum AnyOrder {
     Executor(Order),
     Anchor(AnchorOrder),
-    /// To a follower: all is well with the leader, whose latest list of changes has this number.
-    Reassurance(u64),
+    Follower(ToFollower),
 }
 
 pub struct Caller {
@@ -155,11 +155,11 @@ pub async fn run(
                 }
             }
             Greeting::Follower(_, name, formats) => {
-                listen(inbound, inbox, None, None, |is_warm| Incoming::Follower {
+                listen(inbound, inbox, None, None, |says| Incoming::Follower {
                     session: id,
                     name: name.clone(),
                     formats,
-                    is_warm,
+                    says,
                 })
                 .await
             }

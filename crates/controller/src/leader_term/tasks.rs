@@ -12,6 +12,7 @@ use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
+use driftwood_protocol::timeouts::STORE_TRIAL_TIMEOUT;
 use driftwood_protocol::{
     Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term, is_superseded,
 };
@@ -138,7 +139,7 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
             let stored = stored_console::read(store, of.program, uid).await?;
             return Ok(stored.map_or(Finding::Nothing, |it| Finding::Console(it.epoch)));
         }
-        Job::TryStore => store.try_write().await?,
+        Job::TryStore => timeout(STORE_TRIAL_TIMEOUT, store.try_write()).await??,
         Job::RaiseGeneration(tag) => {
             return Ok(Finding::Raise(custody::raise(stores, *tag).await?));
         }

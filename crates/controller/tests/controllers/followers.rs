@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use driftwood_controller::Command;
+use driftwood_checkpoint::Store;
+use driftwood_controller::{Command, Config, Controller, Stores, Vault};
 use driftwood_metadata::{Expect, Metadata, Op, Version};
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Secret};
@@ -12,7 +13,7 @@ use driftwood_protocol::timeouts::{
 use driftwood_protocol::{FormatLevel, FormatRange, Term};
 use tokio::time::{Instant, sleep};
 
-use crate::fakes::Fault;
+use crate::fakes::{Fault, FaultyMetadata};
 use crate::leadership::{prepare, start};
 use crate::rig::{CLUSTER, Rig, Running, until};
 
@@ -115,4 +116,54 @@ async fn a_leader_that_says_nothing_is_replaced_sooner_than_one_that_is_only_stu
         let waited = reassured_at.elapsed();
         assert!((expected..=expected + LEASE_POLL_EVERY).contains(&waited), "{waited:?}");
     }
+}
+
+async fn controller_with(rig: &Rig, name: &str, key: &[u8], store: &Store) -> Running {
+    let config = Config { vault: Vault::new(key), ..rig.config(name, "") };
+    let metadata = FaultyMetadata::new(rig.metadata.clone());
+    let stores = Stores { metadata: metadata.clone(), store: store.clone(), ..rig.stores() };
+    Running::start(Controller::bind(config, stores).await.unwrap(), metadata).await
+}
+
+async fn problems(leader: &Running) -> String {
+    leader.handle.status().await.unwrap().problems.concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_a_problem_while_it_lacks_the_metadata_store_or_the_key() {
+    let rig = Rig::new();
+    let (first, second) = (rig.controller("c0", "").await, rig.controller("c1", "").await);
+    let is_named = async || problems(&first).await.contains("c1 is not ready to take over");
+    for _ in 0..300 {
+        assert_eq!(problems(&first).await, "");
+        sleep(FOLLOWER_PING_EVERY).await;
+    }
+    *second.metadata.fault.lock() = Fault::Unreachable;
+    until("the follower is named", is_named).await;
+    *second.metadata.fault.lock() = Fault::None;
+    until("all is well", async || problems(&first).await.is_empty()).await;
+
+    second.task.abort();
+    let _second = controller_with(&rig, "c1", b"another", &rig.store).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(is_named().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_without_the_store_makes_way_only_for_a_follower_that_can_write_to_it() {
+    let (rig, links) = (Rig::new(), [Store::memory(), Store::memory()]);
+    let first = controller_with(&rig, "c0", b"key", &links[0]).await;
+    let second = controller_with(&rig, "c1", b"key", &links[1]).await;
+    let _executor = rig.executor(1);
+    let cut_for_minutes = async |cuts: [bool; 2]| {
+        links.iter().zip(cuts).for_each(|(link, is_cut)| link.bar(is_cut.then(|| "cut".into())));
+        sleep(Duration::from_mins(2)).await;
+    };
+    for cuts in [[true, true], [false, false], [false, true]] {
+        cut_for_minutes(cuts).await;
+        assert_eq!(first.handle.status().await.unwrap().term, Term(1));
+        assert_eq!(problems(&first).await.contains("cannot write to the checkpoint"), cuts[0]);
+    }
+    cut_for_minutes([true, false]).await;
+    assert_eq!(second.handle.status().await.unwrap().term, Term(2));
 }

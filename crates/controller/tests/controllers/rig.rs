@@ -37,6 +37,16 @@ pub struct Running {
 }
 
 impl Running {
+    /// Waits until it has found its place.
+    pub async fn start(controller: Controller, metadata: Arc<FaultyMetadata>) -> Self {
+        let handle = controller.handle();
+        let task =
+            tokio::spawn(async move { panic!("{}", controller.run(CLUSTER).await.unwrap_err()) });
+        let running = Self { handle, metadata, task };
+        until("it leads or follows", async || running.leads() || running.follows()).await;
+        running
+    }
+
     pub fn leads(&self) -> bool {
         matches!(*self.handle.leadership().borrow(), Leadership::Leading(_))
     }
@@ -93,12 +103,7 @@ impl Rig {
     /// Starts `c0` or `c1`, and waits until it has found its place.
     pub async fn controller(&self, name: &str, api_url: &str) -> Running {
         let (controller, metadata) = self.bind(name, api_url).await;
-        let handle = controller.handle();
-        let task =
-            tokio::spawn(async move { panic!("{}", controller.run(CLUSTER).await.unwrap_err()) });
-        let running = Running { handle, metadata, task };
-        until("it leads or follows", async || running.leads() || running.follows()).await;
-        running
+        Running::start(controller, metadata).await
     }
 
     /// Connects the executor `e{boot}`, for as long as the set of tasks is kept.

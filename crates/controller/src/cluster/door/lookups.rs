@@ -4,6 +4,7 @@
 //! commit as well, since a leader that has been deposed without knowing it lacks its successor's programs.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorOrder, Order, UrlId};
@@ -19,6 +20,8 @@ use crate::view::{Refusal, Start};
 
 /// Those beyond an app's share of this are dropped, and their anchors ask again.
 const WAITING_MAX: usize = 16_384;
+/// An anchor repeats a lookup within this, for as long as its user waits.
+const ASKED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Waiting {
@@ -28,6 +31,14 @@ pub struct Waiting {
     /// Whether a refusal has asked for a commit in this tick. Whoever has a revoked ticket can get any number
     /// of refusals, so the others wait for a commit that is made anyway, or for the next tick.
     has_refused: bool,
+    last_unplaced: Option<Unplaced>,
+}
+
+/// A first request whose program no executor could take.
+struct Unplaced {
+    name: String,
+    why: String,
+    at: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +95,18 @@ impl Cluster {
         if *has_refused {
             self.unsaved.confirm_leadership();
         }
+    }
+
+    /// Such a user waits for a program that does not exist yet, so nothing else would show it.
+    pub(in crate::cluster) fn first_request_problem(&self) -> Option<String> {
+        let Unplaced { name, why, at } = self.door.lookups.last_unplaced.as_ref()?;
+        (self.since(*at) < ASKED_AGAIN_WITHIN && !self.fleet.names().contains_key(name)).then(
+            || {
+                format!(
+                    "first requests wait, since their programs cannot be started: for {name}, {why}"
+                )
+            },
+        )
     }
 
     fn await_commit(&mut self, question: Question, is_urgent: bool) {
@@ -172,7 +195,9 @@ impl Cluster {
             return Err(Overloaded.because(why).into());
         }
         let start = Start { app, name: name.clone(), ..Start::default() };
-        if self.check_metadata().and_then(|()| self.start(start)).is_err() {
+        if let Err(refusal) = self.check_metadata().and_then(|()| self.start(start)) {
+            self.door.lookups.last_unplaced =
+                Some(Unplaced { name: name.clone(), why: refusal.error, at: self.now });
             return Ok(Finding::Unplaced);
         }
         if let Some(subject) = subject {

@@ -9,7 +9,7 @@ use crate::backup::{Catalog, SavedProgram};
 use crate::cluster::{Answer, BackupStep, Command, Job, RestoreStep};
 use crate::records::{ChildName, ChildOf, Pinned};
 use crate::view::RefusalKind::{self, Conflict, Pending};
-use crate::view::{ProgramState, Release};
+use crate::view::{ProgramState, Quota, Release};
 
 const ID: &str = "b";
 
@@ -281,4 +281,19 @@ fn a_restore_keeps_the_quotas_that_the_new_cluster_was_given() {
     world.finish_restore(original.back_up().1);
     let expected = [("both", 2), ("new", 2), ("old", 1)].map(|(app, it)| (app.into(), quota(it)));
     assert_eq!(world.cluster.settings.record().quotas, expected.into());
+}
+
+#[test]
+fn a_restore_is_refused_while_the_clusters_own_quotas_do_not_fit_beside_the_backups() {
+    let quota = Quota { programs: Some(1), memory_bytes: None };
+    let (_, mut catalog) = World::new(1, 1).back_up();
+    catalog.quotas.extend((0..7_000).map(|index| (format!("app{index}"), quota)));
+    let mut world = World::restoring();
+    world.command(Command::SetQuota("own".into(), quota)).unwrap();
+    assert_eq!(world.restore_step(RestoreStep::Catalog(catalog.clone())), Err(Conflict));
+    assert_eq!(world.cluster.quotas().len(), 1);
+
+    world.command(Command::SetQuota("own".into(), Quota::default())).unwrap();
+    world.finish_restore(catalog);
+    assert_eq!(world.cluster.quotas().len(), 7_000);
 }

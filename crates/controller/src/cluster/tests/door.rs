@@ -423,3 +423,22 @@ fn a_user_who_only_takes_a_connection_up_neither_wakes_a_long_sleeper_nor_keeps_
     statuses.dedup();
     assert_eq!(statuses, [409, 404]);
 }
+
+#[test]
+fn a_first_request_that_no_executor_can_take_is_a_problem_until_it_is_served_or_given_up() {
+    const WAIT: &str = "first requests wait";
+    let mut world = world(CREATING);
+    for name in ["e0", "e1", "e2"] {
+        world.command(Command::Cordon(name.into())).unwrap();
+    }
+    assert!(!world.has_problem(WAIT));
+    world.look_up("a0", "chat/a", LOGIN);
+    assert!(world.has_problem(WAIT) && world.has_problem("cordoned"));
+    world.pass(secs(6));
+    assert!(!world.has_problem(WAIT));
+
+    world.look_up("a0", "chat/a", LOGIN);
+    world.command(Command::Uncordon("e0".into())).unwrap();
+    world.visit("chat/a", LOGIN).unwrap();
+    assert!(!world.has_problem(WAIT));
+}

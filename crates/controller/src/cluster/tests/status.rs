@@ -1,8 +1,13 @@
 use driftwood_protocol::control::{Outcome, Report, Status};
 
+use super::anchors::cut_link;
 use super::world::*;
 use crate::cluster::Command;
-use crate::view::ProgramState;
+use crate::view::{Drain, ProgramState, Severity};
+
+fn worst(world: &World) -> Option<Severity> {
+    world.cluster.status().problem_details.iter().map(|it| it.severity).max()
+}
 
 #[test]
 fn problems_take_a_few_lines_however_many_programs_they_concern() {
@@ -99,4 +104,44 @@ fn a_program_that_turns_users_away_is_a_problem_for_as_long_as_an_anchor_says_so
     assert!(world.has_problem("program p1 is turning users away"));
     world.pass(secs(2));
     assert_eq!(world.cluster.status().problems, [""; 0]);
+}
+
+#[test]
+fn it_is_critical_if_the_last_anchor_is_drained_or_dead_or_forgotten() {
+    let mut world = World::with_programs(1, 1, 1);
+    let drain = |name: &str| Command::Drain(name.into(), Drain::default());
+    world.command(drain("a0")).unwrap();
+    assert_eq!(worst(&world), None);
+    world.command(drain("a1")).unwrap();
+    assert_eq!(worst(&world), Some(Severity::Critical));
+    world.command(Command::Undrain("a1".into())).unwrap();
+    assert_eq!(worst(&world), None);
+
+    ["a0", "a1"].into_iter().for_each(|anchor| cut_link(&mut world, "e0", anchor));
+    world.kill(&["a0", "a1"]);
+    world.pass(secs(60));
+    assert_eq!(worst(&world), Some(Severity::Critical));
+    for name in ["a0", "a1"] {
+        world.command(Command::Forget(name.into())).unwrap();
+    }
+    assert_eq!(worst(&world), Some(Severity::Critical));
+}
+
+#[test]
+fn a_standby_that_never_fills_becomes_a_warning_even_if_others_are_tried() {
+    for executors in [2, 6] {
+        let mut world = World::with_programs(executors, executors, 1);
+        world.checkpoint("p0", &[1]);
+        let owner = world.owner("p0");
+        for name in (0..executors).map(|it| format!("e{it}")).filter(|it| *it != owner) {
+            world.node(&name).defers_orders = true;
+        }
+        world.inspect("p0").standbys.iter().for_each(|it| world.fall_behind(it, "p0"));
+        world.pass(secs(1));
+        assert_eq!(worst(&world), Some(Severity::Info));
+        world.pass(secs(660));
+        let problems = world.cluster.status().problem_details;
+        let cold = problems.iter().find(|it| it.text.contains("for a standby to get a copy"));
+        assert_eq!(cold.map(|it| it.severity), Some(Severity::Warning), "{problems:?}");
+    }
 }

@@ -1,0 +1,15 @@
+# A follower that could not have taken over counted as up
+
+**Found by** an independent review of the leaders.
+
+**How it showed.** The only follower had the wrong `--secrets-key-file`, or no link to the metadata nodes. `status` was green. When the leader's machine died, nothing was failed over.
+
+**The cause.** The leader asked only that a follower answer pings. The follower looked at what it could not decode only after it had won the lease, and in a quiet cluster it never read the metadata.
+
+**The fix.** The boolean in each answer now means that the follower has decoded the records that a leader needs, and has read the lease in the last 12 s. `status` names one that says no, in a cluster of any size, and at once: a roll would otherwise go on to the leader. Only a controller that is new to a small cluster gets 5 s, so that a late starter does not spoil a green status.
+
+**Not chosen.** Exiting with the wrong key: a mirror is no snapshot, so its check can fail for a moment with the right one. Comparing mirrors' positions: they stand still in a quiet cluster. Letting the stale read count in elections too: after an outage of the metadata, every takeover would take a second longer.
+
+**Tests.** `a_follower_is_a_problem_while_it_lacks_the_metadata_store_or_the_key`, `an_unready_follower_is_a_problem_at_once_unless_it_is_new_to_a_small_cluster`.
+
+**Cost and limits.** Each follower reads the lease every 5 s, which is a quorum write. A follower that runs 0.4.0 still claims too much.
