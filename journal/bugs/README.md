@@ -252,6 +252,8 @@ The independent reviews that found these were made by models.
 - [A failover turned away the users who had waited for it](a-failover-turned-waiting-users-away.md)
 - [A new fork ignored its own drafts](a-fork-ignored-its-own-drafts.md)
 - [A hiccup during a metadata outage stopped an executor's programs until it ended](a-hiccup-in-a-metadata-outage-stopped-programs.md)
+- [A hung cache held up a key's rotation](a-hung-cache-held-up-a-keys-rotation.md)
+- [A hung disk took every blocking thread of a process](a-hung-disk-took-every-thread.md)
 - [A large manifest deployed, and started nothing](a-large-manifest-deployed-and-started-nothing.md)
 - [One large layer of 0.3.0 failed the whole backup](a-large-old-layer-failed-the-backup.md)
 - [A late try undid later commands](a-late-try-undid-later-commands.md)
@@ -267,6 +269,8 @@ The independent reviews that found these were made by models.
 - [A revoked token finished its call](a-revoked-token-finished-its-call.md)
 - [A rule for children came to mean another team's app](a-rule-for-children-came-to-mean-another-teams-app.md)
 - [A sleeper kept a connection whose rule had gone](a-sleeper-kept-a-connection-whose-rule-had-gone.md)
+- [A sleeper waited for the store, though its standby had it](a-sleeper-waited-for-the-store-beside-its-standby.md)
+- [A slow cache disk stalled users for longer than a dead one](a-slow-cache-stalled-its-programs.md)
 - [A start failed on a moment's lag](a-start-failed-on-a-moments-lag.md)
 - [A team got a secret under a name that it once had](a-team-got-a-secret-under-a-name-that-it-once-had.md)
 - [A withdrawn login waited out a partition](a-withdrawn-login-waited-out-a-partition.md)
@@ -274,6 +278,7 @@ The independent reviews that found these were made by models.
 - [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)
 - [A program's end lost its output](an-end-lost-the-programs-output.md)
 - [The command of 0.4.0 made an incomplete backup of a raised cluster](an-older-command-made-an-incomplete-backup.md)
+- [One unreadable object passed for an outage of the store](an-unreadable-object-passed-for-an-outage.md)
 - [An unreadable record counted as absent](an-unreadable-record-counted-as-absent.md)
 - [An unused port stayed closed for as long as faults kept coming](an-unused-port-stayed-closed-under-faults.md)
 - [An upgrade went ahead with no leader, and its program then served nobody](an-upgrade-went-ahead-with-no-leader.md)
@@ -281,22 +286,27 @@ The independent reviews that found these were made by models.
 - [Answers showed more than a token may see](answers-showed-more-than-a-token-may-see.md)
 - [A background answer that broke before its first event was created again](background-answer-was-created-again.md)
 - [A backup left out a console that was sound](backup-left-out-a-sound-console.md)
+- [In a browser, the resuming `fetch` failed on brotli](browsers-fetch-failed-on-brotli.md)
 - [A busy family held up every backup, and could be copied torn](busy-family-held-up-backups-and-was-torn.md)
 - [Calls to children hung while one anchor had lost the leader](calls-to-children-hung-behind-one-dead-link.md)
 - [An answer's cancellation was lost with its anchor](cancellation-was-lost-with-its-anchor.md)
 - [A cancelled request could still undo a later one](cancelled-request-overtaken.md)
 - [A cancelled request still came last, held later ones up for good, or was lost](cancelled-request-still-came-last.md)
+- [A cancelled request waits in a stalled anchor, and comes last (open)](cancelled-request-waited-in-a-stalled-anchor.md)
 - [A cancelled request was sent seconds later](cancelled-request-was-sent-later.md)
 - [A change of socket broke a large download](change-of-socket-broke-a-download.md)
 - [A user who left put the old code out of a rescue's reach](close-frame-counted-as-an-answer.md)
+- [`connect < file` dropped its pong, and took a cut for a success](connect-dropped-its-pong.md)
 - [`connect` lost input, output and anchors](connect-lost-input-output-and-anchors.md)
 - [A copy of a local cluster acted on the original](copy-of-a-local-cluster-acted-on-the-original.md)
 - [A copy of the metadata sealed the original's logs](copy-sealed-the-originals-logs.md)
 - [Corners of custody](corners-of-custody.md)
+- [Corners of dates, SQLite's permissions and `os` differed from Linux](corners-of-dates-and-of-os.md)
 - [`cp` could not reach a name that is a URL](cp-could-not-reach-a-name-that-is-a-url.md)
 - [`cp` wrote a file twice](cp-wrote-a-file-twice.md)
 - [Cron joined a day field such as `*/2` by "or"](cron-joined-a-stepped-day-by-or.md)
 - [Half an answer ended cleanly, though its rule said `resume`](cut-answer-ended-cleanly.md)
+- [Five things stayed after they were deleted](deleted-was-not-gone.md)
 - [`--dir` lost to a variable, and `rm` hit another cluster](dir-flag-lost-to-a-variable.md)
 - [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
@@ -305,33 +315,42 @@ The independent reviews that found these were made by models.
 - [A credential's expiry closed a resuming connection](expiry-closed-a-resuming-connection.md)
 - [A failed program's state was out of reach](failed-programs-state-was-out-of-reach.md)
 - [Files had no permissions, or no time of change](files-had-no-permissions-or-time-of-change.md)
+- [A first resuming request by name gave up sooner than a standard one](first-request-by-name-gave-up-early.md)
 - [One flipped bit in its cluster's id kept a bookie down](flipped-bit-in-a-cookie-kept-a-bookie-down.md)
 - [A `node:http` handler that flushed its whole answer lost the upload](flushed-answer-lost-the-upload.md)
+- [A follower that could not have taken over counted as up](follower-that-could-not-lead-counted-as-up.md)
 - [One forged copy of a journal entry hid the good ones](forged-entry-hid-its-good-copies.md)
 - [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
 - [A fork inherited its parent's unseen damage](fork-inherited-unseen-damage.md)
 - [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
 - [Good JWTs were refused](good-jwts-were-refused.md)
+- [On a starved core, guests outran their drafts](guests-outran-their-drafts.md)
 - [A state handler waited for a clock that stood still](handler-waited-for-a-stopped-clock.md)
 - [An anchor's replacement got a waiting request refused](handover-refused-a-waiting-request.md)
 - [Effects that an operator had held back were sent after all](held-effects-were-sent-after-all.md)
+- [Four things that a holder kept or repeated without a bound](holders-kept-or-repeated-too-much.md)
 - [A time that overflowed panicked whoever read it](huge-duration-panicked.md)
 - [`key retire` deleted the key to a last good copy](key-retire-ignored-known-damage.md)
+- [A leader that alone lacked the checkpoint store stayed in office](leader-without-the-store-stayed-in-office.md)
 - [One write of the lease in 2³² was not fenced](lease-was-unfenced-at-a-count-of-minus-one.md)
+- [A page that was being left lost a `keepalive` request and a large message](leaving-page-lost-its-input.md)
 - [A lifetime counted the time without a leader](lifetime-counted-the-time-without-a-leader.md)
 - [A lifetime deleted a program that `cp` had just written to](lifetime-deleted-a-program-that-cp-had-written-to.md)
 - [A lifetime deleted a restored program that had been in use](lifetime-deleted-a-restored-program.md)
 - [A lifetime deleted programs whose users waited for a paused leader](lifetime-deleted-programs-whose-users-waited.md)
 - [`logs` called an empty output lost](logs-called-an-empty-output-lost.md)
+- [The metadata leader's disk hung under a green status](metadata-leaders-hung-disk-was-green.md)
 - [Metadata nodes believed an anchor on their peer's machine](metadata-nodes-believed-an-anchor-on-their-peers-machine.md)
 - [The metadata nodes' default heap did not hold a million programs](metadata-nodes-heap-was-too-small.md)
 - [`migrate` hung, or did not last](migrate-hung-or-did-not-last.md)
 - [A new request was refused after an outage that was longer than its window](move-refused-a-new-request.md)
+- [An answer that leaves a silent anchor breaks if its provider refuses to go on (open)](moved-answer-meets-a-refusal.md)
 - [Moves and upgrades kept an idle program for ever](moves-kept-an-idle-program-for-ever.md)
 - [New code that exited with 0 deleted the state](new-code-that-exited-deleted-the-state.md)
 - [A new rule changed an effect that was under way](new-rule-changed-an-effect-under-way.md)
 - [The newer metadata disks looked old when they came back](newer-metadata-disks-looked-old.md)
 - [No alarm fired beside 256 connections](no-alarm-fired-beside-256-connections.md)
+- [Nobody could get in, and `status` was green](nobody-got-in-under-a-green-status.md)
 - [`node:fs` emptied a link's target, closed a handle under its write, and starved timers](node-files-ended-in-microtasks.md)
 - [Streams of `node:fs` dropped data, and common packages did not load](node-fs-streams-dropped-data.md)
 - [A `node:http` server dropped an upload that it had accepted](node-server-dropped-an-accepted-upload.md)
@@ -345,9 +364,12 @@ The independent reviews that found these were made by models.
 - [A call that 512 others had overtaken never reached its child](overtaken-call-never-reached-a-child.md)
 - [A paused anchor could deliver a resuming user's first request again](paused-anchor-delivered-a-first-request-again.md)
 - [Pauses of single journal nodes added up in a metadata outage](pauses-of-journal-nodes-used-up-the-ledgers.md)
+- [A request that was pipelined before a WebSocket's turned the anchor's pongs off](pipelined-request-turned-pongs-off.md)
 - [A plain layer that was put on an executor's disk was accepted](planted-plain-layer-was-accepted.md)
+- [A Python build packed whatever a link led to, and choked on Windows' files](python-build-followed-links-out.md)
 - [Python died of a reset that it catches natively](python-died-of-a-reset.md)
 - [Python's and Go's paths were text](python-paths-were-text.md)
+- [The Python template closed any request that had a body](python-template-dropped-a-webhook.md)
 - [Quotas and limits counted too little](quotas-counted-only-what-was-saved.md)
 - [A refused effect went out under a new key](refused-effect-was-sent-under-a-new-key.md)
 - [`replay` could not download a layer of over 1 GiB](replay-could-not-download-a-large-layer.md)
@@ -358,6 +380,7 @@ The independent reviews that found these were made by models.
 - [Rescues were refused, or lacked answered turns](rescue-took-chunks-for-turns.md)
 - [A rescue was refused after a long answer](rescue-was-refused-after-a-long-answer.md)
 - [A restore erased the new cluster's quotas](restore-erased-quotas.md)
+- [A restore merged quotas without a limit](restore-merged-quotas-without-limit.md)
 - [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
 - [A resumed answer repeated events](resumed-answer-repeated-events.md)
 - [Resumed answers were spliced, cut or reset](resumed-answer-was-spliced-cut-or-reset.md)
@@ -374,6 +397,7 @@ The independent reviews that found these were made by models.
 - [A bad release took down every program of its app](roll-outran-its-failures.md)
 - [A roll trusted programs that had shown nothing](roll-trusted-programs-that-had-shown-nothing.md)
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
+- [A Node script that had its answer waited until the program had read its request](script-waited-for-its-request-to-be-read.md)
 - [An SDK's repeat went out with its old key and a new rule's headers](sdks-repeat-had-its-old-key-and-new-headers.md)
 - [A server's silent address hid its others](silent-address-hid-the-others.md)
 - [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
@@ -389,6 +413,7 @@ The independent reviews that found these were made by models.
 - [The API differed from its reference](the-api-differed-from-its-reference.md)
 - [The audit log missed changes, readings and refusals](the-audit-log-missed-changes-and-refusals.md)
 - [A move, a full disk or a long sleep dropped a program's last good copy](the-last-good-copy-was-dropped.md)
+- [The simulation excused too many stalls](the-simulation-excused-too-many-stalls.md)
 - [The tickets of a name with no program could not be revoked](tickets-of-a-name-with-no-program-could-not-be-revoked.md)
 - [A connection under TLS 1.2 went silent after 2^24 records](tls-1-2-connection-went-silent.md)
 - [A TLS 1.2 key's use was counted anew after a handover](tls-keys-use-was-not-handed-over.md)
