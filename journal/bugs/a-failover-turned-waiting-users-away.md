@@ -20,4 +20,4 @@ Only the order of admission changes, so old journals replay as before.
 **Tests.** `a_burst_beyond_the_backlog_is_admitted_as_the_guest_accepts_it`, `a_guest_that_never_blocks_or_accepts_has_the_rest_of_a_burst_refused_in_the_end`.
 
 **The first version served fewer users than before,** as the next review showed: 60 of 200, where each turn makes a call. It let users in as soon as the backlog had room, so they took the streams that those calls needed.
-The rest of a burst now waits until the guest rests. The test is `the_rest_of_a_burst_takes_no_stream_that_the_first_users_turns_need`.
+Holding the rest until the guest rests was wrong too: one with a job in the background never does, and a third of its users were refused after 10 s. They are now held only while half the streams are taken. The test is `the_rest_of_a_burst_takes_no_stream_that_the_first_users_turns_need`.

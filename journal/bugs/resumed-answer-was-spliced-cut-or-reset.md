@@ -35,7 +35,7 @@ There `resume` is worse than none. But it sends the same bytes as one whose rest
 
 **Two mistakes in this fix,** which the next review found.
 
-- The official MCP server begins each `GET` that has nothing to replay with a new id and no data, so the two requests never agreed, and a tool's result was lost. After a true cut, such an event is now taken as proof.
+- The official MCP server begins each `GET` that has nothing to replay with a new id and no data, so the two requests never agreed, and a tool's result was lost. Taking such an event as proof was wrong too, as the review after that showed: a server that had forgotten the answer was spliced on. It is now left out, and the next event must agree. So eight streams in a row with nothing else end in an error.
   The test is `a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed`.
 - Eight hang-ups counted as the server's word, but that is how a dead server looks behind a TCP proxy, and half an answer ended cleanly. A hang-up now proves nothing.
   So with a server that ends bodies only by closing, and hangs up on every such `GET`, a whole answer ends in an error.

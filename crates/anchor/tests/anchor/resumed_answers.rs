@@ -165,7 +165,16 @@ async fn a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed() 
     let priming = |id: &str| format!("id: {id}\ndata: \n\n");
     let rest = |id| sized(&(priming(id) + "^" + &ids("z")), 0);
     let got = answer(LastEventId, &[&sized(&priming("a"), 1), &rest("b"), &rest("c")]).await;
-    assert_eq!(got, (priming("a") + &priming("b") + &ids("z"), true));
+    assert_eq!(got, (priming("a") + &ids("z"), true));
+
+    // One that has forgotten the answer begins another each time, or has no more to say.
+    for is_talkative in [true, false] {
+        let more = |n| if is_talkative { ids(&format!("{n}y")) } else { String::new() };
+        let later = (1..20).map(|n| sized(&(priming(&format!("{n}x")) + &more(n)), 0));
+        let streams = Vec::from_iter([sized(&ids("a"), 1)].into_iter().chain(later));
+        let streams = Vec::from_iter(streams.iter().map(String::as_str));
+        assert_eq!(answer(LastEventId, &streams).await, (ids("a"), false));
+    }
 }
 
 /// What an end shows, or what a server's way with the requests after it does.

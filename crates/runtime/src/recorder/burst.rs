@@ -31,11 +31,11 @@ impl Recorder {
     pub(super) fn next_input(&mut self) -> Option<Input> {
         let Mode::Live(live) = &mut self.mode else { return None };
         let (Burst { waiting, since, is_given_up, .. }, host) = (&mut live.burst, &self.state.host);
-        // The rest of a burst waits until the guest rests, or it would take the streams that the turns of
-        // the first users are about to need.
+        // Until the guest rests, a burst leaves half the streams to the turns of its first users.
         // Users are admitted in the order of their serials, so none may pass one that waits.
         let must_wait = !waiting.is_empty()
-            || (since.is_some() || host.net.streams.is_backlog_full())
+            || (since.is_some() && host.net.streams.is_half_full()
+                || host.net.streams.is_backlog_full())
                 && !*is_given_up
                 && host.exit_code().is_none()
                 && host.is_runnable();

@@ -150,6 +150,24 @@ fn the_rest_of_a_burst_takes_no_stream_that_the_first_users_turns_need() {
 }
 
 #[test]
+fn a_guest_that_never_rests_gets_the_rest_of_a_burst_as_its_first_users_leave() {
+    let guest = &mut ScriptedGuest::new();
+    let listener = guest.get("listen", &[], b"").unwrap();
+    guest.call("fd_fdstat_set_flags", &[listener, 4], b"").unwrap();
+    let users = Vec::from_iter((0..140).map(|_| guest.connect_user()));
+    for user in &users[..128] {
+        guest.program.deliver(Input::Frame(*user, Frame::Reset(Failure::PeerLost)));
+    }
+    for _ in 0..140 {
+        guest.program.deliver(command("sock_accept", &[listener, 0, OUT], (0, 0), b""));
+        guest.program.deliver(command("fd_close", &[listener + 1], (0, 0), b""));
+    }
+    guest.run_until_idle();
+    guest.stdout.clear();
+    assert!(guest.get("sock_accept", &[listener, 0], b"").is_err(), "a user was left waiting");
+}
+
+#[test]
 fn a_guest_that_never_blocks_or_accepts_has_the_rest_of_a_burst_refused_in_the_end() {
     let code = crate::guests::wat(
         r#"(module (import "wasi_snapshot_preview1" "sched_yield" (func $yield (result i32)))

@@ -395,12 +395,16 @@ impl Events {
             && was_at_seam
             && meaning != Meaning::SignOfLife
         {
-            // An MCP server that has nothing to replay begins each stream with a new id and no data.
+            // An MCP server that has nothing to replay begins each stream with a new id and no data. That
+            // proves nothing, so it is left out, and the next event is the first.
             let is_priming = name.is_some() && sse::data(bytes).is_none_or(|it| it.is_empty());
-            if is_priming && seam.cursor.stage == Stage::Running {
-                seam.proof = Proof::Given;
+            match seam.handle_first(name, id) {
+                Err(Break::Offer(_)) if is_priming && seam.cursor.stage == Stage::Running => {
+                    (seam.doubt, self.is_at_seam) = (None, true);
+                    return Ok(());
+                }
+                outcome => outcome?,
             }
-            seam.handle_first(name, id)?;
         }
         self.ready.extend_from_slice(bytes);
         self.has_advanced |= meaning != Meaning::SignOfLife;

@@ -138,6 +138,10 @@ pub(crate) struct Streams {
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
 impl Streams {
+    pub fn is_half_full(&self) -> bool {
+        self.all.len() >= MAX_STREAMS / 2
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.all.len() >= MAX_STREAMS
     }
