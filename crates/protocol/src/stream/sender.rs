@@ -89,6 +89,11 @@ impl Sender {
         self.kept.len()
     }
 
+    /// Whether any of those have yet to be sent on the current link.
+    pub fn has_unsent_bytes(&self) -> bool {
+        self.sent.since(self.acknowledged.offset) < self.kept.len()
+    }
+
     /// Everything before this offset has been forgotten.
     pub fn acknowledged(&self) -> Offset {
         self.acknowledged.offset

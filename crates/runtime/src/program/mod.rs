@@ -3,6 +3,7 @@
 mod call;
 mod copying;
 mod handover;
+mod last_output;
 mod replaying;
 mod saving;
 mod succession;
@@ -167,21 +168,6 @@ impl Program {
     pub fn poll_output(&mut self) -> Option<(StreamId, Frame)> {
         let mut recorder = self.recorder.lock();
         if recorder.is_covered() { recorder.state.host.net.streams.poll_output() } else { None }
-    }
-
-    /// The same for a program that is ending, whose anchors are also given all that resuming users are owed.
-    pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
-        self.poll_output().or_else(|| {
-            let mut recorder = self.recorder.lock();
-            let may_send = recorder.is_covered()
-                && recorder.format_level() >= driftwood_protocol::FormatLevel::V3;
-            may_send.then(|| recorder.state.host.net.streams.poll_last_output())?
-        })
-    }
-
-    /// Whether `anchor` has yet to acknowledge any of its output.
-    pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
-        self.recorder.lock().state.host.net.streams.may_owe_output_to(anchor)
     }
 
     /// This program's side of the attach handshake. Like output, it must wait for the journal.

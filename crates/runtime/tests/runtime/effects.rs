@@ -53,6 +53,36 @@ fn pipelined_requests_are_effects_one_after_another_with_keys_of_their_own() {
 }
 
 #[test]
+fn a_program_that_is_ending_sends_the_rest_of_a_long_request_and_records_nothing() {
+    const BODY_BYTES: u64 = 3 << 20;
+    let (mut guest, stream) = (ScriptedGuest::new(), egress(ANCHOR, 1));
+    let fd = guest.connect("model:80").unwrap();
+    guest.write(fd, &format!("POST /v1 HTTP/1.1\r\nContent-Length: {BODY_BYTES}\r\n\r\n")).unwrap();
+    let mut left = BODY_BYTES;
+    while left > 0 {
+        left -= guest.write_zeros(fd, left.min(32 << 10)).unwrap().unwrap();
+    }
+    guest.close(fd);
+    guest.run_until_idle();
+    assert!(guest.program.is_uploading_to(ANCHOR));
+
+    let mut anchor = guest.peer(stream).receiver.clone();
+    while anchor.ending().is_none() {
+        anchor.consume(anchor.unread().len());
+        if let Some(ack) = anchor.poll_frame() {
+            guest.program.deliver(Input::Frame(stream, ack));
+        }
+        match guest.program.poll_last_output().expect("the rest never left") {
+            (_, Frame::Data { offset, bytes }) => anchor.handle_data(offset, &bytes).unwrap(),
+            (_, Frame::End { offset, ending }) => anchor.handle_end(offset, ending).unwrap(),
+            _ => {}
+        }
+    }
+    assert_eq!(anchor.ending(), Some(Ending::Clean));
+    assert!(!guest.program.is_uploading_to(ANCHOR) && !guest.program.has_records());
+}
+
+#[test]
 fn an_unanswered_effect_goes_through_the_next_anchor_unchanged() {
     under_every_disruption(|guest| {
         let fd = guest.connect("model:80").unwrap();

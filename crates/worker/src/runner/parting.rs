@@ -40,6 +40,10 @@ impl Parting {
         let mut is_delivered = true;
         for anchor in program.anchors().filter(|it| program.may_owe_output_to(*it)) {
             match attachments.link(anchor) {
+                Some(_) if program.is_uploading_to(anchor) => {
+                    self.flushed.remove(&anchor);
+                    is_delivered = false;
+                }
                 Some(link) if self.flushed.insert(anchor, link) == Some(link) => {}
                 Some(_) => {
                     attachments.renew(anchor);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Ending, LAST_WINDOW_BYTES, Progress, Summary};
-use driftwood_protocol::{Boot, Frame, Serial, StreamId};
+use driftwood_protocol::stream::{Ending, LAST_WINDOW_BYTES, Progress, Summary, WINDOW_BYTES};
+use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
 use super::Streams;
 use crate::host::net::stream::{Place, Stream};
@@ -29,6 +29,22 @@ impl Streams {
                 return None;
             };
             Some((*id, sender.poll_frame_within(LAST_WINDOW_BYTES)?))
+        })
+    }
+
+    /// More of a request, whose anchor has acknowledged it `upto` there too late for the journal.
+    pub fn poll_rest_of_request(&mut self, id: StreamId, upto: Offset) -> Option<Frame> {
+        let key = self.placed.get(&id).filter(|_| matches!(id.serial, Serial::Egress(_)))?;
+        let sender = &mut self.all.get_mut(key)?.sender;
+        sender.poll_frame_within(WINDOW_BYTES.saturating_add(upto.since(sender.acknowledged())))
+    }
+
+    /// Whether a request has yet to leave for `anchor` in full, other than those that it `has_refused`.
+    pub fn is_uploading_to(&self, anchor: Boot, has_refused: impl Fn(StreamId) -> bool) -> bool {
+        self.placed_at(anchor).any(|(serial, key)| {
+            matches!(serial, Serial::Egress(_))
+                && self.get(key).sender.has_unsent_bytes()
+                && !has_refused(StreamId { anchor, serial })
         })
     }
 

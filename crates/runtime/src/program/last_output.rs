@@ -1,0 +1,42 @@
+//! The output of a program that is ending.
+//!
+//! It makes no more records, so what anchors say stays in its inbox, and is only looked at there.
+
+use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
+
+use super::Program;
+use crate::Input;
+
+impl Program {
+    /// Like [`Self::poll_output`], with the rest of long requests, and all that resuming users are owed.
+    pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
+        self.poll_output().or_else(|| {
+            let recorder = &mut *self.recorder.lock();
+            if !recorder.is_covered() {
+                return None;
+            }
+            let has_last_window = recorder.format_level() >= FormatLevel::V3;
+            let streams = &mut recorder.state.host.net.streams;
+            let of_request = recorder.inbox.iter().rev().find_map(|input| {
+                let Input::Frame(id, Frame::Ack(upto)) = input else { return None };
+                Some((*id, streams.poll_rest_of_request(*id, *upto)?))
+            });
+            of_request.or_else(|| has_last_window.then(|| streams.poll_last_output())?)
+        })
+    }
+
+    /// Whether `anchor` has yet to acknowledge any of its output.
+    pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
+        self.recorder.lock().state.host.net.streams.may_owe_output_to(anchor)
+    }
+
+    /// Whether the rest of a request waits for `anchor` to make room.
+    pub fn is_uploading_to(&self, anchor: Boot) -> bool {
+        let recorder = self.recorder.lock();
+        recorder.state.host.net.streams.is_uploading_to(anchor, |stream| {
+            recorder.inbox.iter().any(
+                |it| matches!(it, Input::Frame(id, Frame::Stop | Frame::Reset(_)) if *id == stream),
+            )
+        })
+    }
+}
