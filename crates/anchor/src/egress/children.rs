@@ -20,7 +20,7 @@ use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, Target, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::unsent::Reach;
@@ -28,7 +28,7 @@ use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
 use crate::session::Session;
-use crate::switchboard::Refusal;
+use crate::switchboard::{Refusal, Stream};
 use crate::wire::Wire;
 use crate::{OutsideTcp, ingress, relay};
 
@@ -50,6 +50,15 @@ struct FullName {
     name: String,
 }
 
+impl FullName {
+    fn new(port: &Port, app: &str, name: &str) -> Self {
+        let parent = port.with(|stream| stream.program());
+        let endings = port.hub.switchboard().endings(port.slot());
+        let secrets_version = port.hub.switchboard().secrets_version(port.slot());
+        Self { parent, secrets_version, endings, app: app.to_owned(), name: name.to_owned() }
+    }
+}
+
 /// Asks the controller about children, and remembers them, so that calls do not depend on it.
 #[derive(Default)]
 pub struct Children(Mutex<Directory>);
@@ -65,7 +74,7 @@ struct Directory {
 /// What becomes of a request.
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call(Wire, Bytes),
+    Call { wire: Wire, rewritten: Bytes, turned_away: watch::Receiver<bool> },
     /// This is the whole answer.
     Done(&'static [u8]),
 }
@@ -95,12 +104,14 @@ pub async fn handle(
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
     port.hub.upstreams.unsent.narrow(port, Reach::Child(name.into()));
+    if port.hub.upstreams.unsent.is_full(port)
+        && port.hub.children.remembered(&FullName::new(port, app, name), key).is_none()
+    {
+        let message = "too many of this program's requests wait for a controller";
+        return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
+    }
     port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
-    let parent = port.with(|stream| stream.program());
-    let endings = port.hub.switchboard().endings(port.slot());
-    let secrets_version = port.hub.switchboard().secrets_version(port.slot());
-    let full_name =
-        FullName { parent, secrets_version, endings, app: app.to_owned(), name: name.to_owned() };
+    let full_name = FullName::new(port, app, name);
     let action = match (&*head.method, rest) {
         ("PUT", "") => {
             // It changes nothing for a child that runs, so calls need not wait for a controller with it.
@@ -120,8 +131,9 @@ pub async fn handle(
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             ingress::remove_own_headers(&mut head.headers);
-            let wire = connect(port, &full_name, key, opening).await?;
-            return Ok(Handled::Call(wire, [&head.encode(), body].concat().into()));
+            let (wire, turned_away) = connect(port, &full_name, key, opening).await?;
+            let rewritten = [&head.encode(), body].concat().into();
+            return Ok(Handled::Call { wire, rewritten, turned_away });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;
@@ -147,10 +159,10 @@ async fn connect(
     full_name: &FullName,
     key: &str,
     opening: Option<Opening>,
-) -> Result<Wire, Notice> {
+) -> Result<(Wire, watch::Receiver<bool>), Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
-    let slot = loop {
+    let (slot, turned_away) = loop {
         let find = hub.children.ask(port, full_name, key, ChildAction::Find);
         let child = match remembered {
             Some(child) if hub.switchboard().is_attached(child) => Some(child),
@@ -163,7 +175,7 @@ async fn connect(
         let mut switchboard = hub.switchboard();
         match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
             None => {}
-            Some(Ok(slot)) => break slot,
+            Some(Ok(slot)) => break (slot, switchboard.with(slot, Stream::watch_admission)),
             // The name may have been given to another since.
             Some(Err(Refusal::Ended)) if remembered.take().is_some() => {}
             Some(Err(refusal)) => return Err(ingress::explain(refusal)),
@@ -174,7 +186,7 @@ async fn connect(
         Notice::new(StatusCode::SERVICE_UNAVAILABLE, format!("cannot connect: {error}"))
     })?;
     relay::start(child, Wire::plain(far), Session::raw());
-    Ok(Wire::plain(near))
+    Ok((Wire::plain(near), turned_away))
 }
 
 impl Children {

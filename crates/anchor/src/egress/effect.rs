@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
+use super::closed_call::{ClosedCall, OFFER_PAUSE};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{self, Break, Cursor, Events, Evidence, Setback, Verdict, Wait};
@@ -85,7 +86,8 @@ enum Stage {
     },
     Asking(Question),
     Answering(Reply),
-    /// The attempt has failed, and the program is to make another after a pause.
+    /// The attempt has failed, and the program is to make another after a pause. For a [`ClosedCall`],
+    /// the anchor may.
     BackingOff,
 }
 
@@ -170,6 +172,7 @@ struct Observed {
     evidence: Evidence,
     /// The request for the rest of an answer, which has no effect and can be made again.
     resumption: Option<(Bytes, RequestInfo)>,
+    closed_call: Option<Box<ClosedCall>>,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -194,7 +197,8 @@ impl Attempt<'_> {
                     *wire = Some(match self.rule.to.app() {
                         // Boxed, or every effect's task would carry the room for it.
                         Some(app) => {
-                            self.unless_cut(Box::pin(self.call(app, key, request, info))).await?
+                            let call = self.call(app, key, request, info, *failures);
+                            self.unless_cut(Box::pin(call)).await?
                         }
                         None if self.rule.to.is_own_host() => {
                             self.unless_cut(Box::pin(self.get_ticket(request, *info))).await?
@@ -213,11 +217,23 @@ impl Attempt<'_> {
                 }
                 Stage::Asking(question) => {
                     let next = self.unless_cut(self.ask(question, wire)).await?;
-                    drop(turn.take());
+                    let closed_call = &mut self.server.lock().closed_call;
+                    closed_call.take_if(|_| !matches!(next, Stage::BackingOff));
+                    if !closed_call.as_ref().is_some_and(|it| it.is_turned_away()) {
+                        drop(turn.take());
+                    }
                     next
                 }
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
-                Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
+                Stage::BackingOff => {
+                    let closed_call = self.server.lock().closed_call.take();
+                    match closed_call {
+                        Some(call) => {
+                            self.unless_cut(Box::pin(self.offer_again(*call, &mut turn))).await?
+                        }
+                        None => self.unless_cut(self.ask_for_another()).await?,
+                    }
+                }
             };
         }
     }
@@ -281,7 +297,11 @@ impl Attempt<'_> {
         key: &str,
         request: &mut Bytes,
         info: &mut RequestInfo,
+        failures: u8,
     ) -> Option<Wire> {
+        if failures > 0 {
+            sleep(OFFER_PAUSE).await;
+        }
         let (attempt, interface) = (self.number, self.interface);
         let opening = (self.rule.retry != Retry::Never || attempt > 1)
             .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
@@ -292,13 +312,29 @@ impl Attempt<'_> {
             handled = children::handle(self.port, &self.rule.to, app, key, opening, request) => handled,
         };
         match handled {
-            Ok(Handled::Call(wire, rewritten)) => {
+            Ok(Handled::Call { wire, rewritten, turned_away }) => {
+                if self.port.with(|stream| stream.is_closed_by_program()) {
+                    let (key, request, offers) = (key.to_owned(), request.clone(), failures + 1);
+                    let call = ClosedCall { key, request, info: *info, offers, turned_away };
+                    self.server.lock().closed_call = Some(Box::new(call));
+                }
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
             }
             Ok(Handled::Done(answer)) => self.answer(answer),
             Err(notice) => self.refuse(&notice, info.for_head),
         }
+    }
+
+    async fn offer_again(&self, mut call: ClosedCall, turn: &mut Option<Turn>) -> Option<Stage> {
+        if !call.needs_another_offer(self.port).await {
+            self.count_failure(self.in_doubt());
+            return None;
+        }
+        let unsent = &self.port.hub.upstreams.unsent;
+        *turn = Some(unsent.put_back(self.port, self.rule.to.clone(), turn.take()));
+        let ClosedCall { key, request, info, offers, .. } = call;
+        Some(Stage::Dialling { key, request, info, failures: offers })
     }
 
     async fn get_ticket(&self, request: &[u8], info: RequestInfo) -> Option<Wire> {
@@ -416,7 +452,7 @@ impl Attempt<'_> {
         if self.resumed().is_some() {
             return self.handle_setback(setback, &message);
         }
-        if self.is_last() {
+        if self.is_last() && self.server.lock().closed_call.is_none() {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)

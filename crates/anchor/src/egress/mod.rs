@@ -3,6 +3,7 @@
 mod alpn;
 mod answer;
 mod children;
+mod closed_call;
 mod effect;
 mod local_ports;
 mod own_ticket;

@@ -12,7 +12,10 @@ use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
 
 use crate::hub::Port;
-use crate::switchboard::Slot;
+use crate::switchboard::{STREAMS_PER_PROGRAM_MAX, Slot};
+
+/// Closed requests must leave their program as many streams as its guest can have open.
+const WAITING_MAX: usize = STREAMS_PER_PROGRAM_MAX - 256;
 
 /// The requests that have no connection yet. This is locked before the switchboard.
 #[derive(Default)]
@@ -38,10 +41,21 @@ pub type Turn = Arc<watch::Sender<Reach>>;
 impl Unsent {
     /// It must be [removed](Self::remove) before `port` is dropped.
     pub fn add(&self, port: &Port, to: Target) -> Turn {
-        let turn = Turn::new(watch::channel(Reach::All).0);
+        self.put_back(port, to, None)
+    }
+
+    /// The same for a request that may have `kept` its turn, and whoever waits behind it.
+    pub fn put_back(&self, port: &Port, to: Target, kept: Option<Turn>) -> Turn {
+        let turn = kept.unwrap_or_else(|| Turn::new(watch::channel(Reach::All).0));
         let entry = Entry { slot: port.slot(), to, turn: turn.clone() };
         self.with(port, |entries| entries.push(entry));
         turn
+    }
+
+    pub fn is_full(&self, port: &Port) -> bool {
+        let mut count = 0;
+        self.with(port, |entries| count = entries.len());
+        count > WAITING_MAX
     }
 
     pub fn narrow(&self, port: &Port, reach: Reach) {
@@ -59,6 +73,9 @@ impl Unsent {
     /// Waits for the program's closed requests to the same server or child. One that is closed itself
     /// waits for none, since nobody is told that it has succeeded. Cancel safe.
     pub async fn wait_for_closed(&self, port: &Port, to: &Target, child: Option<&str>) {
+        if port.with(|stream| stream.is_closed_by_program()) {
+            return;
+        }
         let mut ahead = Vec::new();
         self.with(port, |entries| {
             for entry in entries.iter().filter(|it| it.to == *to && it.slot != port.slot()) {

@@ -44,7 +44,7 @@ use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
 use crate::rhythm::period_within;
 
 /// The most users, and the most egress streams, that one program may have here.
-const STREAMS_PER_PROGRAM_MAX: usize = 4096;
+pub const STREAMS_PER_PROGRAM_MAX: usize = 4096;
 /// Minutes of a model's stream, so that the provider never notices a failover.
 const READ_AHEAD_BYTES_MAX: usize = 8 << 20;
 

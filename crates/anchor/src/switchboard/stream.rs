@@ -12,6 +12,7 @@ use driftwood_protocol::stream::{
 };
 use driftwood_protocol::{Frame, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::LinkId;
 use super::claim::Age;
@@ -92,6 +93,9 @@ pub struct Stream {
     pub(super) first_asked: Option<Age>,
     /// Whether the program is known to have taken it.
     pub(super) is_admitted: bool,
+    /// Only one task waits for this, so the order in which Tokio wakes them does not matter.
+    #[serde(skip)]
+    turned_away: Option<watch::Sender<bool>>,
     is_draining: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
@@ -115,6 +119,11 @@ impl Stream {
         if !self.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
             self.waker = Some(waker.clone());
         }
+    }
+
+    /// Turns true if the program's host turns the stream away unseen, and closes once that cannot happen.
+    pub fn watch_admission(&mut self) -> watch::Receiver<bool> {
+        self.turned_away.insert(watch::Sender::new(false)).subscribe()
     }
 
     /// Whether there is room for input, if `limit_bytes` may await acknowledgement.
@@ -330,6 +339,7 @@ impl Stream {
             is_silent: false,
             first_asked: None,
             is_admitted: false,
+            turned_away: None,
             is_draining: false,
             orphaned: false,
             hung_up: false,
@@ -368,6 +378,9 @@ impl Stream {
 
     pub(super) fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         self.is_admitted |= !matches!(frame, Frame::Reset(_) | Frame::Release);
+        if let Some(turned_away) = self.turned_away.take() {
+            turned_away.send_replace(matches!(frame, Frame::Reset(Failure::Unreachable)));
+        }
         match frame {
             Frame::Data { offset, bytes } => {
                 let window_bytes = match self.opening.as_deref() {

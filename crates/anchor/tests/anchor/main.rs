@@ -1,6 +1,7 @@
 //! A whole anchor, between scripted neighbours: on real sockets, and on pipes in virtual time.
 
 mod alpn;
+mod closed_calls;
 mod effects;
 mod errands;
 mod executor;
