@@ -81,20 +81,29 @@ impl Client {
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 Err(_) => continue,
             };
-            let (_, members) = ledger.last_ensemble();
-            let doubted = members_in_doubt(&ledger, &bookie_list);
-            let crowded = placement::crowded(id, members, &bookie_list);
-            let doubted = doubted.into_iter().map(|member| &members[member]);
-            let has_enough = self.has_enough_copies(id, &ledger, &bookie_list);
-            for bookie in doubted.chain(crowded.iter().map(|(_, to)| &to.address)) {
-                if !has_enough
-                    || bookie_list.iter().any(|it| it.address == *bookie && it.is_writable())
-                {
-                    *missing.entry(bookie.clone()).or_default() += 1;
-                }
+            for bookie in self.missed_on(id, &ledger, &bookie_list) {
+                *missing.entry(bookie.clone()).or_default() += 1;
             }
         }
         Ok(missing)
+    }
+
+    /// The bookies that lack a copy of the ledger and should have one. `status` reports these, and a
+    /// writer leaves its ledger to be rid of them.
+    pub(crate) fn missed_on<'a>(
+        &self,
+        id: LedgerId,
+        ledger: &'a Ledger,
+        bookie_list: &'a [Bookie],
+    ) -> Vec<&'a Address> {
+        let (_, members) = ledger.last_ensemble();
+        let doubted = members_in_doubt(ledger, bookie_list).into_iter().map(|it| &members[it]);
+        let crowded = placement::crowded(id, members, bookie_list);
+        let mut missed = Vec::from_iter(doubted.chain(crowded.iter().map(|(_, to)| &to.address)));
+        if self.has_enough_copies(id, ledger, bookie_list) {
+            missed.retain(|&at| bookie_list.iter().any(|it| it.address == *at && it.is_writable()));
+        }
+        missed
     }
 
     /// Whether nobody has asked for five copies, and the ledger is as safe as a whole one of three. What it

@@ -231,7 +231,8 @@ async fn any_ensemble(client: Client, id: LedgerId) {
     }
 }
 
-/// Waits until a new ledger's entries would have a better [`placement::spread`] than this one's.
+/// Waits until a new ledger's entries would have a better [`placement::spread`] than this one's, or it would
+/// miss no copy while this one does. That may be a ledger of three copies in place of four out of five.
 async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
     let (members, states) = (ledger.last_ensemble().1, ledger.copy_states().unwrap_or_default());
     let reached = members.iter().zip(states).filter(|(_, state)| *state != CopyState::Absent);
@@ -258,7 +259,17 @@ async fn better_ensemble(client: Client, id: LedgerId, ledger: Ledger) {
         }
         let Ok(ensemble) = client.assemble(id).await else { continue };
         let answered = ensemble.iter().filter_map(|(it, answer)| answer.is_some().then_some(it));
-        if spread(&Vec::from_iter(answered)) > spread(&reached) {
+        let answered = Vec::from_iter(answered);
+        let state = |member: &Address| {
+            let bookie =
+                bookies.iter().find(|it| it.address == *member && answered.contains(&member));
+            bookie.map_or(CopyState::Absent, |it| CopyState::IntactDuring(it.boot))
+        };
+        let (chosen, states): (_, Vec<_>) =
+            ensemble.iter().map(|(it, _)| (it.clone(), state(it))).unzip();
+        let next = Ledger::new("", chosen, &states);
+        let is_short = |ledger| !client.missed_on(id, ledger, &bookies).is_empty();
+        if spread(&answered) > spread(&reached) || (is_short(&ledger) && !is_short(&next)) {
             return;
         }
     }

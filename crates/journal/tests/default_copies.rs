@@ -9,6 +9,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::contract::{assert_holds, commit, positions};
 use driftwood_journal::{BookKeeper, Journal, LogWriter, Redundancy};
 use driftwood_protocol::Boot;
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 const LOG: Boot = Boot(1);
@@ -22,6 +23,19 @@ impl Rig {
     /// Each letter is the rack of a bookie.
     fn new(racks: &str, copies: Option<Copies>, seed: u64) -> Self {
         let racks = racks.chars().map(|it| Rack { zone: None, name: it.into() });
+        Self::in_racks(racks, copies, seed)
+    }
+
+    /// Each letter is the zone of a bookie that has a rack to itself, and `-` is no zone.
+    fn in_zones(zones: &str, copies: Option<Copies>, seed: u64) -> Self {
+        let rack = |(n, zone): (usize, char)| Rack {
+            zone: (zone != '-').then(|| zone.into()),
+            name: n.to_string(),
+        };
+        Self::in_racks(zones.char_indices().map(rack), copies, seed)
+    }
+
+    fn in_racks(racks: impl Iterator<Item = Rack>, copies: Option<Copies>, seed: u64) -> Self {
         let cluster = Simulated::in_racks(racks, seed);
         let ledgers = Arc::new(BookKeeper::new(cluster.client().with_copies(copies)));
         let metadata = Arc::new(driftwood_metadata::Memory::new());
@@ -120,6 +134,52 @@ async fn no_loss_of_a_rack_blocks_a_seal_that_three_copies_would_allow() {
                 };
                 let (three, default) = (seals(Some(Copies::Three)).await, seals(None).await);
                 assert!(default || !three, "{racks} without {down:b}, and then rack {lost}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_ledger_stays_short_of_a_copy_because_bookies_were_slow_as_it_was_made() {
+    let mut stuck = Vec::new();
+    for zones in ["---ww", "eeeww", "eeeeww", "eeewww", "aaabc", "aabbc", "-----"] {
+        for slow in (1..1_u64 << zones.len()).filter(|it| it.count_ones() <= 2) {
+            for copies in [None, Some(Copies::Five)] {
+                let rig = Rig::in_zones(zones, copies, slow);
+                let bookies = rig.cluster.bookies();
+                (0..).zip(bookies).for_each(|(n, it)| it.set_paused(slow >> n & 1 == 1));
+                // Placement depends on a ledger's id, so it takes several logs to meet each case.
+                let logs = (1..=4).map(|log| rig.journal.create(Boot(log)));
+                let _writers = try_join_all(logs).await.unwrap();
+                sleep(Duration::from_secs(2)).await;
+                bookies.iter().for_each(|it| it.set_paused(false));
+                if !rig.turns_green().await {
+                    stuck.push(format!("{zones} with {slow:b} slow and {copies:?} copies"));
+                }
+            }
+        }
+    }
+    assert!(stuck.is_empty(), "{stuck:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_settle_on_their_ledgers_while_bookies_stay_slow_or_down() {
+    for zones in ["eeeww", "eeeeww", "aabbc", "-----"] {
+        for away in (0..1_u64 << zones.len()).filter(|it| it.count_ones() <= 2) {
+            for is_slow in [false, true] {
+                let rig = Rig::in_zones(zones, None, away);
+                let logs = (1..=4).map(|log| rig.journal.create(Boot(log)));
+                for bookie in (0..zones.len()).filter(|it| away >> it & 1 == 1) {
+                    match is_slow {
+                        true => rig.cluster.bookies()[bookie].set_paused(true),
+                        false => rig.kill([bookie]),
+                    }
+                }
+                let _writers = try_join_all(logs).await.unwrap();
+                sleep(Duration::from_secs(30)).await;
+                let settled = rig.cluster.ledger_count();
+                sleep(Duration::from_secs(60)).await;
+                assert_eq!(rig.cluster.ledger_count(), settled, "{zones} without {away:b}");
             }
         }
     }
