@@ -276,6 +276,7 @@ The independent reviews that found these were made by models.
 - [A withdrawn login waited out a partition](a-withdrawn-login-waited-out-a-partition.md)
 - [An evicted executor kept the anchor beside it healthy](a-zombie-kept-its-anchor-healthy.md)
 - [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)
+- [An alarm beside 256 connections is spent, though its handler can call nothing (open)](alarm-beside-256-connections-can-call-nothing.md)
 - [A program's end lost its output](an-end-lost-the-programs-output.md)
 - [The command of 0.4.0 made an incomplete backup of a raised cluster](an-older-command-made-an-incomplete-backup.md)
 - [One unreadable object passed for an outage of the store](an-unreadable-object-passed-for-an-outage.md)
@@ -296,6 +297,7 @@ The independent reviews that found these were made by models.
 - [A cancelled request was sent seconds later](cancelled-request-was-sent-later.md)
 - [A change of socket broke a large download](change-of-socket-broke-a-download.md)
 - [A user who left put the old code out of a rescue's reach](close-frame-counted-as-an-answer.md)
+- [Closed calls to a child piled up in an outage, and were lost when it ended](closed-calls-piled-up-in-an-outage.md)
 - [`connect < file` dropped its pong, and took a cut for a success](connect-dropped-its-pong.md)
 - [`connect` lost input, output and anchors](connect-lost-input-output-and-anchors.md)
 - [A copy of a local cluster acted on the original](copy-of-a-local-cluster-acted-on-the-original.md)
@@ -310,6 +312,7 @@ The independent reviews that found these were made by models.
 - [`--dir` lost to a variable, and `rm` hit another cluster](dir-flag-lost-to-a-variable.md)
 - [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
+- [A stop or a trap dropped a long request that had been written and closed](ending-dropped-a-long-request.md)
 - [A program's exit cut its resuming user's output](exit-cut-a-resuming-users-output.md)
 - [An expired ticket woke its program, and kept it from `[lifetime] idle`](expired-ticket-kept-its-program.md)
 - [A credential's expiry closed a resuming connection](expiry-closed-a-resuming-connection.md)
@@ -342,6 +345,7 @@ The independent reviews that found these were made by models.
 - [The metadata leader's disk hung under a green status](metadata-leaders-hung-disk-was-green.md)
 - [Metadata nodes believed an anchor on their peer's machine](metadata-nodes-believed-an-anchor-on-their-peers-machine.md)
 - [The metadata nodes' default heap did not hold a million programs](metadata-nodes-heap-was-too-small.md)
+- [An outage of the metadata opened the stores' ports to programs](metadata-outage-opened-the-stores-ports.md)
 - [`migrate` hung, or did not last](migrate-hung-or-did-not-last.md)
 - [A new request was refused after an outage that was longer than its window](move-refused-a-new-request.md)
 - [An answer that leaves a silent anchor breaks if its provider refuses to go on (open)](moved-answer-meets-a-refusal.md)
@@ -415,6 +419,7 @@ The independent reviews that found these were made by models.
 - [A move, a full disk or a long sleep dropped a program's last good copy](the-last-good-copy-was-dropped.md)
 - [The simulation excused too many stalls](the-simulation-excused-too-many-stalls.md)
 - [The tickets of a name with no program could not be revoked](tickets-of-a-name-with-no-program-could-not-be-revoked.md)
+- [A timed-out call to a child can land after a later one (open)](timed-out-call-to-a-child-comes-last.md)
 - [A connection under TLS 1.2 went silent after 2^24 records](tls-1-2-connection-went-silent.md)
 - [A TLS 1.2 key's use was counted anew after a handover](tls-keys-use-was-not-handed-over.md)
 - [A socket never connected again, and `serve` mislabelled answers](typescript-socket-never-connected-again.md)

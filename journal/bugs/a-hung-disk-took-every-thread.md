@@ -14,3 +14,6 @@ A call to the store that is given up while it queues never runs. A runtime of th
 **Tests.** `a_store_whose_disk_hangs_leaves_threads_for_other_work`, `a_cache_whose_disk_hangs_leaves_threads_for_other_work`. A named pipe stands for the disk.
 
 **Cost.** One more task for each call. A store of files deletes one object at a time, not ten.
+
+**One hung file,** the next review showed, then took all 48 places for reads within a minute, and stopped the whole store. An object now gets four, so it takes twelve such files.
+The test is `one_file_that_hangs_leaves_the_rest_of_the_store_in_use`.

@@ -21,3 +21,6 @@ The first version counted five trials however long each took. At 1 MB a second e
 **Test.** `a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_been_quick`.
 
 **Cost.** 1 MiB of reading a second while a guest is starved or the disk is condemned. A disk that is just over 8 MiB/s is not condemned, and takes half a minute over a heap of 256 MiB. Nor is one that has no file of 1 MiB.
+
+**Where every disk is slow,** the next review showed, this refused every `start`, and the caches took no copies, so a failover waited out an outage of the store. A slow cache now keeps copies as ever, and its executor is emptied only
+if some other has a sound disk. The test is `where_every_disk_is_bad_that_is_a_problem_and_programs_still_start`.

@@ -30,8 +30,12 @@ pub(crate) struct BoundedReads {
 }
 
 impl BoundedReads {
-    fn pieces(&self, file: File, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
-        let (file, threads, end) = (Arc::new(file), self.threads.clone(), range.end);
+    fn pieces(
+        threads: Threads,
+        file: File,
+        range: Range<u64>,
+    ) -> BoxStream<'static, Result<Bytes>> {
+        let (file, end) = (Arc::new(file), range.end);
         let read = move |start: u64| {
             let (file, threads) = (file.clone(), threads.clone());
             let bytes = usize::try_from(end - start).unwrap_or(usize::MAX).min(PIECE_BYTES);
@@ -50,10 +54,10 @@ impl BoundedReads {
 impl ObjectStore for BoundedReads {
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
         let (files, key) = (self.files.clone(), key.clone());
-        let found =
-            self.threads.drive(async move { files.get_opts(&key, options).await }).await??;
+        let threads = self.threads.for_object(key.as_ref());
+        let found = threads.drive(async move { files.get_opts(&key, options).await }).await??;
         let GetResultPayload::File(file, _) = found.payload else { return Ok(found) };
-        let payload = GetResultPayload::Stream(self.pieces(file, found.range.clone()));
+        let payload = GetResultPayload::Stream(Self::pieces(threads, file, found.range.clone()));
         Ok(GetResult { payload, ..found })
     }
 

@@ -178,9 +178,14 @@ impl Cache {
         local.run(Local::measure).await
     }
 
-    /// Whether the disk has stopped answering, or is too slow to be of use, as far as [`Self::watch_disk`] has seen.
+    /// Whether the disk has stopped answering, as far as [`Self::watch_disk`] has seen.
     pub fn hangs(&self) -> bool {
         self.local.as_ref().is_some_and(|local| local.hangs.load(Ordering::Relaxed))
+    }
+
+    /// Whether it hangs, or is too slow to run programs from. A slow one still keeps copies.
+    pub fn is_unfit(&self) -> bool {
+        self.hangs() || self.local.as_ref().is_some_and(|local| local.slowness.lock().is_slow())
     }
 
     /// Some guest gets nowhere, and may be waiting for pages from this disk. Say so every second while that lasts.
@@ -198,8 +203,7 @@ impl Cache {
             probes = if oldest.is_some() && oldest == watched { probes + 1 } else { 1 };
             watched = oldest;
             round += 1;
-            let is_slow = local.slowness.lock().is_slow();
-            local.hangs.store(is_slow || probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
+            local.hangs.store(probes >= UNANSWERED_PROBES_MAX, Ordering::Relaxed);
             if oldest.is_none() {
                 let (call, shared) = (local.calls.begin(), local.clone());
                 local.disk.run(Box::new(move || {

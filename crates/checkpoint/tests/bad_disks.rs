@@ -42,6 +42,22 @@ async fn a_store_whose_disk_hangs_leaves_threads_for_other_work() {
 }
 
 #[tokio::test]
+async fn one_file_that_hangs_leaves_the_rest_of_the_store_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", dir.path().display());
+    let (store, file) = (Store::open(&url, None, Keys::for_tests()).unwrap(), dir.path().join("a"));
+    store.put("b", "x".into()).await.unwrap();
+    mkfifoat(CWD, &file, Mode::RWXU).unwrap();
+    for _ in 0..600 {
+        store.get("a").now_or_never();
+        yield_now().await;
+    }
+    let other = timeout(Duration::from_secs(60), store.get("b")).await;
+    std::mem::forget(std::fs::File::options().read(true).write(true).open(file).unwrap());
+    assert_eq!(other.unwrap().unwrap(), "x");
+}
+
+#[tokio::test]
 async fn a_cache_whose_disk_hangs_leaves_threads_for_other_work() {
     let dir = tempfile::tempdir().unwrap();
     let cache = Cache::open(&dir, Store::memory(), u64::MAX);
@@ -106,7 +122,11 @@ async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_b
             is_guest_stuck.then(|| cache.suspect_slowness());
             sleep(Duration::from_secs(1)).await;
         }
-        assert_eq!(cache.hangs(), hangs, "after {seconds} s at {ms} ms");
+        assert_eq!(
+            (cache.is_unfit(), cache.hangs()),
+            (hangs, false),
+            "after {seconds} s at {ms} ms"
+        );
     }
 }
 

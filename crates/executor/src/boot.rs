@@ -209,7 +209,7 @@ impl Node {
                 metadata_down: journal.is_metadata_down(),
                 has_cache: cache.keeps_copies(),
                 has_spare_room: cache.has_spare_room(),
-                disk_hangs: cache.hangs(),
+                disk_hangs: cache.is_unfit(),
                 is_short_of_disk: cache.space().is_short_for(Use::NewPrograms),
                 orders_stalled_ms: micros(orders.lock().idle_for()) / 1000,
                 keys,

@@ -194,7 +194,7 @@ impl Holders {
         is_urgent: bool,
     ) -> Result<Vec<Layer>, LayerError> {
         let until_disk_hangs = async {
-            while !self.layers.cache.hangs() || !self.needs_disk(id.program, top) {
+            while !self.layers.cache.is_unfit() || !self.needs_disk(id.program, top) {
                 sleep(REVIEW_EVERY).await;
             }
         };

@@ -89,11 +89,13 @@ impl Fleet {
             responsive.clone().flat_map(|it| &it.vitals.unsteady).any(|it| !it.contains(anchor))
         };
         let steady = BTreeSet::from_iter(flapping.into_iter().filter(is_steady));
+        let has_sound_disk =
+            self.executors.values().any(|it| it.is_eligible() && !it.vitals.disk_hangs);
         for executor in self.executors.values_mut().filter(|it| it.eviction.is_none()) {
             executor.store.handle_tick(stored_at);
             executor.metadata.handle_tick(committed_at);
             executor.is_cut_off = executor.store.is_cut() || executor.metadata.is_cut();
-            executor.is_cut_off |= executor.vitals.disk_hangs;
+            executor.is_cut_off |= executor.vitals.disk_hangs && has_sound_disk;
             let unreachable = executor.vitals.unreachable.iter().filter(|(anchor, for_ms)| {
                 let reached = reached.get(anchor).copied().unwrap_or_default();
                 Duration::from_millis(**for_ms).min(reached) > LAG_MAX

@@ -140,3 +140,12 @@ fn a_move_off_a_leaving_executor_goes_elsewhere_once_it_has_stalled() {
     world.pass(secs(10));
     assert!(![owner, standby].contains(&world.owner("p0")) && world.evictions().is_empty());
 }
+
+#[test]
+fn where_every_disk_is_bad_that_is_a_problem_and_programs_still_start() {
+    let mut world = World::new(2, 2);
+    world.nodes.values_mut().for_each(|node| node.vitals.disk_hangs = true);
+    world.pass(secs(2));
+    world.start("p0").unwrap();
+    assert!(world.has_problem("a disk that hangs"));
+}
