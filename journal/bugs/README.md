@@ -258,6 +258,7 @@ The independent reviews that found these were made by models.
 - [One large layer of 0.3.0 failed the whole backup](a-large-old-layer-failed-the-backup.md)
 - [A late try undid later commands](a-late-try-undid-later-commands.md)
 - [An executor that was shutting down took no program back](a-leaving-executor-took-no-program-back.md)
+- [A ledger with four copies of five was never left](a-ledger-with-four-copies-of-five-was-never-left.md)
 - [A parent with a long name could start no child](a-long-name-could-start-no-child.md)
 - [A long sleeper's timer lost each outage](a-long-sleepers-timer-lost-each-outage.md)
 - [A move waited for a minute at a standby that could not restore](a-move-waited-at-a-standby-that-could-not-restore.md)
