@@ -274,6 +274,7 @@ The independent reviews that found these were made by models.
 - [A slow cache disk stalled users for longer than a dead one](a-slow-cache-stalled-its-programs.md)
 - [A start failed on a moment's lag](a-start-failed-on-a-moments-lag.md)
 - [A team got a secret under a name that it once had](a-team-got-a-secret-under-a-name-that-it-once-had.md)
+- [A test blamed `up` for what a deploy had done](a-test-blamed-up-for-a-deploy.md)
 - [A withdrawn login waited out a partition](a-withdrawn-login-waited-out-a-partition.md)
 - [An evicted executor kept the anchor beside it healthy](a-zombie-kept-its-anchor-healthy.md)
 - [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use driftwood_controller::view::StatusView;
 use driftwood_lab::{Cluster, Role, wait};
 
-use crate::rig::{User, await_state, cluster, cluster_on};
+use crate::rig::{User, await_state, cluster, cluster_on, deploy};
 
 fn problems(cluster: &Cluster) -> Result<Vec<String>> {
     Ok(serde_json::from_str::<StatusView>(&cluster.cli(&["status", "--json"])?)?.problems)
@@ -91,8 +91,11 @@ fn executors_that_all_die_while_the_leader_is_paused_are_named_and_any_one_can_t
 
 #[test]
 fn status_names_any_node_that_is_down_and_is_green_again_once_it_has_caught_up() -> Result<()> {
-    let cluster = cluster_on(true, "")?;
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).replicated(true).up()?;
     assert_green(&cluster).context("`up` returned too soon")?;
+    // Its module may be placed without the store node that came last, and is then moved.
+    deploy(&cluster, "")?;
+    await_green(&cluster)?;
     cluster.start("probe", "a", &[])?;
     for node in ["journal-1", "metadata-0", "metadata-1", "metadata-2", "store-0"] {
         cluster.kill(node)?;
