@@ -24,6 +24,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 ROOT = Path(__file__).resolve().parent.parent
 SAMPLE_EVERY_S, FAULT_EVERY_S, VISIT_S = 5, 20, 45
@@ -176,9 +177,8 @@ class Soak:
                 for what, mb in figures.items():
                     self.series[f"{node['name']} {what}, MB"].append(mb)
                 if node["role"] == "metadata":
-                    with suppress(OSError), socket.create_connection(("127.0.0.1", node["ports"][0]), 1) as server:
-                        server.sendall(b"srvr")
-                        znodes += map(int, re.findall(r"Node count: (\d+)", server.makefile().read()))
+                    with suppress(OSError), urlopen(f"{node['metrics']}/metrics", timeout=2) as page:
+                        znodes += map(int, re.findall(r"(?m)^driftwood_metadata_znodes (\d+)", page.read().decode()))
             self.series["ZooKeeper's nodes"] += [max(znodes)] if znodes else []
 
     def run(self):
@@ -233,6 +233,8 @@ def main():
         args.samples.write_text(json.dumps(soak.series))
     growing = judge(soak.series, args.minutes / 60)
     print(", ".join(f"{count} {what}" for what, count in soak.counts.items()))
+    if not soak.series["ZooKeeper's nodes"]:
+        soak.failures.append("no metadata node said how many znodes it has")
     if soak.failures:
         sys.exit("\n".join([*soak.failures, f"FAILED: the logs are in {soak.directory}"]))
     shutil.rmtree(soak.directory)
