@@ -200,10 +200,15 @@ impl Store {
         refusal.map(|it| Error::Unavailable(format!("{it} ({error})"))).map_or(outcome, Err)
     }
 
-    /// Writes a small object, to show that it can.
+    /// Shows that it can write: by an empty object, or by asking store nodes, which that would not reach.
     pub async fn try_write(&self) -> Result<(), Error> {
         self.objects(TRIAL_KEY)?;
-        self.upload(TRIAL_KEY, Bytes::new()).await
+        match &self.kind {
+            Kind::StoreNodes(ledgers) => {
+                ledgers.0.reach_enough().await.map_err(|error| unavailable(TRIAL_KEY, error))
+            }
+            _ => self.upload(TRIAL_KEY, Bytes::new()).await,
+        }
     }
 
     /// Tries to write, read and list, at once and after every refusal, until all three work. So a

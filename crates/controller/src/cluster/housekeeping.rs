@@ -54,8 +54,10 @@ pub struct Housekeeping {
     next_listing_at: Duration,
     next_scan_at: Duration,
     next_sweep_at: Duration,
-    next_store_trial_at: Duration,
-    /// When it began to put a generation, unless that or any later test of the store has succeeded.
+    store_tried_at: Option<Duration>,
+    /// See [`StorePace`](crate::StorePace).
+    try_store_every: Option<Duration>,
+    /// When it began a routine test of the store, unless that or any later one has succeeded.
     awaits_store_since: Option<Duration>,
     logs: BTreeMap<Boot, Log>,
     has_listed_logs: bool,
@@ -130,7 +132,8 @@ impl Housekeeping {
             next_listing_at: now,
             next_scan_at: now,
             next_sweep_at: now,
-            next_store_trial_at: now,
+            store_tried_at: None,
+            try_store_every: leader.store_pace.try_every,
             awaits_store_since: None,
             logs: BTreeMap::new(),
             has_listed_logs: false,
@@ -206,8 +209,15 @@ impl Housekeeping {
     }
 
     pub fn handle_tick(&mut self, facts: &Facts) {
-        if let Some(step) = self.custody.poll_step(facts.now) {
+        let step = self.custody.poll_step(facts.now);
+        let tests_store = match self.try_store_every {
+            Some(period) => self.try_store_after(period, facts.now),
+            None => step.is_some(),
+        };
+        if tests_store {
             self.awaits_store_since.get_or_insert(facts.now);
+        }
+        if let Some(step) = step {
             self.decisions.push_back(Decision::Launch(match step {
                 Step::Raise => Job::RaiseGeneration(self.tag),
                 Step::Mark => Job::MarkGeneration(self.tag),
@@ -239,11 +249,19 @@ impl Housekeeping {
     }
 
     pub fn try_store(&mut self, now: Duration) {
-        if now >= self.next_store_trial_at && !self.running.contains(&Job::TryStore) {
-            self.next_store_trial_at = now + TRY_STORE_EVERY;
+        self.try_store_after(TRY_STORE_EVERY, now);
+    }
+
+    /// Returns whether a trial begins.
+    fn try_store_after(&mut self, pause: Duration, now: Duration) -> bool {
+        let is_due = self.store_tried_at.is_none_or(|at| now >= at + pause)
+            && !self.running.contains(&Job::TryStore);
+        if is_due {
+            self.store_tried_at = Some(now);
             self.running.push(Job::TryStore);
             self.decisions.push_back(Decision::Launch(Job::TryStore));
         }
+        is_due
     }
 
     fn launch_jobs(&mut self, facts: &Facts) {
@@ -409,9 +427,14 @@ impl Housekeeping {
     pub fn handle_job_done(&mut self, job: &Job, outcome: Result<Finding, String>, facts: &Facts) {
         self.running.retain(|running| running != job);
         self.failed.handle_done(facts.now, job, outcome.as_ref().err());
-        if let (Job::TryStore | Job::MarkGeneration(_), Ok(_))
-        | (_, Ok(Finding::Raise(Raise { failure: None, .. }))) = (job, &outcome)
-        {
+        let shows_store = match (job, &outcome) {
+            (Job::TryStore, Ok(_)) => true,
+            (Job::MarkGeneration(_), Ok(_)) | (_, Ok(Finding::Raise(Raise { failure: None, .. }))) => {
+                self.try_store_every.is_none()
+            }
+            _ => false,
+        };
+        if shows_store {
             self.awaits_store_since = None;
         }
         if let (Job::RaiseGeneration(_) | Job::MarkGeneration(_), Err(why)) = (job, &outcome) {
