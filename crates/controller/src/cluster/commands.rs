@@ -559,7 +559,9 @@ impl Cluster {
     }
 
     fn count_keys(&mut self) {
-        if self.keys.begin_census(&self.fleet) {
+        let restored = self.settings.restoring().map(|_| Default::default());
+        let unnamed = restored.or_else(|| self.unused_modules.oldest_reserved_key());
+        if self.keys.begin_census(&self.fleet, unnamed) {
             self.census_list = Some(CensusList::default());
             self.prepare_census();
         }

@@ -23,7 +23,8 @@ impl Cluster {
         if edition != self.settings.record().edition {
             return Err(Pending.because(COLLECTED_MEANWHILE));
         }
-        self.unused_modules.reserve(module, self.now);
+        let key = self.keys.saved().map(|it| it.current).unwrap_or_default();
+        self.unused_modules.reserve(module, key, self.now);
         Ok(Goal::Confirmed)
     }
 

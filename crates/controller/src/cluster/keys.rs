@@ -169,7 +169,9 @@ impl Keys {
 /// Counting and retiring.
 impl Keys {
     /// Whether to start a census. None is needed if one is running, or there is no old key to ask about.
-    pub fn begin_census(&mut self, fleet: &Fleet) -> bool {
+    ///
+    /// It reads only the modules that are named. Those that are about to be may be under a key as old as `unnamed`.
+    pub fn begin_census(&mut self, fleet: &Fleet, unnamed: Option<KeyId>) -> bool {
         let saved =
             self.saved.as_ref().filter(|ring| ring.keys.len() > 1 && self.counting.is_none());
         let Some(saved) = saved else { return false };
@@ -177,7 +179,7 @@ impl Keys {
         let on_disks =
             on_disks.filter_map(|it| Some((it.name.clone(), it.vitals.old_key_on_disk?)));
         let on_disks: (_, Vec<_>) = on_disks.unzip();
-        let used = progress(fleet).map(|(_, it)| it.writes).chain(on_disks.1);
+        let used = progress(fleet).map(|(_, it)| it.writes).chain(on_disks.1).chain(unnamed);
         (self.counting, self.renewing) = (Some(used.fold(saved.current, KeyId::min)), on_disks.0);
         true
     }

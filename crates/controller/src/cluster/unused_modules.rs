@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use driftwood_protocol::ModuleHash;
+use driftwood_protocol::{KeyId, ModuleHash};
 
 use super::apps::Apps;
 use super::settings::ClusterSettings;
@@ -18,8 +18,8 @@ const DELETE_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct UnusedModules {
-    /// Those that are being deployed, and until when a collection spares them.
-    reserved: BTreeMap<ModuleHash, Duration>,
+    /// Those that are being deployed, until when a collection spares them, and the oldest key that they may be under.
+    reserved: BTreeMap<ModuleHash, (Duration, KeyId)>,
     /// Those that have lost users in this term, and the records of which that may not be saved yet.
     released: BTreeMap<ModuleHash, Vec<Key>>,
     /// Those that a scan has found in the store. An earlier leader may be deleting them.
@@ -30,8 +30,12 @@ pub struct UnusedModules {
 }
 
 impl UnusedModules {
-    pub fn reserve(&mut self, module: ModuleHash, now: Duration) {
-        self.reserved.insert(module, now + RESERVED_FOR);
+    pub fn reserve(&mut self, module: ModuleHash, key: KeyId, now: Duration) {
+        self.reserved.entry(module).or_insert((now, key)).0 = now + RESERVED_FOR;
+    }
+
+    pub fn oldest_reserved_key(&self) -> Option<KeyId> {
+        self.reserved.values().map(|(_, key)| *key).min()
     }
 
     pub fn handle_deployed(&mut self, module: &ModuleHash) {
@@ -72,7 +76,7 @@ impl UnusedModules {
         }
         self.next_look_at = None;
         let is_unused = |module: &ModuleHash| !apps.modules().contains_key(module);
-        self.reserved.retain(|_, until| now < *until);
+        self.reserved.retain(|_, (until, _)| now < *until);
         self.found.retain(is_unused);
         self.released.retain(|module, keys| {
             keys.retain(|key| unsaved.contains(key));

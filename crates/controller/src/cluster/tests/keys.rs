@@ -1,5 +1,5 @@
 use driftwood_protocol::audit::Object;
-use driftwood_protocol::{KeyId, KeyRing, Term};
+use driftwood_protocol::{KeyId, KeyRing, ModuleHash, Term};
 
 use super::world::*;
 use crate::Vault;
@@ -182,4 +182,17 @@ fn a_census_of_many_programs_is_prepared_over_several_ticks_and_expects_them_all
     };
     assert_eq!(expected_after(Input::Command(RequestId(0), Command::CountKeys)), None);
     assert_eq!(expected_after(Input::Tick), Some(1 + 1_500));
+}
+
+#[test]
+fn no_key_is_retired_under_a_module_that_is_stored_and_not_yet_named() {
+    let (mut deploying, restoring) = (World::new(2, 2), World::restoring());
+    deploying.command(Command::Reserve(ModuleHash("new".into()), Default::default())).unwrap();
+    let [mut deploying, _] = [deploying, restoring].map(|mut world| {
+        world.command(Command::RotateKey).unwrap();
+        assert_eq!(retire(&mut world, Census::default()), [1, 2]);
+        world
+    });
+    deploying.command(deployment("new")).unwrap();
+    assert_eq!(retire(&mut deploying, Census::default()), [2]);
 }
