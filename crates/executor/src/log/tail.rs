@@ -181,10 +181,20 @@ impl Tails {
         let mut rest = range;
         let segments = std::iter::from_fn(move || {
             let next = || self.segment_at(incarnation, log, &rest);
-            let (end, segment) = (!rest.is_empty()).then(next)?;
-            let wanted = rest.start..end.min(rest.end);
+            let (whole, segment) = (!rest.is_empty()).then(next)?;
+            let wanted = rest.start..whole.end.min(rest.end);
             rest.start = wanted.end;
-            Some(async move { Ok(segment.await?.stretch(incarnation, wanted)) })
+            Some(async move {
+                let segment = match segment.await {
+                    // The damage may lie in a part that only another reader needs.
+                    Err(_) if whole != wanted => {
+                        let own = Entries { log, range: wanted.clone(), read: OnceLock::new() };
+                        self.split(own.into(), [(incarnation, wanted.start)].into()).1.await
+                    }
+                    segment => segment,
+                };
+                Ok(segment?.stretch(incarnation, wanted))
+            })
         });
         stream::iter(segments).buffered(SEGMENTS_AHEAD)
     }
@@ -218,13 +228,13 @@ impl Tails {
         kept.retain(|kept| kept.since.elapsed() < KEPT_FOR);
     }
 
-    /// The segment that holds the start of `range`, and where it ends.
+    /// The segment that holds the start of `range`, and where it lies.
     fn segment_at(
         &self,
         reader: Incarnation,
         log: Boot,
         range: &Range<Position>,
-    ) -> (Position, Task<Segment>) {
+    ) -> (Range<Position>, Task<Segment>) {
         let mut kept = self.kept.lock();
         // One that failed may have reached beyond what this reader needs.
         kept.retain(|kept| !matches!(kept.segment.peek(), Some(Err(_))));
@@ -242,7 +252,7 @@ impl Tails {
                 if !other.readers.lock().admit(reader, range.start) {
                     (other.readers, other.segment) = self.split(other.entries.clone(), expected);
                 }
-                return (theirs.end, other.segment.clone());
+                return (theirs, other.segment.clone());
             } else if theirs.start > range.start {
                 end = end.min(theirs.start);
             }
@@ -254,7 +264,7 @@ impl Tails {
             kept.pop_front();
         }
         kept.push_back(Kept { since: Instant::now(), entries, readers, segment: segment.clone() });
-        (end, segment)
+        (range.start..end, segment)
     }
 
     fn split(
@@ -431,6 +441,24 @@ mod tests {
     fn tails(journal: &Journal, capacity_bytes: u64) -> Tails {
         let scheduler = Scheduler::new(Arc::new(Linux::new(None).unwrap()));
         Tails::new(journal.clone(), scheduler, capacity_bytes)
+    }
+
+    #[tokio::test]
+    async fn a_damaged_entry_fails_only_the_readers_who_need_it() {
+        let (journal, log) = (journal_with(0).await, Boot(2));
+        let mut writer = journal.create(log).await.unwrap();
+        writer.append(Bytes::new());
+        writer.append(journal.read(LOG, Position(0)..Position(1)).await.unwrap().remove(0));
+        writer.append(Bytes::new());
+        while writer.committed().await.unwrap() < Position(3) {}
+        let tails = tails(&journal, 0);
+        let read = |program, from, to| {
+            let stretches = tails.read(incarnation(program), log, Position(from)..Position(to));
+            stretches.map_ok(|stretch| stretch.chunks).try_concat()
+        };
+        let (unlucky, lucky) = tokio::join!(biased; read(0, 0, 3), read(1, 1, 2));
+        assert!(matches!(unlucky, Err(ReadError::Lost(_))));
+        assert_eq!(lucky.unwrap().len(), 1);
     }
 
     #[tokio::test]
