@@ -61,6 +61,10 @@ pub struct Case {
     fallback_tries: (Duration, u32),
 }
 
+pub fn is_being_restored(program: &crate::cluster::fleet::Program) -> bool {
+    program.record.owner().is_some() && program.activity == Activity::NotLive
+}
+
 impl Case {
     pub fn is_open(&self) -> bool {
         !self.damaged.is_empty() || !self.waits.is_empty()
@@ -130,7 +134,7 @@ impl Case {
         let must_yield = match self.damaged.is_empty() {
             // Mere verifying must not compete with the program's restore, or read what is about to be deleted.
             true => facts.program(subject).is_some_and(|it| {
-                it.record.owner().is_some() && it.activity == Activity::NotLive && !self.is_urgent()
+                is_being_restored(it) && !self.is_urgent()
                     || it.came_here_within(
                         DELETED_WITHIN,
                         Ending::Exited,

@@ -207,7 +207,11 @@ impl Audit {
     pub fn handle_tick(&mut self, facts: &Facts) {
         self.decisions.extend(self.listings.poll(facts).map(Decision::List));
         self.listings.poll_missing().into_iter().for_each(|it| self.handle_damage(it, facts));
-        let is_unread = |it: &Subject| self.cases.get(it).is_some_and(|it| it.has(Wait::Scrub));
+        // A restore may never end. Its program is read afterwards, and the scrub does not wait for that.
+        let is_unread = |it: &Subject| {
+            self.cases.get(it).is_some_and(|it| it.has(Wait::Scrub))
+                && !facts.program(it).is_some_and(case::is_being_restored)
+        };
         for subject in self.scrub.poll(facts, is_unread) {
             self.wait(subject, Wait::Scrub, facts.now);
         }
