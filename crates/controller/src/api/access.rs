@@ -15,6 +15,23 @@ use crate::view::{Refusal, RefusalKind};
 
 /// How each token from `token create` begins.
 pub const ISSUED_PREFIX: &str = "dw_";
+/// The hexadecimal digits of a token's id, which an underscore and its secret follow.
+const ID_DIGITS: usize = 16;
+
+/// Leaves only the id of each issued token in `text`.
+pub fn without_tokens(text: &str) -> String {
+    let is_digit = |it: char| it.is_ascii_hexdigit();
+    let mut parts = Vec::from_iter(text.split(ISSUED_PREFIX).map(str::to_owned));
+    for part in &mut parts[1..] {
+        if let Some((id, rest)) = part.split_once('_')
+            && id.len() == ID_DIGITS
+            && id.chars().all(is_digit)
+        {
+            *part = format!("{id}_*{}", rest.trim_start_matches(is_digit));
+        }
+    }
+    parts.join(ISSUED_PREFIX)
+}
 
 /// What a caller must present. Being on the same machine is not enough, because that also holds for
 /// its other users, the pages in their browsers, and whoever comes through a reverse proxy.

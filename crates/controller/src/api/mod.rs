@@ -37,6 +37,7 @@ use axum::{Extension, Json, Router};
 use driftwood_net::SharedKey;
 use driftwood_tls::Connector;
 
+pub(crate) use self::access::without_tokens;
 pub use self::access::{Access, ISSUED_PREFIX, Owner};
 pub use self::client::{Client, Console, Target};
 use self::compile_queue::CompileQueue;

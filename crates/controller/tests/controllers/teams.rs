@@ -471,3 +471,17 @@ async fn an_app_gets_no_more_programs_or_memory_than_its_quota() {
     root.deploy(&manifest("chat", "memory = '2GiB'")).await.unwrap();
     assert_eq!(root.upgrade("q", &Default::default()).await.unwrap_err().kind, Overloaded);
 }
+
+#[tokio::test]
+async fn a_token_that_is_put_in_a_url_stays_out_of_the_audit_log() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let root = client(&[&url]);
+    let (admin, reader) = (token(&root, Admin, &[]).await, token(&root, Read, &[]).await);
+    let (start, secret) = admin.token.rsplit_once('_').unwrap();
+    for (caller, path) in [(&admin, "tokens"), (&reader, "tokens"), (&admin, "programs")] {
+        call(&url, &caller.token, &format!("DELETE /v1/{path}/{}", admin.token)).await;
+        let entry = format!("{:?}", root.audit(0).await.unwrap().pop());
+        assert!(entry.contains(start) && !entry.contains(&secret[..8]), "{entry}");
+    }
+}

@@ -17,6 +17,7 @@ use self::receipts::Receipt;
 use super::copies::changes_a_path;
 use super::goals::Goal;
 use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
+use crate::api::without_tokens;
 use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Start, Token};
 
 /// Enough for any route with the longest name, each byte of which may be encoded as three.
@@ -128,18 +129,16 @@ impl Cluster {
         refusal: Option<&Refusal>,
         receipt: Receipt,
     ) {
+        let call = without_tokens(&caller.call);
+        let clipped = |text: &str| format!("{:.300}", without_tokens(text));
         let entry = AuditEntry {
             serial: 0,
             at_ms: self.now_ms(),
             token: caller.token.clone().unwrap_or_else(|| "cluster".into()),
             token_name: caller.token.as_ref().and_then(|id| self.teams.tokens.name_of(id)),
-            call: caller.call[..caller.call.floor_char_boundary(CALL_BYTES_MAX)].to_owned(),
-            subject: caller
-                .subject
-                .get()
-                .filter(|_| ring != Ring::Readings)
-                .map(|it| format!("{it:.300}")),
-            refusal: refusal.map(|it| format!("{:.300}", it.error)),
+            call: call[..call.floor_char_boundary(CALL_BYTES_MAX)].to_owned(),
+            subject: caller.subject.get().filter(|_| ring != Ring::Readings).map(|it| clipped(it)),
+            refusal: refusal.map(|it| clipped(&it.error)),
         };
         self.teams.audit_log.append(ring, entry, receipt, &mut self.unsaved);
     }

@@ -1,0 +1,13 @@
+# A token that was put in a URL went into the audit log
+
+**Found by** an independent review of teams, as a lead. It showed on a real cluster at the first try.
+
+**How it showed.** `curl -X DELETE …/v1/tokens/TOKEN`, with the token in place of its id, is refused, so the token stays valid. The audit log then held it whole, as did the leader's own log.
+
+**The cause.** An entry has its call's URL, and the words of its refusal.
+
+**The fix.** Where an entry is made, whatever looks like an issued token is cut down to its id, in the call, its subject and the refusal.
+
+**Test.** `a_token_that_is_put_in_a_url_stays_out_of_the_audit_log`.
+
+**Limit.** The cluster's own token has no form to know it by.
