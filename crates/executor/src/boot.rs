@@ -253,53 +253,55 @@ impl Node {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         trims.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut lag = Duration::ZERO;
-        let mut has_said_leaving = false;
+        // A leader heeds only the vitals of a newcomer, which it gives no orders.
+        let (mut is_admitted, mut has_said_leaving) = (false, false);
         while !supervisor.needs_seal() {
             if orders.is_empty() {
                 followed.advance();
             }
             tokio::select! {
-                            biased;
-                            due = ticks.tick() => {
-                                let mut fresh = vitals.lock().clone();
-                                let late = due.elapsed() + supervisor.handle_tick(&mut fresh);
-                                let late = if supervisor.is_crowded() { Duration::MAX } else { late };
-                                lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
-                                fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
-                                fresh.lag_us = micros(lag);
-                                *vitals.lock() = fresh;
-                            }
-                            _ = trims.tick() => platform.trim_memory(),
-                            () = self.leave.cancelled(), if !has_said_leaving => {
-                                outbox.report(Report::Leaving);
-                                has_said_leaving = true;
-                            }
-                            Some(news) = news.recv() => {
-                                let concerns_link = matches!(news, News::Link(..));
-                                supervisor.handle_news(news);
-                                // The verdict on an anchor that has died waits for this.
-                                if concerns_link {
-                                    vitals.lock().unreachable = supervisor.unreachable();
-                                    outbox.monitor.vitals().into_iter().for_each(|it| outbox.report(Report::Vitals(it)));
-                                }
-                            }
-                            event = orders.recv() => match event {
-                                Some(UplinkEvent::Connected) => {
-                                    has_said_leaving = false;
-                                    supervisor.handle_connected();
-            supervisor.set_has_leader(true);
-                                }
-                                Some(UplinkEvent::Disconnected) => supervisor.set_has_leader(false),
-                                Some(UplinkEvent::Refused(mismatch)) => return BootEnd::Refused(mismatch),
-                                Some(UplinkEvent::Joined(_)) => {}
-                                Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,
-                                Some(UplinkEvent::Message(Order::Dismissed)) => return BootEnd::Dismissed,
-                                Some(UplinkEvent::Message(order)) => {
-                                    supervisor.handle_order(order);
-                                    followed.advance();
-                                }
-                            },
-                        }
+                biased;
+                due = ticks.tick() => {
+                    let mut fresh = vitals.lock().clone();
+                    let late = due.elapsed() + supervisor.handle_tick(&mut fresh);
+                    let late = if supervisor.is_crowded() { Duration::MAX } else { late };
+                    lag = (lag * 3 + late.min(OVERLOADED_LAG * 2)) / 4;
+                    fresh.overloaded = lag >= OVERLOADED_LAG || platform.is_short_of_memory();
+                    fresh.lag_us = micros(lag);
+                    *vitals.lock() = fresh;
+                }
+                _ = trims.tick() => platform.trim_memory(),
+                () = self.leave.cancelled(), if is_admitted && !has_said_leaving => {
+                    outbox.report(Report::Leaving);
+                    has_said_leaving = true;
+                }
+                Some(news) = news.recv() => {
+                    let concerns_link = matches!(news, News::Link(..));
+                    supervisor.handle_news(news);
+                    // The verdict on an anchor that has died waits for this.
+                    if concerns_link {
+                        vitals.lock().unreachable = supervisor.unreachable();
+                        outbox.monitor.vitals().into_iter().for_each(|it| outbox.report(Report::Vitals(it)));
+                    }
+                }
+                event = orders.recv() => match event {
+                    Some(UplinkEvent::Connected) => {
+                        has_said_leaving = false;
+                        supervisor.handle_connected();
+                        supervisor.set_has_leader(true);
+                    }
+                    Some(UplinkEvent::Disconnected) => supervisor.set_has_leader(false),
+                    Some(UplinkEvent::Refused(mismatch)) => return BootEnd::Refused(mismatch),
+                    Some(UplinkEvent::Joined(_)) => {}
+                    Some(UplinkEvent::Message(Order::Evicted)) | None => return BootEnd::Evicted,
+                    Some(UplinkEvent::Message(Order::Dismissed)) => return BootEnd::Dismissed,
+                    Some(UplinkEvent::Message(order)) => {
+                        is_admitted = true;
+                        supervisor.handle_order(order);
+                        followed.advance();
+                    }
+                },
+            }
         }
         BootEnd::Evicted
     }

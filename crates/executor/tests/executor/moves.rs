@@ -53,3 +53,12 @@ async fn a_replica_that_is_far_behind_starts_again_from_the_newest_draft() {
 async fn a_replica_that_is_a_little_behind_keeps_the_memory_that_it_has_loaded() {
     assert_eq!(move_after(1).await.drafts, 0);
 }
+
+/// A leader heeds only a newcomer's vitals.
+#[tokio::test(start_paused = true)]
+async fn an_executor_that_is_told_to_end_as_it_joins_says_so_once_it_is_admitted() {
+    let mut rig = Rig::newcomer().await;
+    rig.leave.cancel();
+    rig.during(sleep(Duration::from_secs(1))).await;
+    rig.admitted().until(|it| matches!(it, Report::Leaving)).await;
+}
