@@ -12,6 +12,7 @@ use crate::discovery::{Discovery, Endpoints};
 use crate::report::failure;
 
 const COST_MAX: f64 = 1e6;
+const CERTS: &str = "certs";
 
 #[derive(Debug, clap::Args)]
 pub struct MachineFlags {
@@ -44,9 +45,15 @@ impl MachineFlags {
     }
 }
 
+/// The folder under `dir` that holds the credentials from an earlier start, unless it has been given others.
+pub fn enrolled(cluster: &Discovery, dir: &Path) -> Option<PathBuf> {
+    let lacks_own = cluster.certs().is_some_and(|it| !Folder::is_in(it));
+    Some(dir.join(CERTS)).filter(|it| lacks_own && Folder::is_in(it))
+}
+
 /// Returns the folder under `dir` that then holds the credentials. A restart needs no valid token.
 pub fn enrol(cluster: &Discovery, token: &str, host: &str, dir: &Path) -> anyhow::Result<PathBuf> {
-    let certs = dir.join("certs");
+    let certs = dir.join(CERTS);
     if Folder::is_in(&certs) {
         return Ok(certs);
     }

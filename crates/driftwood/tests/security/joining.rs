@@ -20,14 +20,15 @@ impl Drop for Running {
 }
 
 /// It is given nothing of the cluster's certificates but `ca.pem`.
-fn newcomer(cluster: &Cluster, token: &str) -> Result<Command> {
+fn newcomer(cluster: &Cluster, token: Option<&str>) -> Result<Command> {
     let (file, dir) = (file_of(cluster)?, cluster.dir());
     fs::create_dir_all(dir.join("public"))?;
     fs::copy(dir.join("certs/ca.pem"), dir.join("public/ca.pem"))?;
     let controllers = Vec::from_iter(file.with_role(Role::Controller).map(|it| it.address(1)));
     let mut command = Command::new(DRIFTWOOD);
     command.args("node executor --name spot --listen 127.0.0.1:0 --ephemeral".split(' '));
-    command.args(["--label", "pool=spot", "--cost", "0.31", "--join", token.trim()]);
+    command.args(["--label", "pool=spot", "--cost", "0.31"]);
+    command.args(token.into_iter().flat_map(|it| ["--join", it.trim()]));
     command.env("DRIFTWOOD_API", file.apis.join(","));
     command.args(["--controllers", &controllers.join(",")]);
     command.arg("--certs").arg(dir.join("public")).arg("--dir").arg(dir.join("spot"));
@@ -47,7 +48,7 @@ fn an_executor_joins_with_a_token_takes_programs_and_is_forgotten_once_it_has_le
         (&token_for("deploy")?, "127.0.0.1", "takes the role `join`"),
         (&token, "Controller.driftwood.invalid", "neither a host name"),
     ] {
-        let output = newcomer(&cluster, token)?.args(["--advertise", host]).output()?;
+        let output = newcomer(&cluster, Some(token))?.args(["--advertise", host]).output()?;
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && stderr.contains(complaint), "{stderr}");
     }
@@ -56,7 +57,7 @@ fn an_executor_joins_with_a_token_takes_programs_and_is_forgotten_once_it_has_le
         let nodes: Vec<NodeView> = serde_json::from_str(&cluster.cli(&["nodes", "--json"])?)?;
         Ok(nodes.into_iter().find(|it| it.name == "spot"))
     };
-    let mut process = Running(newcomer(&cluster, &token)?.stdout(Stdio::null()).spawn()?);
+    let mut process = Running(newcomer(&cluster, Some(&token))?.stdout(Stdio::null()).spawn()?);
     wait::until("it joins", || Ok(spot()?.is_some_and(|it| it.state == NodeState::Up)))?;
     let credentials = Credentials::load(&cluster.dir().join("spot/certs"))?;
     assert_eq!(credentials.roles(), Role::Executor.into());
@@ -73,6 +74,8 @@ fn an_executor_joins_with_a_token_takes_programs_and_is_forgotten_once_it_has_le
         let status: StatusView = serde_json::from_str(&cluster.cli(&["status", "--json"])?)?;
         Ok(spot()?.is_none() && status.problems.is_empty())
     })?;
+    let _again = Running(newcomer(&cluster, None)?.stdout(Stdio::null()).spawn()?);
+    wait::until("it is back, with no token", || Ok(spot()?.is_some()))?;
     load.wait_until_served()?;
     assert_eq!(load.finish()?.reconnects, 0);
     Ok(())
