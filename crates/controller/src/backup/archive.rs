@@ -66,7 +66,9 @@ impl Repository {
     /// Every backup that has been begun there, newest first.
     pub async fn list(&self) -> Result<Vec<Archive>, Refusal> {
         let keys = self.store.list(INDEX).await.map_err(refusal)?;
-        Ok(keys.iter().rev().map(|key| self.archive(&key[INDEX.len()..])).collect())
+        let ids = keys.iter().rev().map(|key| &key[INDEX.len()..]);
+        // Another place for backups may lie in a folder of that name.
+        Ok(ids.filter(|id| !id.contains('/')).map(|id| self.archive(id)).collect())
     }
 
     /// The backup with this id, which may not exist.

@@ -429,7 +429,8 @@ impl Housekeeping {
         self.failed.handle_done(facts.now, job, outcome.as_ref().err());
         let shows_store = match (job, &outcome) {
             (Job::TryStore, Ok(_)) => true,
-            (Job::MarkGeneration(_), Ok(_)) | (_, Ok(Finding::Raise(Raise { failure: None, .. }))) => {
+            (Job::MarkGeneration(_), Ok(_))
+            | (_, Ok(Finding::Raise(Raise { failure: None, .. }))) => {
                 self.try_store_every.is_none()
             }
             _ => false,

@@ -37,6 +37,11 @@ async fn a_backup_is_secret_and_is_restored_only_if_it_is_whole() {
     let first = backup::create(&original, &repository, progress, pending::<()>()).await.unwrap();
     original.deploy(&upload("later")).await.unwrap();
     let second = backup::create(&original, &repository, progress, pending::<()>()).await.unwrap();
+    let nested = format!("file://{}/index", dir.path().display());
+    let nested = Repository::open(&nested, b"another").unwrap();
+    backup::create(&original, &nested, progress, pending::<()>()).await.unwrap();
+    let listed = repository.list().await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id())), [&second.id, &first.id]);
     let before = files(dir.path());
     backup::create(&original, &repository, progress, ready(())).await.unwrap_err();
     assert_eq!(files(dir.path()), before);
