@@ -12,7 +12,7 @@ use driftwood_http::{Notice, ResponseReader, StatusCode};
 use driftwood_protocol::control::{HostPattern, millis};
 use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::{EgressRule, ProgramId, Target};
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{DecodingKey, Header};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -146,6 +146,12 @@ impl KeySet {
                 && (token.kid.is_none() || common.key_id.is_none() || common.key_id == token.kid)
                 && common.key_algorithm.is_none_or(|it| it == token.alg.into())
                 && common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature)
+                && common.key_operations.as_ref().is_none_or(|all| {
+                    // Some providers publish an empty list, or that of the private key.
+                    let is_signing =
+                        |it| matches!(it, &KeyOperations::Verify | &KeyOperations::Sign);
+                    all.is_empty() || all.iter().any(is_signing)
+                })
         };
         let keys = self.keys.iter().filter(fits).filter_map(|it| DecodingKey::from_jwk(it).ok());
         keys.filter(|it| it.family() == token.alg.family()).take(CANDIDATES_MAX).collect()

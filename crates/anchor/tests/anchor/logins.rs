@@ -186,6 +186,15 @@ async fn a_key_works_at_once_though_it_has_an_old_name_or_none_or_is_padded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_that_is_published_for_another_purpose_verifies_nothing() {
+    for (operation, is_accepted) in [("encrypt", false), ("verify", true), ("sign", true)] {
+        let mut product = Product::with_jwks_at("http://127.0.0.1").await;
+        product.1.lock().keys.as_mut().unwrap()[0]["key_ops"] = json!([operation]);
+        assert_eq!(product.show(&token(1, &Value::Null)).await == ACCEPTED, is_accepted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_successor_has_the_keys_though_their_provider_is_down() {
     let mut product = Product::with_jwks_at("http://127.0.0.1").await;
     assert_eq!(product.show(&token(1, &Value::Null)).await, ACCEPTED);
