@@ -6,7 +6,7 @@
 |---|---|---|
 | The simulation excuses a stall by any fault anywhere | Fixed | [It now asks whom the fault concerns](../bugs/the-simulation-excused-too-many-stalls.md) |
 | The case of a leaving executor whose only heir dies hangs on one seed | Fixed | [It has a test in the leader's rig](../bugs/a-leaving-executor-took-no-program-back.md) |
-| Scripts repeat `migrate` until it passes | Fixed | They repeat it only if an executor's boot has changed meanwhile. They still wait while a program is between executors, as it is in every move |
+| Scripts repeat `migrate` until it passes | Fixed | They repeat it only if an executor's boot has changed meanwhile, or the destination was starved. They still wait while a program is between executors, as it is in every move |
 | Checks of green ignore overloaded and suspect nodes | Fixed | They go on to wait for true green. A test of its own has `up` wait for a silent node, and name it |
 | No test has all executors die under a leader that is held up | Fixed | One does. `status` names them all, and any one that returns takes over. `ps` may name the old owner until then, since nothing shows that it is dead |
 | The test of a bad page passes if no live worker meets one | Open after an attempt | "Demand that a live worker meets the bad page" kept the program awake. In 4 runs of 16 under load its restore still met the damage, probably in replaying the rest of the heap's making, and rightly fell back. So that was undone. The test as it is did reach a live worker in 3 runs of 3. To be sure of that, it must store the whole heap in a sleep, and wake the program before the kill |

@@ -90,11 +90,11 @@ class Cluster:
         return until(executor, PATIENCE_S) or unsure(f"{name} stayed on no executor")
 
     def migrate(self, name, executor):
-        """It is repeated only if a busy machine has had an executor evicted meanwhile."""
+        """It is repeated only if a busy machine has had an executor evicted, or has starved one."""
 
         def boots():
             executors = [it for it in self.json("nodes") if it["role"] == "executor"]
-            return {it["name"]: it["boot"] for it in executors if it["state"] != "down"}
+            return {it["name"]: it["boot"] for it in executors if it["state"] == "up"}
 
         def is_there():
             if executor not in (before := boots()):
@@ -102,7 +102,7 @@ class Cluster:
             done = self.run(BIN, "migrate", name, "--to", executor)
             if not done.returncode and self.owner(name) == executor:
                 return True
-            if boots() == before:
+            if boots() == before and "it made no progress" not in done.stderr:
                 broken(f"{name} did not move to {executor}, with nobody evicted: {done.stderr}")
 
         if not until(is_there, PATIENCE_S, 1):

@@ -160,7 +160,14 @@ pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) ->
         violate(format!("lost program: {name} has failed as its parent did"));
     }
     let before_exit = operator.cluster.history().records_before_exit(user.program);
-    let inherited = if is_rescue { inherited.min(before_exit) } else { inherited };
+    let state = async |leader: Handle| match leader.inspect(parent).await {
+        Err(refusal) if refusal.kind == RefusalKind::NotFound => Ok(None),
+        found => Ok(Some(found?.program.state)),
+    };
+    let has_exited = is_rescue
+        && before_exit < inherited
+        && operator.retry("inspect a parent", state).await != Some(ProgramState::Failed);
+    let inherited = if has_exited { before_exit } else { inherited };
     operator.cluster.history().handle_fork(user.program, child.program.id, inherited);
     if child.program.held {
         tally("releases");

@@ -123,7 +123,8 @@ fn more_memory_and_a_retry_rescue_a_program_that_ran_out_and_the_new_limit_lasts
 
     let module = guest::build_wasm("crates/lab/probe")?;
     cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}\nmemory = '256MiB'"))?;
-    cluster.cli(&["retry", "a"])?;
+    let said = cluster.cli(&["retry", "--app", "probe"])?;
+    assert!(said.starts_with("retried 1 program"), "{said}");
     let mut user = User::connect(&program, "anchor-0")?;
     assert_eq!(user.ask("count")?, "2");
 

@@ -15,8 +15,8 @@ fn problems(cluster: &Cluster) -> Result<Vec<String>> {
 /// A busy machine may overload or hold up a node at any moment, so that may show now. But it must pass.
 pub fn assert_green(cluster: &Cluster) -> Result<()> {
     let mut problems = problems(cluster)?;
-    problems
-        .retain(|problem| !problem.contains(" overloaded: ") && !problem.contains(" suspect: "));
+    let of_load = [" overloaded: ", " suspect: ", " losing CPU time "];
+    problems.retain(|problem| !of_load.iter().any(|it| problem.contains(it)));
     ensure!(problems.is_empty(), "the status is not green: {problems:?}");
     await_green(cluster)
 }

@@ -25,11 +25,12 @@ fn complaint(script: &str) -> Result<Option<String>> {
 fn a_python_build_packs_nothing_of_a_local_cluster() -> Result<()> {
     for (script, named) in [
         ("up .driftwood; ln -s .driftwood/cluster.json prompt.txt", "prompt.txt"),
-        ("up ../other; ln -s ../other/embedded data", "data"),
+        ("up .other; ln -s .other/embedded data", "data"),
         ("up .", "cluster.json"),
     ] {
         let complaint = complaint(script)?.unwrap_or_default();
-        assert!(complaint.contains(&format!("{named} to programs")), "{script}: {complaint}");
+        let expected = format!("{named} to programs: it is part of the cluster");
+        assert!(complaint.contains(&expected), "{script}: {complaint}");
     }
     assert_eq!(
         complaint("up .driftwood; up ..; mkdir lib; touch lib/a.py; ln -s lib/a.py .")?,

@@ -55,7 +55,7 @@ impl History {
         self.subject(program).changes.sound_records
     }
 
-    /// A rescue need have no more. One of new code that has exited begins before the order to exit.
+    /// The rescue of new code that has exited need have no more, since it begins before the order to exit.
     pub fn records_before_exit(&mut self, program: ProgramId) -> u64 {
         self.subject(program).changes.records_before_exit
     }
