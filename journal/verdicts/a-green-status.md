@@ -7,4 +7,4 @@
 | Journal nodes that were only ever put in one or two racks are green | Not a bug | Green promises every copy, spread as well as the racks allow, and [a rack that is lost or unused does show](../bugs/two-journal-copies-in-one-rack.md). A cluster in one rack could otherwise never be green, and so never be rolled. |
 | A bad copy on a store node or a journal node is green until the scrub reads it | No fix is possible | Only a read finds silent damage, and no call of `status` can read every copy. The pace of the scrub bounds the delay. |
 | A new leader starts the journal's scrub over | Fixed where it did harm | Starting over makes every ledger due in two minutes, which is sooner. But each leader read them in the same order, so leaders that did not last a pass never reached the last. The start now depends on the set of ledgers, which changes while programs run. Saving a cursor would cost a write for each round. Test: `leaders_that_each_read_only_one_ledger_get_round_to_all_that_stay`. |
-| A bookie's cache hides a bad block from the scrub | Open, and not attempted | BookKeeper's reads cannot ask to pass its cache or the kernel's. It would take a reader inside the bookie, with direct I/O. The first pass after the block has left the caches finds it. |
+| A bookie's cache hides a bad block from the scrub | Not a bug | While a cache has the block, the node serves a good copy, to a failover as to the scrub. So the copy goes bad when the block leaves the cache, and the next pass finds that as soon as it would damage done then. If a restart has emptied the cache, every copy on that node is in doubt until it has been checked. |
