@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Extension;
 use bytes::Bytes;
+use driftwood_checkpoint::Error as StoreError;
 use driftwood_protocol::ModuleHash;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +65,8 @@ pub(super) async fn deploy(
     Ok(Filtered(AppView { module, ..view }))
 }
 
-/// Puts the module in the store, and its machine code unless that is there.
+/// Puts the module and its machine code in the store. Both are written even if they are there, so that
+/// deploying again repairs a corrupt copy, and neither is left under an older key than the other.
 async fn store_module(
     api: Api,
     app: String,
@@ -86,18 +88,19 @@ async fn store_module(
 
     let unavailable =
         |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));
-    let stored = api.stores.store.list(&hash.prefix()).await.map_err(unavailable)?;
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
     let store_artifact = async {
-        if stored.contains(&artifact_key) {
-            return Ok(());
-        }
-        let earlier = current_artifact(&api, &app).await.unwrap_or_default();
-        let (compiler, module) = (api.compiler.clone(), module.clone());
-        let artifact = off_thread(move || compiler.compile(&module, &earlier)).await?;
-        api.stores.store.put(&artifact_key, artifact.into()).await.map_err(unavailable)
+        let artifact = match api.stores.store.get(&artifact_key).await {
+            Err(error @ StoreError::Unavailable(_)) => return Err(unavailable(error)),
+            Err(_) => {
+                let earlier = current_artifact(&api, &app).await.unwrap_or_default();
+                let (compiler, module) = (api.compiler.clone(), module.clone());
+                off_thread(move || compiler.compile(&module, &earlier)).await?.into()
+            }
+            Ok(stored) => stored,
+        };
+        api.stores.store.put(&artifact_key, artifact).await.map_err(unavailable)
     };
-    // Written even if it is there, so that deploying again repairs a corrupt copy.
     let store_module = async { api.stores.store.put(&hash.key(), module.clone()).await };
     // Neither is given up if the other fails, or a compiler would run on without its turn.
     let (artifact, module) = tokio::join!(store_artifact, store_module);

@@ -151,6 +151,19 @@ async fn a_module_is_compiled_once_and_one_that_breaks_the_compiler_harms_nothin
 }
 
 #[tokio::test]
+async fn machine_code_outlives_the_key_that_its_module_has_left_by_a_second_deploy() {
+    let (rig, compiler) = (Rig::new(), Arc::new(Counting::default()));
+    let (_running, url) = serve(&rig, "c0", compiler.clone()).await;
+    let client = client(&[&url]);
+    client.deploy(&upload("m")).await.unwrap();
+    client.rotate_key().await.unwrap();
+    client.deploy(&upload("m")).await.unwrap();
+    assert_eq!(client.retire_keys().await.unwrap().keys.len(), 1);
+    assert_eq!(rig.store.get("modules/m/compiled-test").await.unwrap(), "m");
+    assert_eq!(compiler.0.load(Relaxed), 1);
+}
+
+#[tokio::test]
 async fn the_compiler_is_offered_the_machine_code_of_the_apps_last_module() {
     let rig = Rig::new();
     let (_running, url) = serve(&rig, "c0", Arc::default()).await;
