@@ -191,6 +191,11 @@ export class Connection {
     else if (!this.#isSeeking) this.#seek();
   }
 
+  /** How long it outlasts a lost network. */
+  get windowMs() {
+    return this.#windowMs ?? FIRST_WINDOW_MS;
+  }
+
   /**
    * With no input at stake, a lost goodbye costs the program only a wait, so it is not worth keeping a process for long.
    * Input that no anchor has is given up only with the connection.

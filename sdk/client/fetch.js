@@ -1,7 +1,7 @@
 // The standard fetch, over a connection that resumes.
 
 import { BodyReader } from "./body.js";
-import { brotliDecoder } from "./brotli.js";
+import { browsersBrotli, decoded } from "./codings.js";
 import { Connection, resolve } from "./connection.js";
 import { isPageLeaving, pageFollowers } from "./page.js";
 
@@ -10,36 +10,13 @@ import { isPageLeaving, pageFollowers } from "./page.js";
 
 const WITHOUT_BODY = [204, 205, 304];
 const REDIRECTS = [301, 302, 303, 307, 308];
-const CODINGS = ["gzip", "deflate", "br", "zstd"];
 const REDIRECTS_MAX = 20;
 const READ_AHEAD_BYTES = 64 << 10;
 
 // Taken now, since a page may put ours in its place.
 const nativeFetch = globalThis.fetch;
 
-/** @param {string} format It throws if the platform lacks it. */
-const decompression = (format) => new DecompressionStream(/** @type {CompressionFormat} */ (format));
-
-/** @type {import("./brotli.js").Dictionary | undefined} */
-let dictionary;
-
-/** @param {string} url @returns {Promise<import("./brotli.js").Dictionary>} */
-async function dictionaryAt(url) {
-  const response = await nativeFetch(new URL("/driftwood-client/brotli.json", url));
-  if (!response.ok) throw new TypeError(`fetch failed: the anchor has no dictionary for brotli (status ${response.status})`);
-  return response.json();
-}
-
-/** @param {string[]} urls Any of their anchors has the dictionary. @returns {ReadableWritablePair} */
-function browsersBrotli(urls) {
-  try {
-    return decompression("brotli");
-  } catch {
-    return brotliDecoder(async () => (dictionary ??= await Promise.any(urls.map(dictionaryAt))));
-  }
-}
-
-/** @param {Dial} dial @param {(urls: string[]) => ReadableWritablePair} [brotli] */
+/** @param {Dial} dial @param {typeof browsersBrotli} [brotli] */
 export function fetchWith(dial, brotli = browsersBrotli) {
   /** @type {Connect} */
   const connect = (urls, head, events) => new Connection(dial, urls, head, events);
@@ -54,7 +31,7 @@ export function fetchWith(dial, brotli = browsersBrotli) {
     // Node lets go of a request's own signal when the request is collected.
     const signal = init?.signal ?? (input instanceof Request ? input : request).signal;
     /** @param {Connect} through */
-    const send = (through) => followRedirects(through, urls, request, signal, () => brotli(urls));
+    const send = (through) => followRedirects(through, urls, request, signal, (windowMs) => brotli(urls, windowMs, signal));
     return request.keepalive && globalThis.document ? outlivePage(request, connect, send) : send(connect);
   };
 }
@@ -95,7 +72,7 @@ function outlivePage(request, connect, send) {
  * @param {string[]} urls
  * @param {Request} request
  * @param {AbortSignal} signal
- * @param {() => ReadableWritablePair} brotli
+ * @param {(windowMs: number) => ReadableWritablePair} brotli
  * @returns {Promise<Response>}
  */
 async function followRedirects(connect, urls, request, signal, brotli) {
@@ -128,7 +105,7 @@ async function followRedirects(connect, urls, request, signal, brotli) {
  * @param {Connect} connect
  * @param {string[]} urls
  * @param {{method: string, headers: Headers, body: Uint8Array, signal: AbortSignal}} request
- * @param {() => ReadableWritablePair} brotli
+ * @param {(windowMs: number) => ReadableWritablePair} brotli
  * @returns {Promise<Response>}
  */
 function exchange(connect, urls, { method, headers, body, signal }, brotli) {
@@ -171,7 +148,7 @@ function exchange(connect, urls, { method, headers, body, signal }, brotli) {
         const init = { status, statusText: asBytes(reason), headers: new Headers(headers.map(([name, it]) => [name, asBytes(it)])) };
         const hasBody = method !== "HEAD" && !WITHOUT_BODY.includes(status);
         reader = new BodyReader(init.headers);
-        respond(new Response(hasBody ? decoded(content, init.headers, brotli) : null, init));
+        respond(new Response(hasBody ? decoded(content, init.headers, () => brotli(connection.windowMs)) : null, init));
         if (!hasBody || reader.isComplete) finish();
       }),
       bytes: (bytes) => orFail(() => {
@@ -194,13 +171,6 @@ function exchange(connect, urls, { method, headers, body, signal }, brotli) {
 /** @param {string} text One character for each byte, unless an older anchor has read it as UTF-8. */
 function asBytes(text) {
   return /[\u0100-\uffff]/.test(text) ? Array.from(new TextEncoder().encode(text), (it) => String.fromCharCode(it)).join("") : text;
-}
-
-/** @param {ReadableStream} content @param {Headers} headers @param {() => ReadableWritablePair} brotli */
-function decoded(content, headers, brotli) {
-  const codings = (headers.get("content-encoding") ?? "").toLowerCase().split(",").map((it) => it.trim().replace("x-gzip", "gzip"));
-  if (!codings.every((it) => CODINGS.includes(it))) return content;
-  return codings.reduceRight((stream, it) => stream.pipeThrough(it === "br" ? brotli() : decompression(it)), content);
 }
 
 /**

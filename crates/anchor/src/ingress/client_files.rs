@@ -14,9 +14,10 @@ macro_rules! files {
     };
 }
 
-const FILES: [(&str, &str); 9] = files!(
+const FILES: [(&str, &str); 10] = files!(
     "body.js",
     "brotli.js",
+    "codings.js",
     "connection.js",
     "fetch.js",
     "frames.js",

@@ -35,3 +35,24 @@ for (let at = 0; at < coded.length; at++) {
   const [ours, nodes] = await Promise.allSettled([decode(damaged, 4096), (async () => brotliDecompressSync(damaged))()]);
   assert.deepEqual(ours.value, nodes.value, `byte ${at}`);
 }
+
+// The dictionary is asked for until the window has passed, every anchor has refused, or the caller aborts.
+const { fetch: realFetch, DecompressionStream: RealDecompression } = globalThis;
+let replies = [];
+Object.assign(globalThis, { fetch: async () => replies.shift()(), DecompressionStream: undefined });
+const { browsersBrotli } = await import(`${CLIENT}/codings.js?scripted`);
+function decodeWords(script, windowMs, signal = new AbortController().signal) {
+  replies = script;
+  const coded = ReadableStream.from([Buffer.from("1b1f00f825004298da82981f00", "hex")]);
+  return new Response(coded.pipeThrough(browsersBrotli(["http://anchor"], windowMs, signal))).text();
+}
+const offline = () => Promise.reject(new TypeError("offline"));
+const torn = () => new Response(new ReadableStream({ pull: (it) => it.error(new TypeError("cut")) }));
+const status = (status) => () => new Response("", { status });
+const whole = () => Response.json(dictionary);
+const caller = new AbortController();
+await assert.rejects(decodeWords([offline, whole], 0), TypeError);
+await assert.rejects(decodeWords([status(404), whole], Infinity), TypeError);
+await assert.rejects(decodeWords([() => (caller.abort(), offline()), whole], Infinity, caller.signal), { name: "AbortError" });
+assert.equal((await decodeWords([offline, torn, status(503), whole], Infinity)).length, 32);
+Object.assign(globalThis, { fetch: realFetch, DecompressionStream: RealDecompression });

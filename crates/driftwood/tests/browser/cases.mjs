@@ -33,6 +33,11 @@ export async function outcomes({ fetch, WebSocket }, url) {
     cacheControl: () => header("Cache-Control", { "Cache-Control": "max-age=9" }),
     noPragma: () => header("Pragma", {}),
     gzip: () => coded("gzip"),
+    emptyCoded: async () => {
+      const framings = [["", ""], ["\r\nContent-Length: 0", ""], ["\r\nTransfer-Encoding: chunked", "0%0d%0a%0d%0a"]];
+      const empty = (coding) => framings.map(([framing, body]) => text(saying(`200 OK\r\nContent-Encoding: ${coding}${framing}`, body)));
+      return (await Promise.all(["gzip", "deflate", "br"].flatMap(empty))).join();
+    },
     unknownCoding: () => coded("other"),
     integrity: () => text(saying("200 OK", "hi"), { integrity: "sha256-j0NDRmSPa5bfid2pAcUXaxCm2Dlh3TwayItZstwyeqQ=" }),
     wrongIntegrity: () => text(saying("200 OK", "ho"), { integrity: "sha256-j0NDRmSPa5bfid2pAcUXaxCm2Dlh3TwayItZstwyeqQ=" }),
