@@ -11,6 +11,10 @@ tests:
       - { series: 'driftwood_anchor_stall_seconds_bucket{app="chat",le="5"}', values: 0+0x20 9+0x60 }
       - { series: 'driftwood_anchor_stall_seconds_bucket{app="chat",le="+Inf"}', values: 0+0x20 9+0x60 }
       - { series: 'driftwood_anchor_resets_total{app="chat"}', values: 0+0x20 9+0x60 }
+      - { series: driftwood_anchor_connections, values: 1+0x80 }
+      - { series: 'driftwood_healthy{instance="a"}', values: 1+0x20 _x4 1+0x55 }
+      - { series: 'up{instance="a"}', values: 1+0x20 0+0x3 1+0x55 }
+      - { series: 'up{instance="another service"}', values: 0+0x80 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[40m])', eval_time: 40m, exp_samples: [] }
 
@@ -28,9 +32,11 @@ tests:
       - { series: 'driftwood_anchor_resets_total{app="chat"}', values: 0+1x80 }
       - { series: driftwood_disk_free_bytes, values: 1+0x80 }
       - { series: driftwood_disk_bytes, values: 10+0x80 }
+      - { series: 'driftwood_healthy{instance="a"}', values: 1 stale }
+      - { series: 'up{instance="a"}', values: 1 0+0x79 }
     promql_expr_test:
       - expr: count by (severity) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
           - { labels: '{severity="critical"}', value: 3 }
-          - { labels: '{severity="warning"}', value: 5 }
+          - { labels: '{severity="warning"}', value: 7 }

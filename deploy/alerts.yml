@@ -21,6 +21,20 @@ groups:
         annotations:
           summary: "A problem of kind {{ $labels.kind }} has lasted. `driftwood status` says what to do."
 
+      - alert: DriftwoodAnchorsAreNotScraped
+        expr: absent(driftwood_anchor_connections)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No anchor is scraped, so no alert about users can fire.
+
+      - alert: DriftwoodNodeIsNotScraped
+        expr: up == 0 and on (job, instance) last_over_time(driftwood_healthy[1d])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped, so no alert about its users or its disk can fire."
+
       - alert: DriftwoodUsersWait
         expr: max(driftwood_anchor_longest_wait_seconds) > 30
         labels: { severity: critical }

@@ -13,7 +13,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey as Key, ClientOptions};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Certificate, Identity, NoProxy, Proxy};
+use reqwest::{Certificate, ClientBuilder, Identity, NoProxy, Proxy};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -25,7 +25,7 @@ const UPLOAD_SILENCE_MAX: Duration = Duration::from_secs(15);
 #[derive(Debug)]
 pub(crate) enum Connector {
     /// For a server that may be a member of the cluster, and is shown that we are one.
-    Member(reqwest::Client),
+    Member { authorities: Vec<Certificate>, identity: Identity },
     /// For any other. It follows the options that `AWS_*` variables set.
     Provider,
 }
@@ -39,27 +39,33 @@ struct Client {
 impl Connector {
     pub fn new(tls: Option<&Credentials>) -> reqwest::Result<Self> {
         let Some(tls) = tls else { return Ok(Self::Provider) };
-        reqwest::Client::builder()
-            .tls_certs_merge(Certificate::from_pem_bundle(tls.authority_pem())?)
-            .identity(Identity::from_pem(tls.identity_pem())?)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .http1_only()
-            .build()
-            .map(Self::Member)
+        Ok(Self::Member {
+            authorities: Certificate::from_pem_bundle(tls.authority_pem())?,
+            identity: Identity::from_pem(tls.identity_pem())?,
+        })
     }
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let invalid = |error: reqwest::Error| object_store::Error::Generic {
+            store: "S3",
+            source: error.into(),
+        };
         let (for_the_rest, for_uploads) = match self {
-            Self::Member(client) => (HttpClient::new(client.clone()), client.clone()),
-            Self::Provider => (
-                ReqwestConnector::default().connect(options)?,
-                uploader(options).map_err(|error| object_store::Error::Generic {
-                    store: "S3",
-                    source: error.into(),
-                })?,
-            ),
+            Self::Member { authorities, identity } => {
+                let builder = reqwest::Client::builder()
+                    .tls_certs_merge(authorities.clone())
+                    .identity(identity.clone())
+                    .connect_timeout(CONNECT_TIMEOUT)
+                    .http1_only();
+                let client =
+                    with_proxy(builder, options).and_then(ClientBuilder::build).map_err(invalid)?;
+                (HttpClient::new(client.clone()), client)
+            }
+            Self::Provider => {
+                (ReqwestConnector::default().connect(options)?, uploader(options).map_err(invalid)?)
+            }
         };
         Ok(HttpClient::new(Client { for_uploads, for_the_rest }))
     }
@@ -76,6 +82,19 @@ fn uploader(options: &ClientOptions) -> reqwest::Result<reqwest::Client> {
         .user_agent(value(Key::UserAgent).as_deref().unwrap_or("driftwood"))
         .https_only(!is_set(Key::AllowHttp))
         .tls_danger_accept_invalid_certs(is_set(Key::AllowInvalidCertificates));
+    builder = with_proxy(builder, options)?;
+    if is_set(Key::NoSystemCertificates) {
+        builder = builder.tls_certs_only([]);
+    }
+    if is_set(Key::Http2Only) { builder.http2_prior_knowledge() } else { builder.http1_only() }
+        .build()
+}
+
+fn with_proxy(
+    mut builder: ClientBuilder,
+    options: &ClientOptions,
+) -> reqwest::Result<ClientBuilder> {
+    let value = |key| options.get_config_value(&key);
     if let Some(url) = value(Key::ProxyUrl) {
         let excluded = value(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
@@ -83,11 +102,7 @@ fn uploader(options: &ClientOptions) -> reqwest::Result<reqwest::Client> {
             builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
         }
     }
-    if is_set(Key::NoSystemCertificates) {
-        builder = builder.tls_certs_only([]);
-    }
-    if is_set(Key::Http2Only) { builder.http2_prior_knowledge() } else { builder.http1_only() }
-        .build()
+    Ok(builder)
 }
 
 #[async_trait]

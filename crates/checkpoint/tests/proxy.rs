@@ -2,6 +2,7 @@
 
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
+use driftwood_tls::{Authority, Credentials, Roles};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -16,8 +17,13 @@ async fn small_and_large_requests_go_through_the_proxy() {
         unsafe { std::env::set_var(name, value) };
     }
     let url = format!("s3://bucket?endpoint={endpoint}");
-    let store = Store::open(&url, None, Keys::for_tests()).unwrap();
-    for bytes in [10, 1_000_000] {
+    let dir = tempfile::tempdir().unwrap();
+    let (authority, node) = (Authority::open(dir.path()).unwrap(), dir.path().join("node"));
+    authority.issue(&["127.0.0.1"], Roles::ALL, &node).unwrap();
+    let member = Credentials::load(&node).unwrap();
+    for (tls, bytes) in [None, Some(&member)].into_iter().flat_map(|it| [(it, 10), (it, 1_000_000)])
+    {
+        let store = Store::open(&url, tls, Keys::for_tests()).unwrap();
         let first_line = async {
             let socket = proxy.accept().await.unwrap().0;
             BufReader::new(socket).lines().next_line().await.unwrap().unwrap()
