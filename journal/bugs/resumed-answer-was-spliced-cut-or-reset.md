@@ -39,3 +39,5 @@ There `resume` is worse than none. But it sends the same bytes as one whose rest
   The test is `a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed`.
 - Eight hang-ups counted as the server's word, but that is how a dead server looks behind a TCP proxy, and half an answer ended cleanly. A hang-up now proves nothing.
   So with a server that ends bodies only by closing, and hangs up on every such `GET`, a whole answer ends in an error.
+
+Both cures broke whole answers, which [a later fix](whole-answers-ended-in-an-error.md) has mended.

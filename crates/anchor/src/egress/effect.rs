@@ -15,11 +15,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{Doubt, Malformed, Notice, Outcome, Response, ResponseReader, StatusCode};
+use driftwood_http::{
+    Doubt, Malformed, Notice, Outcome, Request, Response, ResponseReader, StatusCode,
+};
 use driftwood_net::within;
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, Retry};
+use driftwood_protocol::{EgressRule, FormatLevel, Resume, Retry};
 use driftwood_tasks::yield_turn;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,7 +32,9 @@ use super::children::{self, Handled};
 use super::closed_call::{ClosedCall, OFFER_PAUSE};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
-use super::resuming::{self, Break, Cursor, Events, Evidence, Setback, Verdict, Wait};
+use super::resuming::{
+    self, ASKED_PAUSE_MAX, Break, Cursor, Events, Evidence, Setback, Verdict, Wait, inquiries,
+};
 use super::secrets::Secrets;
 use super::unsent::Turn;
 use super::upload::{SLICE_BYTES, Upload};
@@ -46,8 +50,6 @@ use crate::wire::Wire;
 const DIALS_MAX: u8 = 8;
 /// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-/// The longest that a server can put off the rest of an answer at a time.
-const ASKED_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How long a server has to read a request whose answer nobody waits for any more.
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
@@ -56,8 +58,8 @@ const ABANDONED_GRACE: Duration = Duration::from_secs(1);
 const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
 const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
-/// How long a provider has to say whether an answer is still being made.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a provider has for each of the [`inquiries`].
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 const READS_PER_TURN: usize = 4;
 
 /// All that outlasts a wait is kept here, so that the task can be stopped at any one and go on in
@@ -144,7 +146,9 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
         };
         // What an earlier stream or process has seen of the server is not known here.
         if attempt.number > 1 || !matches!(stage, Stage::Receiving { .. }) {
-            attempt.server.lock().evidence.handle_gap();
+            let server = &mut *attempt.server.lock();
+            server.evidence.handle_gap();
+            server.may_have_accepted = true;
         }
         let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
         if stage.is_before_sending() {
@@ -172,6 +176,8 @@ struct Observed {
     evidence: Evidence,
     /// The request for the rest of an answer, which has no effect and can be made again.
     resumption: Option<(Bytes, RequestInfo)>,
+    /// It may have acted on that request, and taken the answer off an earlier stream that is still open.
+    may_have_accepted: bool,
     closed_call: Option<Box<ClosedCall>>,
 }
 
@@ -418,6 +424,8 @@ impl Attempt<'_> {
                 Some(Err(AttemptError::Lost(io::ErrorKind::TimedOut.into())))
             }
         };
+        let is_refused = matches!(&head, Some(Ok((answer, _))) if !answer.has_events());
+        self.server.lock().may_have_accepted |= self.resumed().is_some() && !is_refused;
         let (setback, error) = match head {
             Some(Ok((answer, head))) if answer.has_events() || self.resumed().is_none() => {
                 return self.begin_reply(question, answer, head, wire);
@@ -437,9 +445,8 @@ impl Attempt<'_> {
                 return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
             }
             Some(Err(AttemptError::Lost(error))) => match error.kind() {
-                io::ErrorKind::TimedOut => (Setback::Silence, error),
-                // That is how a dead server looks behind a proxy that forwards TCP.
-                _ => (Setback::Outage, error),
+                io::ErrorKind::TimedOut => (Box::pin(self.examine_silence()).await, error),
+                _ => (Box::pin(self.examine_hang_up()).await, error),
             },
             None => {
                 wire.take_if(|_| question.upload.is_done()).into_iter().for_each(upstreams::close);
@@ -473,12 +480,13 @@ impl Attempt<'_> {
     ) -> Option<Stage> {
         let events = self.rule.resume.filter(|_| answer.has_events()).map(|dialect| {
             let head = std::mem::take(&mut head);
-            Box::new(match self.resumed() {
+            let events = match self.resumed() {
                 Some((id, cursor)) => {
-                    Events::resume(dialect, id.into(), cursor, self.server.lock().evidence.offer())
+                    Events::resume(dialect, id.into(), cursor, &self.server.lock().evidence)
                 }
                 None => Events::begin(dialect, head),
-            })
+            };
+            Box::new(events.with_mcp(question.info.is_mcp_call))
         });
         let upload = std::mem::take(&mut question.upload);
         let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
@@ -502,10 +510,13 @@ impl Attempt<'_> {
         *wire = None;
         let events = reply.events.as_ref()?;
         let (has_advanced, asked_pause) = (events.has_advanced(), events.retry());
+        self.note_priming(reply);
         match cause {
             Break::Splice if has_advanced => self.give_up(STRAYS),
             Break::Splice => self.handle_setback(Setback::Refusal, STRAYS),
             Break::Offer(name) => self.handle_setback(Setback::Offer(name.clone()), STRAYS),
+            Break::Cut if events.is_primed() && !has_advanced => self
+                .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
             Break::Cut => {
                 self.server.lock().asked_pause = asked_pause;
                 if has_advanced {
@@ -522,19 +533,30 @@ impl Attempt<'_> {
         }
     }
 
+    fn note_priming(&self, reply: &Reply) {
+        if reply.events.as_ref().is_some_and(|it| it.is_primed()) {
+            self.server.lock().evidence.handle_priming();
+        }
+    }
+
     /// The request for the rest of an answer has brought no event.
     fn handle_setback(&self, setback: Setback, why: &str) -> Option<Stage> {
         let Some((dialect, (_, at))) = self.rule.resume.zip(self.resumed()) else {
             return self.give_up(why);
         };
-        let server = &mut *self.server.lock();
-        match (server.evidence.judge(dialect, at.stage, setback), server.resumption.take()) {
+        let verdict = self.server.lock().evidence.judge(dialect, at.stage, setback);
+        let resumption = self.server.lock().resumption.take();
+        let again = |(request, info), pause| {
+            self.server.lock().asked_pause = pause;
+            Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
+        };
+        match (verdict, resumption) {
             (Verdict::Whole, _) => self.answer(&resuming::end_of_answer()),
-            (Verdict::Repeat(count), Some((request, info))) => {
-                server.asked_pause = backoff(count);
-                Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
-            }
-            (Verdict::Repeat(_) | Verdict::NextAttempt, _) if !self.is_last() => {
+            (Verdict::Repeat(count), Some(resumption)) => again(resumption, backoff(count)),
+            (Verdict::Poll(pause), Some(resumption)) => again(resumption, pause),
+            (Verdict::Repeat(_) | Verdict::Poll(_) | Verdict::NextAttempt, _)
+                if !self.is_last() =>
+            {
                 Some(Stage::BackingOff)
             }
             _ => self.give_up(why),
@@ -551,7 +573,8 @@ impl Attempt<'_> {
     fn give_up<T>(&self, why: &str) -> Option<T> {
         log_refusal(self.port, self.rule, &format!("cannot resume or cancel an answer: {why}"));
         self.count_failure(self.in_doubt());
-        self.port.with(|stream| stream.cut(Failure::Unreachable));
+        let is_untouched = !self.server.lock().may_have_accepted;
+        self.cut(if is_untouched { Failure::Unreachable } else { Failure::Aborted });
         None
     }
 
@@ -628,9 +651,11 @@ impl Attempt<'_> {
                     let shows_life = reply.events.as_ref().is_some_and(|it| it.has_shown_life());
                     let grace = || shows_life && !std::mem::replace(&mut has_had_grace, true);
                     if !Box::pin(self.is_in_progress()).await.unwrap_or_else(grace) {
+                        self.note_priming(reply);
+                        let setback = Box::pin(self.examine_silence()).await;
                         *wire = None;
                         let why = "the server neither goes on nor ends, so it may not be whole";
-                        return self.handle_setback(Setback::Silence, why);
+                        return self.handle_setback(setback, why);
                     }
                 }
             }
@@ -664,11 +689,35 @@ impl Attempt<'_> {
     async fn is_in_progress(&self) -> Option<bool> {
         self.rule.resume.filter(|it| resuming::marks_its_end(*it))?;
         self.resumed().filter(|(_, at)| at.stage == resuming::Stage::Running)?;
-        let (request, _) = self.server.lock().resumption.clone()?;
-        let asking = async {
-            resuming::is_in_progress(&request, dial_once(self.port, self.rule).await.ok()?).await
-        };
-        timeout(STATUS_TIMEOUT, asking).await.ok()?
+        self.inquire(inquiries::is_in_progress).await
+    }
+
+    async fn examine_hang_up(&self) -> Setback {
+        let is_alive =
+            self.closed_answer().is_some() && self.inquire(inquiries::is_alive).await == Some(true);
+        if is_alive { Setback::Stumble } else { Setback::Outage }
+    }
+
+    async fn examine_silence(&self) -> Setback {
+        let Some((first, at)) = self.closed_answer() else { return Setback::Silence };
+        let replay = |request, wire| inquiries::ends_there_again(request, wire, first, &at.event);
+        if self.inquire(replay).await == Some(true) { Setback::Refusal } else { Setback::Silence }
+    }
+
+    /// As [`Self::resumed`], if the answer ended with its connection, and its server may yet stand by that.
+    fn closed_answer(&self) -> Option<(&str, Cursor)> {
+        self.rule.resume.filter(|it| *it == Resume::LastEventId)?;
+        self.resumed().filter(|(_, at)| self.server.lock().evidence.may_be_whole(at.stage))
+    }
+
+    async fn inquire<F>(&self, inquiry: impl FnOnce(Request, Wire) -> F) -> Option<bool>
+    where
+        F: Future<Output = Option<bool>>,
+    {
+        let (resumption, _) = self.server.lock().resumption.clone()?;
+        let (request, _) = Request::parse(&resumption).ok()??;
+        let asking = async { inquiry(request, dial_once(self.port, self.rule).await.ok()?).await };
+        timeout(INQUIRY_TIMEOUT, asking).await.ok()?
     }
 
     async fn until_upload_is_abandoned(&self) {

@@ -45,6 +45,8 @@ pub struct Outgoing {
     asks_for_head: bool,
     in_http_1_0: bool,
     resume: Option<Resume>,
+    #[serde(skip)]
+    is_mcp_call: bool,
 }
 
 impl Outgoing {
@@ -85,6 +87,7 @@ impl Outgoing {
             in_http_1_0: self.in_http_1_0,
             in_isolation,
             is_resumable: dialect.is_some(),
+            is_mcp_call: self.is_mcp_call,
         };
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
@@ -112,6 +115,7 @@ impl Outgoing {
                     self.asks_for_head = request.method == "HEAD";
                     self.in_http_1_0 = request.minor_version == 0;
                     self.resume = grant.rule.resume;
+                    self.is_mcp_call = resuming::is_mcp_call(&request);
                     let body =
                         if grant.follow_up.is_some() { Body::Sized(0) } else { request.body()? };
                     self.stage = Stage::Body(grant.rewrite(request)?, body);

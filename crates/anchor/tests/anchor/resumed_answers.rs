@@ -72,7 +72,8 @@ async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8
             interface: FormatLevel::V2,
             follow_up,
         });
-        let headers = format!("Accept-Encoding: gzip, br\r\nContent-Length: {length}");
+        let mcp = if path == "/mcp" { "Mcp-Protocol-Version: 2025-11-25\r\n" } else { "" };
+        let headers = format!("{mcp}Accept-Encoding: gzip, br\r\nContent-Length: {length}");
         executor.write(serial, format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}"));
         executor.end(serial);
         let (pieces, ending) = executor.read_bytes_to_end(serial).await;
@@ -94,7 +95,8 @@ async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8
         attempt = if cursor == before { attempt + 1 } else { 1 };
         follow_up =
             id.clone().zip(cursor.clone()).map(|(id, cursor)| FollowUp::Resume { id, cursor });
-        if follow_up.is_none() || attempt > 8 || ending == Ending::Broken(Failure::Unreachable) {
+        let is_final = matches!(ending, Ending::Broken(Failure::Unreachable | Failure::Aborted));
+        if follow_up.is_none() || attempt > 8 || is_final {
             return (shown, false);
         }
     }
@@ -109,11 +111,20 @@ async fn answer_with_status(
     streams: &[&str],
     status: &'static str,
 ) -> (String, bool) {
+    let path = if dialect == GeminiInteractions { "/interactions" } else { "/responses" };
+    answer_at(path, dialect, streams, status).await
+}
+
+async fn answer_at(
+    path: &str,
+    dialect: Resume,
+    streams: &[&str],
+    status: &'static str,
+) -> (String, bool) {
     let rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(dialect);
     tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect(), status));
-    let path = if dialect == GeminiInteractions { "/interactions" } else { "/responses" };
     let (shown, is_whole) = timeout(HOUR, follow(executor, rule, path)).await.expect("it hangs");
     let (mut text, (_, length)) = (Vec::new(), Response::parse(&shown).unwrap().expect("no head"));
     Body::chunked().decode(&shown[length..], usize::MAX, |it| text.extend(it)).unwrap();
@@ -164,7 +175,8 @@ async fn an_answer_that_ends_with_its_connection_is_whole_only_if_its_server_has
 async fn a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed() {
     let priming = |id: &str| format!("id: {id}\ndata: \n\n");
     let rest = |id| sized(&(priming(id) + "^" + &ids("z")), 0);
-    let got = answer(LastEventId, &[&sized(&priming("a"), 1), &rest("b"), &rest("c")]).await;
+    let got =
+        answer(LastEventId, &[&sized(&priming("a"), 1), &rest("b"), &rest("c"), &rest("d")]).await;
     assert_eq!(got, (priming("a") + &ids("z"), true));
 
     // One that has forgotten the answer begins another each time, or has no more to say.
@@ -259,12 +271,122 @@ async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_lives() {
+    let (start, alive) = (ids("1 2"), "HTTP/1.1 501 Not Implemented\r\n\r\n");
+    for (reply, times, is_whole) in
+        [(alive, 8, true), (alive, 7, false), ("HTTP/1.1 502 Bad Gateway\r\n\r\n", 8, false)]
+    {
+        let streams = [vec![&*start], ["HTTP", reply].repeat(times), vec!["HTTP"; 20]].concat();
+        assert_eq!(answer(LastEventId, &streams).await, (start.clone(), is_whole), "{streams:?}");
+    }
+    // It has restarted, and forgotten the answer.
+    assert_eq!(answer(LastEventId, &[&start, "HTTP", alive, NOT_FOUND]).await, (start, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_confirms_a_close_only_if_a_replay_ends_at_the_same_event() {
+    let (start, replay) = (ids("1 2 3"), ids("2 3"));
+    for silence in [&["$"][..], &["HTTP$"], &[":\n\n$"], &["id: x\n\n$", "id: y\n\n$"]] {
+        for (replay, is_whole) in [
+            (replay.clone(), true),
+            (sized(&replay, 0), true),
+            (sized(&replay, 1), false),
+            (replay.clone() + "$", false),
+            (replay.clone() + "id: 4", false),
+            (ids("2 3 4"), false),
+            (ids("2"), false),
+            (String::new(), false),
+        ] {
+            let (text, got) =
+                answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await;
+            assert_eq!(
+                (text.replace(":\n\n", ""), got),
+                (start.clone(), is_whole),
+                "{silence:?} {replay}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_calls_response() {
+    let done = ids("1") + "id: 2\ndata: [DONE]\n\n";
+    assert_eq!(answer(LastEventId, &[&done, "$"]).await, (done, true));
+
+    let (start, response) = (ids("1"), "id: 2\ndata: {\"id\":1,\"result\":{}}\n\n");
+    let (all, slow) = (start.clone() + response, "^".repeat(9) + response);
+    for streams in [&[&*all, "$"][..], &[&start, "", &slow, "$"]] {
+        assert_eq!(answer_at("/mcp", LastEventId, streams, "").await, (all.clone(), true));
+    }
+    assert_eq!(answer_at("/mcp", LastEventId, &[&start, NOT_FOUND], "").await, (start, false));
+    // Other protocols send many results.
+    assert_eq!(answer(LastEventId, &[&all]).await, (all, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_has_nothing_yet_is_polled_for_long_but_not_for_ever() {
+    let (start, rest) = (sized(&ids("a"), 1), sized(&ids("z"), 0));
+    for (retry, polls, is_whole) in [
+        ("", 50, true),
+        ("", 70, false),
+        ("retry: 10000\n", 170, true),
+        ("retry: 10000\n", 190, false),
+    ] {
+        let empty = (0..polls).map(|n| sized(&format!("id: {n}x\n{retry}data:\n\n"), n % 2));
+        let streams = [vec![start.clone()], empty.collect(), vec![rest.clone(); 2]].concat();
+        let got = answer(LastEventId, &Vec::from_iter(streams.iter().map(String::as_str))).await;
+        assert_eq!(got, (ids(if is_whole { "a z" } else { "a" }), is_whole), "{polls}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_event_that_every_request_brings_is_part_of_the_answer() {
+    for start in [ids("a"), sized(&ids("a"), 1)] {
+        for empty in ["id: m\ndata:\n\n", "id: m\nevent: reset\ndata:\n\n"] {
+            for rest in [empty.to_owned(), empty.to_owned() + &ids("z")] {
+                let got = answer(LastEventId, &[&start, &sized(&rest, 0), &sized(&rest, 0)]).await;
+                assert_eq!(got, (ids("a") + &rest, true));
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a whole answer broke"]
+async fn a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request_open() {
+    assert!(answer(LastEventId, &[&ids("1 2"), "$", "$"]).await.1, "a whole answer broke");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fresh_empty_events_do_not_confirm_a_close() {
+    let rest = |id| sized(&format!("id: {id}\ndata:\n\n^{}", ids("z")), 0);
+    assert_eq!(
+        answer(LastEventId, &[&ids("a"), &rest("b"), &rest("c"), &rest("d")]).await,
+        (ids("a z"), true)
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_breaks_an_answer_whose_last_event_has_come() {
     let all = openai("response.created", 0) + &openai("response.completed", 1);
     for next in [None, Some("HTTP"), Some("$"), Some("HTTP/1.1 503 Busy\r\n\r\n")] {
         let first = sized(&all, 1);
         let streams = Vec::from_iter([&*first].into_iter().chain(next));
         assert_eq!(answer(OpenaiResponses, &streams).await, (all.clone(), true), "{next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_that_is_too_long_to_hold_may_end_an_answer_or_be_the_first_of_its_rest() {
+    let image = format!(r#","image":"{}"}}}}"#, "x".repeat(5 << 20));
+    let long = |kind| openai(kind, 1).replace("}}", &image);
+    let (start, end) = (openai("response.created", 0), long("response.completed"));
+    let all = start.clone() + &end;
+    for streams in [&[&*all][..], &[&start, &end]] {
+        assert!(answer(OpenaiResponses, streams).await == (all.clone(), true));
+    }
+    for cut in [&all[..all.len() - 9], &(start + &long("response.delta"))] {
+        assert!(!answer(OpenaiResponses, &[cut]).await.1);
     }
 }
 
@@ -357,4 +479,28 @@ async fn a_background_answer_that_breaks_before_its_first_event_is_not_asked_for
     rule.resume = Some(OpenaiResponses);
     tokio::spawn(serve(server, vec![sized("", 1), openai("response.completed", 0)], "{}"));
     assert!(follow(executor, rule, "/responses").await.0.starts_with(b"HTTP/1.1 424"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_resumption_says_whether_the_server_may_have_accepted_it() {
+    for (streams, failure) in [
+        (vec![NOT_FOUND.to_owned()], Failure::Unreachable),
+        (vec![ids("z"), NOT_FOUND.to_owned()], Failure::Aborted),
+    ] {
+        let rig = Rig::on_pipes().await;
+        let (mut executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
+        rule.resume = Some(LastEventId);
+        tokio::spawn(serve(server, streams, ""));
+        let serial = executor.open(Opening::Effect {
+            rule,
+            key: "key-1".into(),
+            attempt: 1,
+            is_only_attempt: false,
+            interface: FormatLevel::V2,
+            follow_up: Some(FollowUp::Resume { id: "a".into(), cursor: "rb".into() }),
+        });
+        executor.write(serial, "GET / HTTP/1.1\r\n\r\n");
+        executor.end(serial);
+        assert_eq!(executor.read_bytes_to_end(serial).await.1, Ending::Broken(failure));
+    }
 }

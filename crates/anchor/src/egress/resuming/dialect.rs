@@ -1,13 +1,15 @@
 //! All that differs between providers: which requests can be taken up again, how, and what events say.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use driftwood_http::{Malformed, Request};
 use driftwood_protocol::Resume;
 use driftwood_protocol::answer_pieces::FollowUp;
 use http::HeaderValue;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::Deserialize;
+use serde::de::{IgnoredAny, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 
 use super::{Cursor, sse};
 
@@ -166,6 +168,25 @@ pub fn marks_its_end(dialect: Resume) -> bool {
     dialect != Resume::LastEventId
 }
 
+/// Whether the answer ends with one response of JSON-RPC. Earlier versions of MCP had batches.
+pub fn is_mcp_call(request: &Request) -> bool {
+    let mut versions = request.headers.values("mcp-protocol-version");
+    request.method == "POST" && versions.any(|it| it >= &b"2025-06-18"[..])
+}
+
+/// Whether no plain event follows the one that has this data.
+pub fn is_last_word(data: &[u8], is_mcp_call: bool) -> bool {
+    let is_response =
+        |it: BTreeMap<&str, IgnoredAny>| it.contains_key("result") || it.contains_key("error");
+    data == b"[DONE]" || is_mcp_call && serde_json::from_slice(data).is_ok_and(is_response)
+}
+
+/// Whether an event tells its reader nothing but an id. A server of MCP may name it `prime`.
+pub fn is_blank(event: &[u8]) -> bool {
+    sse::data(event).is_none_or(|it| it.is_empty())
+        && sse::values(event, "event").all(|it| matches!(it, b"message" | b"prime"))
+}
+
 pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
     let meaning = match (dialect, sse::data(event)) {
         (Resume::LastEventId, data) => match sse::values(event, "id").last() {
@@ -178,6 +199,37 @@ pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
         (Resume::GeminiInteractions, Some(data)) => of_gemini(&data),
     };
     meaning.unwrap_or(Meaning::Part(Part::default()))
+}
+
+/// As much as the start of an event says of its kind and its number.
+pub fn meaning_of_start(dialect: Resume, start: &[u8]) -> Meaning {
+    let (data, mut fields) = (sse::data(start).unwrap_or_default(), serde_json::Map::new());
+    // It fails where the bytes end.
+    _ = serde_json::Deserializer::from_slice(&data).deserialize_map(FirstFields(&mut fields));
+    meaning(dialect, format!("data: {}", serde_json::Value::Object(fields)).as_bytes())
+}
+
+struct FirstFields<'a>(&'a mut serde_json::Map<String, serde_json::Value>);
+
+impl<'de> Visitor<'de> for FirstFields<'_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("an event")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+        while let Some(name) = fields.next_key::<String>()? {
+            match &*name {
+                "type" | "event_type" => {
+                    _ = self.0.insert(name, fields.next_value::<String>()?.into())
+                }
+                "sequence_number" => _ = self.0.insert(name, fields.next_value::<u64>()?.into()),
+                _ => _ = fields.next_value::<IgnoredAny>()?,
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Such an answer has no id of its own, and is known by that of its first event.

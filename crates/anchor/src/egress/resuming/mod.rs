@@ -6,9 +6,9 @@
 
 mod dialect;
 mod inflater;
+pub mod inquiries;
 mod seam;
 mod sse;
-mod status;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -21,12 +21,11 @@ use driftwood_protocol::sabotage::Safeguard;
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
-pub use self::dialect::{asks_for_resumable, marks_its_end, narrow_codings, redirect};
+pub use self::dialect::{asks_for_resumable, is_mcp_call, marks_its_end, narrow_codings, redirect};
 pub use self::inflater::{Coding, Inflater};
-use self::seam::{Doubt, Proof, Seam};
+use self::seam::{Doubt, Priming, Proof, Seam};
 use self::sse::Splitter;
-pub use self::status::is_in_progress;
-pub use self::verdict::{Evidence, Setback, Verdict};
+pub use self::verdict::{ASKED_PAUSE_MAX, Evidence, Setback, Verdict};
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
 const EVENT_BYTES_MAX: usize = 4 << 20;
@@ -51,13 +50,18 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
-    /// These three are not handed over: an anchor of level 2 could not read them.
+    /// These are not handed over: an anchor of level 2 could not read them.
     #[serde(skip)]
     seam: Option<Seam>,
     #[serde(skip)]
     retry: Duration,
     #[serde(skip)]
     has_shown_life: bool,
+    #[serde(skip)]
+    is_mcp_call: bool,
+    /// The latest event is one that its protocol sends last, though it is a plain one, or has come only in part.
+    #[serde(skip)]
+    seems_last: bool,
 }
 
 /// How a body has ended.
@@ -181,18 +185,28 @@ impl Events {
             seam: None,
             retry: Duration::ZERO,
             has_shown_life: false,
+            is_mcp_call: false,
+            seems_last: false,
         }
     }
 
-    /// For the rest of one. `offer` is what the same request has [just brought](Break::Offer).
-    pub fn resume(dialect: Resume, id: String, cursor: Cursor, offer: Option<String>) -> Self {
-        let proof =
-            if dialect == Resume::LastEventId { Proof::Wanted(offer) } else { Proof::Given };
+    pub fn with_mcp(self, is_mcp_call: bool) -> Self {
+        Self { is_mcp_call, ..self }
+    }
+
+    /// For the rest of one. `evidence` has what the same request has [just brought](Break::Offer).
+    pub fn resume(dialect: Resume, id: String, cursor: Cursor, evidence: &Evidence) -> Self {
+        let proof = if dialect == Resume::LastEventId {
+            Proof::Wanted(evidence.offer())
+        } else {
+            Proof::Given
+        };
         let is_at_seam = !Safeguard::SeamCheck.is_disabled();
         let seam = (is_at_seam && dialect != Resume::OpenaiResponses).then(|| Seam {
             cursor: cursor.clone(),
             doubt: None,
             proof,
+            priming: if evidence.expects_priming() { Priming::Expected } else { Priming::Unknown },
         });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
@@ -208,6 +222,11 @@ impl Events {
 
     pub fn has_advanced(&self) -> bool {
         self.has_advanced
+    }
+
+    /// Whether this stream began with an event that was [left out](Priming).
+    pub fn is_primed(&self) -> bool {
+        self.seam.as_ref().is_some_and(|it| it.priming == Priming::LeftOut)
     }
 
     pub fn has_shown_life(&self) -> bool {
@@ -259,10 +278,16 @@ impl Events {
         while let Some(event) = splitter.poll_event() {
             let meaning = match event.is_whole {
                 true => dialect::meaning(self.dialect, event.bytes),
-                false => Meaning::Part(Part::default()),
+                false => Meaning::Part(Part {
+                    is_last: self.seems_last && dialect::marks_its_end(self.dialect),
+                    ..Part::default()
+                }),
             };
             if self.dialect == Resume::LastEventId {
                 self.retry = sse::retry(event.bytes).unwrap_or(self.retry);
+                if let Some(data) = sse::data(event.bytes) {
+                    self.seems_last = dialect::is_last_word(&data, self.is_mcp_call);
+                }
             }
             self.handle_event(meaning, event.bytes)?;
         }
@@ -270,6 +295,7 @@ impl Events {
             return self.handle_end(end, splitter, out);
         }
         if !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX {
+            splitter.unfinished().into_iter().for_each(|start| self.handle_start(start));
             self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
             self.settle_doubt()?;
         }
@@ -278,6 +304,13 @@ impl Events {
             self.write_piece(false, out);
         }
         Ok(())
+    }
+
+    /// An event is about to be passed on before it is whole.
+    fn handle_start(&mut self, start: &[u8]) {
+        let meaning = dialect::meaning_of_start(self.dialect, start);
+        self.seems_last = matches!(meaning, Meaning::Part(Part { is_last: true, .. }));
+        self.is_at_seam &= !matches!(self.succession(&meaning), Succession::Follows);
     }
 
     /// A provider, or a proxy before it, may end a body cleanly in the middle of an answer.
@@ -303,11 +336,14 @@ impl Events {
             return Err(Break::Splice);
         }
         let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
-        if end == End::Closed && self.stage() == Stage::Running && can_ask {
+        if end == End::Closed && self.stage() == Stage::Running && can_ask && !self.seems_last {
             self.write_piece(false, out);
-            self.reach(Stage::Finished);
-            let cursor = self.cursor.as_ref().map(Cursor::label);
-            Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
+            // A call that has had no response is known to be cut.
+            if !self.is_mcp_call {
+                self.reach(Stage::Finished);
+                let cursor = self.cursor.as_ref().map(Cursor::label);
+                Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
+            }
             return Err(Break::Cut);
         }
         self.ready.extend_from_slice(rest.take_unfinished());
@@ -395,12 +431,9 @@ impl Events {
             && was_at_seam
             && meaning != Meaning::SignOfLife
         {
-            // An MCP server that has nothing to replay begins each stream with a new id and no data. That
-            // proves nothing, so it is left out, and the next event is the first.
-            let is_priming = name.is_some() && sse::data(bytes).is_none_or(|it| it.is_empty());
             match seam.handle_first(name, id) {
-                Err(Break::Offer(_)) if is_priming && seam.cursor.stage == Stage::Running => {
-                    (seam.doubt, self.is_at_seam) = (None, true);
+                Err(Break::Offer(_)) if dialect::is_blank(bytes) && seam.take_for_priming() => {
+                    self.is_at_seam = true;
                     return Ok(());
                 }
                 outcome => outcome?,

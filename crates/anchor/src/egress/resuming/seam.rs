@@ -12,6 +12,17 @@ pub struct Seam {
     /// Why none of the events since has been passed on.
     pub doubt: Option<Doubt>,
     pub proof: Proof,
+    pub priming: Priming,
+}
+
+/// An MCP server begins each stream with a new id and no data. An event of the answer may look the same, but
+/// has the same id whenever it is asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priming {
+    Unknown,
+    /// The same request has brought another id first.
+    Expected,
+    LeftOut,
 }
 
 /// Whether the server goes on with the same answer, where no event names that. One that does goes on with the
@@ -50,6 +61,15 @@ impl Seam {
             Some(_) => self.proof = Proof::Given,
         }
         Ok(())
+    }
+
+    /// Whether a blank event that has proved nothing is to be left out.
+    pub fn take_for_priming(&mut self) -> bool {
+        let is_priming = self.priming == Priming::Expected;
+        if is_priming {
+            (self.priming, self.doubt) = (Priming::LeftOut, None);
+        }
+        is_priming
     }
 
     fn doubt_about(&self, name: &str, first_name: &str) -> Option<Doubt> {

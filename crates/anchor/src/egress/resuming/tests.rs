@@ -46,7 +46,12 @@ impl Seen {
     }
 
     fn resume(&self, dialect: Resume) -> Option<Events> {
-        Some(Events::resume(dialect, self.id.clone()?, Cursor::parse(self.cursor.as_ref()?)?, None))
+        Some(Events::resume(
+            dialect,
+            self.id.clone()?,
+            Cursor::parse(self.cursor.as_ref()?)?,
+            &Evidence::default(),
+        ))
     }
 
     fn text(&self) -> String {

@@ -2,6 +2,9 @@
 //!
 //! An answer is whole only on its server's word. That is an event that says so, or the end of a framed
 //! body, or a close that the server stands by: it has been up ever since, and does not go on when asked.
+//! A hang-up and a silence are no word. They count only once an [inquiry](super::inquiries) has got one.
+
+use std::time::Duration;
 
 use driftwood_protocol::Resume;
 
@@ -9,16 +12,25 @@ use super::{Stage, dialect};
 
 /// With their pauses, so many requests outlast a restart behind a proxy.
 const STUMBLES_MAX: u8 = 8;
+/// How long a server may put the rest off in all, if it says each time when to come back.
+const DEFERRAL_MAX: Duration = Duration::from_secs(30 * 60);
+/// If it does not, it has as long as a silent one.
+const UNTIMED_DEFERRAL_MAX: Duration = Duration::from_secs(30);
+const DEFERRAL_PAUSE_MIN: Duration = Duration::from_millis(500);
+/// The longest that a server can put off the rest of an answer at a time.
+pub const ASKED_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// How a request for the rest has come to nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Setback {
     /// The server will not go on, has nothing to add, or begins again.
     Refusal,
-    /// A 409 or a 500. That may pass, or be how this server takes any such request.
+    /// A 409, a 500, or a hang-up by a living server. That may pass, or be how this server takes any such request.
     Stumble,
-    /// It says that it cannot answer just now, hangs up, or its stream has broken.
+    /// It says that it cannot answer just now, or its connection has broken.
     Outage,
+    /// It has nothing yet, and may be asked again after this pause, which is zero if it names none.
+    Deferral(Duration),
     /// It neither goes on nor ends.
     Silence,
     /// It goes on with the event of this name, which may as well begin a new answer.
@@ -32,6 +44,8 @@ pub enum Verdict {
     Whole,
     /// This stream repeats its request, for the nth time, so that the replies can be compared.
     Repeat(u8),
+    /// The same after this pause. Nothing has failed, so it uses up no attempt.
+    Poll(Duration),
     /// The program is to open another stream, if it has any left.
     NextAttempt,
     Broken,
@@ -42,7 +56,9 @@ pub enum Verdict {
 pub struct Evidence {
     may_have_died: bool,
     stumbles: u8,
+    deferred_for: Duration,
     offer: Option<String>,
+    primes_streams: bool,
 }
 
 impl Evidence {
@@ -55,10 +71,26 @@ impl Evidence {
         self.offer.clone()
     }
 
+    pub fn expects_priming(&self) -> bool {
+        self.primes_streams || self.offer.is_some()
+    }
+
+    /// A stream began with an event that is no part of the answer. So did the one before it.
+    pub fn handle_priming(&mut self) {
+        if !std::mem::replace(&mut self.primes_streams, true) {
+            self.offer = None;
+        }
+    }
+
+    /// Whether an answer that has come as far as `stage` can still turn out to be whole.
+    pub fn may_be_whole(&self, stage: Stage) -> bool {
+        stage != Stage::Running && !self.may_have_died
+    }
+
     /// `stage` is how far the answer had come when the request was made.
     pub fn judge(&mut self, dialect: Resume, stage: Stage, setback: Setback) -> Verdict {
         let seems_over = stage != Stage::Running;
-        let has_stayed_up = seems_over && !self.may_have_died;
+        let has_stayed_up = self.may_be_whole(stage);
         let (has_stumbled, has_offered) = (self.stumbles > 0, self.offer.is_some());
         match setback {
             _ if seems_over && dialect::marks_its_end(dialect) => Verdict::Whole,
@@ -77,8 +109,14 @@ impl Evidence {
                     _ => Verdict::Whole,
                 }
             }
+            Setback::Deferral(asked) if !seems_over => {
+                let limit = if asked.is_zero() { UNTIMED_DEFERRAL_MAX } else { DEFERRAL_MAX };
+                let pause = asked.clamp(DEFERRAL_PAUSE_MIN, ASKED_PAUSE_MAX);
+                self.deferred_for += pause;
+                if self.deferred_for <= limit { Verdict::Poll(pause) } else { Verdict::Broken }
+            }
             Setback::Silence if !seems_over => Verdict::NextAttempt,
-            Setback::Stumble | Setback::Outage => Verdict::NextAttempt,
+            Setback::Stumble | Setback::Outage | Setback::Deferral(_) => Verdict::NextAttempt,
             Setback::Refusal | Setback::Silence | Setback::Offer(_) | Setback::Failure => {
                 Verdict::Broken
             }
