@@ -70,6 +70,5 @@ passes. So a drain takes as long as it did in 0.3.0, and users still move at onc
 - None of this has met a real provider. The formats are from the SDKs (openai 3.80, google-genai 3.12) and the providers' documents, and the fake model follows the same.
   If OpenAI's numbers have gaps of their own, a break at one ends the answer with an error.
 - An answer that is compressed with brotli or zstd is passed on as it is, and cannot be taken up.
-- A move from a slow anchor can meet a provider that refuses to go on, and so break an answer that would have finished. Keeping the old stream until
-  the new one has answered would close that, at the price of two streams for one answer.
+- A move from a slow anchor can meet a provider that refuses to go on. From format level 3 on, [the old stream is kept](bugs/moved-answer-meets-a-refusal.md) for that.
 - The cancellation is sent once. One that is lost costs tokens, and no right answer.

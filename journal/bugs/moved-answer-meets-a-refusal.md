@@ -1,17 +1,23 @@
-# An answer that leaves a silent anchor breaks if its provider refuses to go on (open)
+# An answer that left a silent anchor broke if its provider refused to go on
 
 **Found by** reading, in [the design](../resuming-a-models-answer.md#what-is-left).
 
-**How it shows.** An anchor stalls for between 5 and 30 s. An answer under `resume` moves to another, the provider refuses the request for its rest, and the guest gets an error. Without `resume` it would have finished.
+**How it showed.** An anchor was paused for 12 s. An answer under `resume` moved to another, the provider refused the request for its rest, and the guest got 5 events of 40 and an error. Without `resume` it would have finished.
 
-**Cause.** The host resets the old stream before it knows that the new one will work.
+**Cause.** The host reset the old stream before it knew that the new one would work.
 
-None of these was built:
+**Fix.** The record `MoveAnswer` opens the new stream, and leaves the old one unread, as a fallback (`runtime/src/host/net/http/resumable.rs`). That is dropped at the first new event, and not at a keepalive.
+Where the answer would have broken, it goes back. No stored type changes: the fallback is the other open stream with the effect's key.
 
-| Option | Why not |
+Under `last-event-id`, a server that accepts the second request may take events off the first stream, or end it, and nothing there would show that. So such an answer goes back only if its first request was plainly refused.
+The anchor says so by ending the stream as `Unreachable`, and otherwise as `Aborted`.
+
+| Rejected | Why |
 |---|---|
-| Move only once the anchor is declared dead | Every answer at an anchor that has lost power would stall for 35 s, to save those whose provider fails at the same time. |
-| Go back to the old stream after a refusal | The journal has its reset, and the host has dropped its offsets and its unfinished piece. |
-| Keep the old stream until the new one has brought a piece | This is the cure. An answer would have two streams, which needs a new record and a new stored state, and so a format level. |
+| Move only once the anchor is declared dead | Every answer at an anchor that has lost power would stall for 35 s. |
+| Let whichever stream speaks first win | The old anchor may wake with a keepalive, after the server has moved the answer to the new stream. The rest would never come. |
 
-**Test.** `an_answer_whose_move_is_refused_goes_on_through_its_first_anchor` is expected to fail.
+**Tests.** `an_answer_whose_move_is_refused_goes_on_through_its_first_anchor`, the three after it, and `a_failed_resumption_says_whether_the_server_may_have_accepted_it`.
+
+**Cost.** It needs format level 3. If the provider refuses and the old anchor is dead, the error comes at its verdict, after about 35 s instead of 5.
+A program with 128 streams or more keeps no fallback, since twice as many would turn its users away.

@@ -14,5 +14,4 @@ From format level 3 on it then journals `KeepName`, and keeps that name for good
 **Test.** `a_first_request_that_was_repeated_is_refused_however_late_it_comes`.
 
 **Cost, and what is left.** Up to 115 KB of state. Those names count towards the 16,384 at which a program refuses every repeated first request with a 409.
-That refusal is safe, and is still too wide: only a request that is older than the oldest name need be refused. But a claim does not carry its age to the host.
-`a_repeated_request_that_never_arrived_is_taken_however_many_names_are_kept` is expected to fail.
+That refusal was safe, and [too wide](busy-program-refused-repeated-requests.md).

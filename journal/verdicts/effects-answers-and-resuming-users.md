@@ -33,7 +33,9 @@ Those without a link to a fix are from reading the code.
 | A model call that is attempted again is billed again. | No fix is possible | Only the provider can honour the key. `retry = "never"` gives a 424 instead. |
 | Pings get no pong after a request that is pipelined before the WebSocket's. | Fixed | [Such requests are followed](../bugs/pipelined-request-turned-pongs-off.md). |
 | A ping gets no pong in a stall behind 64 MiB, or half of what is left of the share. | No fix is possible | [Its payload lies behind bytes that may not be dropped](../bugs/ping-behind-a-large-message.md), and an anchor's room is finite. A native server that has stalled answers none either. |
-| An answer that moves off a slow anchor meets a provider that refuses to go on. | Open | [It has a test and a design](../bugs/moved-answer-meets-a-refusal.md), and no fix has been built. |
+| An answer that moves off a slow anchor meets a provider that refuses to go on. | Fixed, from format level 3 | [It goes back to its first stream](../bugs/moved-answer-meets-a-refusal.md). |
+| An answer was cancelled twice in a storm. | Not a bug | [The second came from a restored copy](../bugs/answer-was-cancelled-twice.md), after its release. |
+| No real provider has been tried with `resume`. | Open | None can be reached from where the tests run. MCP's own server and client have been tried. |
 | A named call that times out behind a redirect gets a 424. | Not a bug | The second URL may have carried it out, and the repeat goes to the first with other bytes. That server need not redirect again, and would then carry it out under a second key. So it is in doubt, as the manual says of any repeat that differs. Test: `a_repeat_of_a_try_that_timed_out_behind_a_redirect_is_not_sent_to_the_first_url`. |
 | A turn that is tied to a silent anchor waits about 35 s for its error. | No fix is possible | [For 30 s a dead anchor looks like a paused one](../bugs/turn-waits-for-a-silent-anchor.md), which must lose nothing. |
 | An anchor that the controller hears, and no executor reaches, is never declared dead. | Not a bug | Guarantee 8 resets no connection of a living anchor, and names this wait. Resuming users and repeatable effects move away. To serve the rest, streams would have to pass through a controller or another anchor, which neither does. |

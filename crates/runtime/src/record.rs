@@ -118,6 +118,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 }
                 Arrival::RefuseContent(hash) => Stored::RefuseContent { hash },
                 Arrival::KeepName(name) => Stored::KeepName { name },
+                Arrival::MoveAnswer(Key(stream)) => Stored::MoveAnswer { stream },
+                Arrival::CondenseNames => Stored::CondenseNames,
                 Arrival::Call => Stored::Call,
                 Arrival::Alarm(request) => Stored::AlarmCall(request),
                 Arrival::HangUp(Key(stream)) => Stored::HangUp { stream },
@@ -186,6 +188,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Stored::RefuseContent { hash } => Arrival::RefuseContent(hash),
             Stored::KeepName { name } => Arrival::KeepName(name),
+            Stored::MoveAnswer { stream } => Arrival::MoveAnswer(Key(stream)),
+            Stored::CondenseNames => Arrival::CondenseNames,
             Stored::Call => Arrival::Call,
             Stored::AlarmCall(request) => Arrival::Alarm(request),
             Stored::OwnAnswer { socket, bytes } => {

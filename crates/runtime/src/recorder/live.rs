@@ -126,6 +126,11 @@ impl Recorder {
                     self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
                 }
             }
+            if self.state.host.net.streams.has_names_to_condense()
+                && self.format_level() >= FormatLevel::V3
+            {
+                self.admit_own(Record::Network(Arrival::CondenseNames));
+            }
             let streams = &self.state.host.net.streams;
             let record = match &input {
                 Input::Frame(id, frame) => streams
@@ -140,8 +145,9 @@ impl Recorder {
                     continue;
                 }
                 Input::AnchorInDoubt(anchor) => {
-                    while let Some(reset) = self.state.host.net.withdraw_answer(*anchor) {
-                        self.admit_own(Record::Network(reset));
+                    let level = self.format_level();
+                    while let Some(moved) = self.state.host.net.withdraw_answer(*anchor, level) {
+                        self.admit_own(Record::Network(moved));
                     }
                     continue;
                 }

@@ -1,12 +1,13 @@
 //! Answers that come in pieces, and go on over a new stream.
 
 use driftwood_protocol::answer_pieces::{FollowUp, Piece};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{FormatLevel, Frame, StreamId};
+use driftwood_protocol::{FormatLevel, Frame, Resume, StreamId};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, REQUEST, answer, effect};
-use crate::rig::{ANCHOR, OTHER_ANCHOR, egress};
+use crate::rig::{ANCHOR, Disruption, OTHER_ANCHOR, egress};
 use crate::scripted::*;
 
 fn events<'a>(cursor: &'a str, content: &'a str) -> Piece<'a> {
@@ -178,20 +179,126 @@ fn a_fork_neither_takes_up_nor_cancels_its_parents_answer() {
     }
 }
 
-/// Open: see `journal/bugs/moved-answer-meets-a-refusal.md`.
-#[test]
-#[should_panic(expected = "the answer broke")]
-fn an_answer_whose_move_is_refused_goes_on_through_its_first_anchor() {
-    let guest = &mut ScriptedGuest::new();
-    let (fd, first) = (guest.connect("model:80").unwrap(), egress(ANCHOR, 1));
-    guest.write(fd, REQUEST).unwrap();
-    send(guest, first, &[Piece::Id("r"), events("1", "one")], 0);
-    assert_eq!(guest.read(fd), Ok("one".into()));
+/// Begins an answer as [`begin`] does, and has it leave its anchor, which is only in doubt.
+fn begin_and_move(guest: &mut ScriptedGuest) -> u64 {
+    guest.world.set_format_level(FormatLevel::V3);
+    let fd = begin(guest);
     guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
     guest.program.deliver(Input::AnchorInDoubt(ANCHOR));
     assert_eq!(guest.read(fd), Err(AGAIN));
-    cut(guest, egress(OTHER_ANCHOR, 1), Failure::Unreachable);
-    assert_eq!(guest.read(fd), Err(AGAIN), "the answer broke");
-    send(guest, first, &[Piece::Last(b"end")], 0);
-    assert_eq!(guest.read(fd), Ok("end".into()));
+    assert_eq!(follow_up(guest, egress(OTHER_ANCHOR, 1)), after("1"));
+    fd
+}
+
+/// Sends the rest of what [`begin`] left unfinished, and the end.
+fn finish_first_stream(guest: &mut ScriptedGuest) {
+    guest.peer(egress(ANCHOR, 1)).sender.write(b"t");
+    send(guest, egress(ANCHOR, 1), &[Piece::Last(b" end")], 0);
+}
+
+#[test]
+fn an_answer_whose_move_is_refused_goes_on_through_its_first_anchor() {
+    for (failure, tries) in [(Failure::Unreachable, 1), (Failure::Unknown, 8)] {
+        for wakes_early in [false, true] {
+            under_every_disruption(|guest| {
+                let fd = begin_and_move(guest);
+                if wakes_early {
+                    finish_first_stream(guest);
+                }
+                for serial in 1..=tries {
+                    send(guest, egress(OTHER_ANCHOR, serial), &[events("1", ":")], 0);
+                    assert_eq!(guest.read(fd), Ok(":".into()));
+                    cut(guest, egress(OTHER_ANCHOR, serial), failure);
+                }
+                if !wakes_early {
+                    guest.program.deliver(Input::AnchorInDoubt(ANCHOR));
+                    assert_eq!(guest.read(fd), Err(AGAIN), "the answer broke");
+                    finish_first_stream(guest);
+                }
+                assert_eq!(guest.read(fd), Ok("lost end".into()));
+                assert_eq!(
+                    (guest.program.streams(), guest.peers.len() as u64),
+                    (vec![], 1 + tries)
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn a_moved_answer_gives_up_its_first_stream_once_it_goes_on_or_is_closed() {
+    for is_closed in [false, true] {
+        under_every_disruption(|guest| {
+            let fd = begin_and_move(guest);
+            assert_eq!(guest.peer(egress(ANCHOR, 1)).final_frame, None);
+            if is_closed {
+                guest.close(fd);
+            } else {
+                send(guest, egress(OTHER_ANCHOR, 1), &[events("2", "two")], 0);
+                assert_eq!(guest.read(fd), Ok("two".into()));
+            }
+            assert!(guest.peer(egress(ANCHOR, 1)).final_frame.is_some());
+        });
+    }
+}
+
+#[test]
+fn plain_events_go_back_to_their_first_stream_only_if_the_server_has_accepted_no_other() {
+    for failures in [
+        &[Failure::Unreachable][..],
+        &[Failure::Aborted],
+        &[Failure::Unknown, Failure::Unreachable],
+    ] {
+        let mut spec = ScriptedGuest::new().spec.clone();
+        spec.egress.iter_mut().for_each(|rule| rule.resume = Some(Resume::LastEventId));
+        let guest = &mut ScriptedGuest::with(spec, Disruption::Nothing);
+        let fd = begin_and_move(guest);
+        for (serial, failure) in (1..).zip(failures) {
+            cut(guest, egress(OTHER_ANCHOR, serial), *failure);
+        }
+        assert_eq!(
+            guest.read(fd),
+            Err(if failures == [Failure::Unreachable] { AGAIN } else { RESET })
+        );
+    }
+}
+
+#[test]
+fn an_answer_breaks_if_its_move_is_refused_and_its_first_anchor_is_dead() {
+    under_every_disruption(|guest| {
+        let fd = begin_and_move(guest);
+        guest.lose_anchor(ANCHOR);
+        cut(guest, egress(OTHER_ANCHOR, 1), Failure::Unreachable);
+        assert_eq!((guest.read(fd), guest.program.streams()), (Err(RESET), vec![]));
+    });
+}
+
+#[test]
+fn a_restored_copy_takes_up_and_cancels_an_answer_only_once_it_is_released() {
+    for is_closed_while_held in [false, true] {
+        let guest = &mut ScriptedGuest::new();
+        let fd = begin(guest);
+        guest.program.deliver(Input::Hold(Hold::Restored));
+        guest.lose_anchor(ANCHOR);
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        assert_eq!(guest.read(fd), Err(AGAIN));
+        if is_closed_while_held {
+            guest.close(fd);
+        }
+        let sent = |guest: &ScriptedGuest| {
+            guest.peers.keys().filter(|it| it.anchor == OTHER_ANCHOR).count()
+        };
+        assert_eq!(sent(guest), 0);
+        guest.program.deliver(Input::Hold(Hold::Released { refused: Default::default() }));
+        guest.run_until_idle();
+        if !is_closed_while_held {
+            assert_eq!(follow_up(guest, egress(OTHER_ANCHOR, 1)), after("1"));
+            guest.close(fd);
+            assert!(matches!(
+                follow_up(guest, egress(OTHER_ANCHOR, 2)),
+                Some(FollowUp::Cancel { .. })
+            ));
+        }
+        assert_eq!(sent(guest), if is_closed_while_held { 0 } else { 2 });
+    }
 }

@@ -171,3 +171,28 @@ fn a_goodbye_is_acknowledged_before_the_guest_has_read_up_to_it_and_the_input_th
     assert_eq!(guest.read(fd), Ok("GET / HTTP/1.1\r\n\r\nbody".into()));
     assert_eq!(guest.read(fd), Ok(String::new()));
 }
+
+#[test]
+fn a_busy_program_tells_a_repeated_request_that_it_has_had_from_one_that_it_has_not() {
+    let guest = &mut ScriptedGuest::new();
+    guest.world.set_format_level(driftwood_protocol::FormatLevel::V3);
+    let listener = guest.get("listen", &[], b"").unwrap();
+    let mut is_served = |name: u128, attempt| {
+        let name = name.to_le_bytes();
+        let claim = Claim { name, attempt, is_new: true, window_ms: 120_000, ..Claim::default() };
+        let user =
+            guest.connect_as(ANCHOR, Opening::Resumable { claim, request: b"GET"[..].into() });
+        guest.world.advance(Duration::from_millis(5));
+        guest.run_until_idle();
+        let is_refused = guest.peer(user).final_frame.is_some();
+        if !is_refused {
+            let fd = guest.get("sock_accept", &[listener, 0], b"").unwrap();
+            lose(guest, user, Failure::PeerLost);
+            guest.close(fd);
+        }
+        !is_refused
+    };
+    assert!((1..17_000).all(|name| is_served(name, 1)));
+    assert_eq!([is_served(1, 2), is_served(0, 2)], [false, true]);
+    guest.replay_on(&guest.code).unwrap();
+}

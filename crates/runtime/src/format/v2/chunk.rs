@@ -152,4 +152,10 @@ pub(crate) enum Record<'a> {
     KeepName {
         name: [u8; 16],
     },
+    /// From level 3 on.
+    MoveAnswer {
+        stream: u64,
+    },
+    /// From level 3 on.
+    CondenseNames,
 }

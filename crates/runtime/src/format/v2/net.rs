@@ -168,11 +168,22 @@ pub(crate) struct Pings {
     pub unread_pong_bytes: u64,
 }
 
+/// From level 3 on, a list of these may go on with batches of 1,024 fingerprints:
+///
+/// ```text
+///                       name              window_ms    ended_at
+///   one row             zeros             DIVIDER_MS   until when any name may have been forgotten
+///   256 for each batch  4 fingerprints    0            in the first, until when the batch is kept
+/// ```
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EndedName {
     pub name: [u8; 16],
     pub window_ms: u64,
     pub ended_at: Option<u64>,
+}
+
+impl EndedName {
+    pub const DIVIDER_MS: u64 = u64::MAX - 1;
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -214,6 +214,9 @@ impl Net {
         if let Arrival::RefuseContent(content) = arrival {
             self.keys.repeats.refuse(content);
         }
+        if let Arrival::MoveAnswer(key) = arrival {
+            self.move_answer(key).ok_or(InvalidArrival)?;
+        }
         if !is_mid_stream {
             self.advance_all(|_| {});
         }
@@ -269,10 +272,27 @@ impl Net {
         })
     }
 
-    /// Takes one of those away from `anchor`.
-    pub fn withdraw_answer(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
+    /// Takes one of those away from `anchor`. It keeps its stream there as a fallback, unless that could
+    /// crowd users out.
+    pub fn withdraw_answer(
+        &mut self,
+        anchor: Boot,
+        level: FormatLevel,
+    ) -> Option<Arrival<'static>> {
         let (_, key) = self.movable_answers().find(|(at, _)| *at == anchor)?;
-        self.streams.withdraw(key)
+        if level < FormatLevel::V3 || self.streams.is_half_full() {
+            return self.streams.withdraw(key);
+        }
+        self.streams.has_route_around(anchor).then_some(Arrival::MoveAnswer(key))
+    }
+
+    fn move_answer(&mut self, key: Key) -> Option<()> {
+        self.sockets.values_mut().find_map(|socket| match socket {
+            Socket::Http(it) if it.stream() == Some(key) => {
+                it.move_answer(&mut self.streams, &self.keys)
+            }
+            _ => None,
+        })
     }
 
     pub(super) fn end_attempts(&mut self, next: &Grants) {
@@ -370,10 +390,16 @@ convert!(struct Net as stored::Net { streams, sockets, last_socket, keys } witho
 impl Net {
     fn checked(mut self) -> Result<Self, Malformed> {
         self.find_own_connections();
-        self.streams.check_holders(self.sockets.values().filter_map(|socket| match socket {
-            Socket::Stream(key) => Some(*key),
-            Socket::Http(connection) => connection.stream(),
-        }))?;
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                connection.find_fallback(&self.streams);
+            }
+        }
+        let held = self.sockets.values().flat_map(|socket| match socket {
+            Socket::Stream(key) => [Some(*key), None],
+            Socket::Http(connection) => [connection.stream(), connection.fallback()],
+        });
+        self.streams.check_holders(held.flatten())?;
         let were_issued = self.sockets.keys().all(|socket| *socket <= self.last_socket);
         require(were_issued, "a socket has a number that was never issued").map(|()| self)
     }

@@ -224,6 +224,25 @@ impl Connection {
         answer.replaceable_anchor(streams)
     }
 
+    /// Returns nothing if it has no answer that could go on through another anchor.
+    pub fn move_answer(&mut self, streams: &mut Streams, keys: &EffectKeys) -> Option<()> {
+        let Answer::Resumable(answer) = &mut self.answer else { return None };
+        answer
+            .replaceable_anchor(streams)
+            .map(|_| answer.leave(&self.rule, keys.interface, streams))
+    }
+
+    pub fn fallback(&self) -> Option<Key> {
+        if let Answer::Resumable(answer) = &self.answer { answer.fallback() } else { None }
+    }
+
+    /// It has just been loaded.
+    pub fn find_fallback(&mut self, streams: &Streams) {
+        if let Answer::Resumable(answer) = &mut self.answer {
+            answer.find_fallback(streams);
+        }
+    }
+
     fn disown_answer(&mut self) {
         if let Answer::Resumable(answer) = &mut self.answer {
             answer.disown();
@@ -443,7 +462,7 @@ impl Connection {
     fn receive_pieces(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
         let Answer::Resumable(answer) = &mut self.answer else { return };
         let had_begun = answer.has_begun();
-        answer.receive(streams);
+        answer.receive(&self.rule, streams);
         if answer.has_begun() && !had_begun {
             self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, answer.shown()));
         }

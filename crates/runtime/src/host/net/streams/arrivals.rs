@@ -106,9 +106,13 @@ impl Streams {
     /// Takes a stream away from its anchor, if the route leads to another.
     pub(in crate::host::net) fn withdraw(&mut self, key: Key) -> Option<Arrival<'static>> {
         let Place::At(id) = self.get(key).place else { return None };
-        self.route.filter(|route| *route != id.anchor)?;
+        self.has_route_around(id.anchor).then_some(())?;
         self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
         Some(Arrival::Reset(key, Failure::AnchorLost))
+    }
+
+    pub(in crate::host::net) fn has_route_around(&self, anchor: Boot) -> bool {
+        self.route.is_some_and(|route| route != anchor)
     }
 
     /// Whether an arrival neither begins nor ends anything.
@@ -204,7 +208,8 @@ impl Streams {
             Arrival::Refuse(key) => {
                 self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
             }
-            Arrival::RefuseContent(_) => {}
+            Arrival::RefuseContent(_) | Arrival::MoveAnswer(_) => {}
+            Arrival::CondenseNames => self.resumables.condense().ok_or(InvalidArrival)?,
             Arrival::KeepName(name) => self.resumables.keep(name),
             Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),

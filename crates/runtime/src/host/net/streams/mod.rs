@@ -7,6 +7,7 @@
 mod alarm_calls;
 mod arrivals;
 mod cancels;
+mod condensed_names;
 mod departures;
 mod handover;
 mod holding;
@@ -87,6 +88,10 @@ pub(crate) enum Arrival<'a> {
     RefuseContent(u64),
     /// A resuming user has asked to begin this connection on several sockets, and any of those may be heard of late.
     KeepName([u8; 16]),
+    /// The oldest names of resuming users' finished connections are cut down to fingerprints.
+    CondenseNames,
+    /// The answer on this stream is asked for on another, and this one stays as its fallback.
+    MoveAnswer(Key),
     /// This cancellation of an answer is about to lose its anchor, and goes to another.
     ResendCancel(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.
@@ -165,6 +170,15 @@ impl Streams {
         sender.write(request);
         sender.end(Ending::Clean);
         stream
+    }
+
+    /// The streams of the effect with this key that the guest has not closed.
+    pub(super) fn of_effect(&self, wanted: &str) -> impl Iterator<Item = Key> {
+        let open = self.all.iter().filter(|(_, it)| !it.closed);
+        open.filter_map(move |(stream, it)| match it.opening.as_deref()? {
+            Opening::Effect { key, .. } if key == wanted => Some(*stream),
+            _ => None,
+        })
     }
 
     /// Unacknowledged bytes of requests that no connection holds a copy of any more.

@@ -20,7 +20,7 @@ use driftwood_protocol::stream::{Ending, Failure, Progress, Receiver, Sender};
 use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
 use super::{InvalidArrival, Key, Streams};
-use crate::format::{self, Convert, Malformed, convert, require, stored};
+use crate::format::{self, Malformed, convert, require, stored};
 use crate::host::Instant;
 use crate::host::net::dialogue::{Dialogue, final_head};
 use crate::host::net::keys::doubt;
@@ -358,13 +358,13 @@ impl Streams {
     pub fn carry_parents_calls(&self) -> Vec<u8> {
         let ParentsCalls { open, ended, forgotten, .. } = &self.parents_calls;
         let keys = ended.iter().chain(open.values().map(|it| &it.key)).cloned().collect();
-        let names = self.resumables.ended.store();
+        let names = self.resumables.store_names();
         format::encode(&stored::EndedCalls { keys, forgotten: forgotten.clone(), names })
     }
 
     pub(super) fn inherit_parents_calls(&mut self, carried: &[u8]) -> Result<(), InvalidArrival> {
         let stored::EndedCalls { keys, forgotten, names } = format::decode_whole(carried)?;
-        self.resumables.ended = Convert::load(names)?;
+        self.resumables.load_names(names)?;
         self.parents_calls.forgotten = forgotten;
         keys.into_iter().for_each(|key| self.parents_calls.remember(key));
         self.parents_calls.assume_repeats();

@@ -18,14 +18,15 @@ use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Claim, Ending, Failure, Receiver, ReceiverState, Sender};
 use driftwood_protocol::{Boot, Frame, Offset, StreamId};
 
+use super::condensed_names::{BATCH_NAMES, CondensedNames};
 use super::pings::Pings;
 use super::{Arrival, Key, MAX_STREAMS, Streams};
-use crate::format::{Malformed, convert, require, stored};
+use crate::format::{Convert, Malformed, convert, require, stored};
 use crate::host::net::dialogue::{Dialogue, final_head};
 use crate::host::net::stream::{ABSENT_BUFFER_BYTES, Place, SEND_BUFFER_BYTES, Stream};
 use crate::host::{Error, Instant};
 
-type Name = [u8; 16];
+pub(super) type Name = [u8; 16];
 
 /// So many names are kept even after their window, for a claim that a paused anchor delivers late.
 const ENDED_MIN: usize = 256;
@@ -47,7 +48,8 @@ pub(crate) const ALL_ABSENT_BYTES: usize = 128 << 20;
 pub(super) struct Resumables {
     pub open: BTreeMap<Key, Resumable>,
     /// Those that are kept for good, and then the others. Each oldest first.
-    pub ended: VecDeque<EndedName>,
+    ended: VecDeque<EndedName>,
+    condensed: CondensedNames,
 }
 
 pub(super) struct Resumable {
@@ -82,7 +84,8 @@ impl Resumables {
 
     /// Whether `claim` is for a connection that the guest cannot have had.
     pub fn is_first(&self, claim: Claim) -> bool {
-        let may_be_forgotten = claim.attempt > 1 && self.ended.len() >= ENDED_MAX;
+        let may_be_forgotten = claim.attempt > 1
+            && (self.ended.len() >= ENDED_MAX || self.condensed.may_contain(claim.name));
         (claim.is_new, claim.input_from, claim.output_from) == (true, 0, 0)
             && !may_be_forgotten
             && self.find(claim.name).is_none()
@@ -113,6 +116,41 @@ impl Resumables {
         self.ended.insert(count, EndedName { name, window_ms: FOR_GOOD_MS, ended_at: Some(0) });
         self.ended.pop_front_if(|_| count >= KEPT_MAX);
         self.limit_ended();
+    }
+
+    /// Makes room among the names, so that none is forgotten within its window.
+    pub fn condense(&mut self) -> Option<()> {
+        let (until, kept) = (self.end_of_surplus()?, self.kept_count());
+        if self.ended.len() >= ENDED_MAX {
+            self.condensed.add_unknown(until);
+        }
+        self.condensed.add(self.ended.drain(kept..kept + BATCH_NAMES).map(|it| it.name), until);
+        Some(())
+    }
+
+    /// If room for names is short, when the windows of the oldest batch will have passed.
+    fn end_of_surplus(&self) -> Option<Instant> {
+        const {
+            assert!(
+                BATCH_NAMES > 2 * MAX_STREAMS,
+                "all open connections may end between two inputs"
+            )
+        };
+        (self.ended.len() + BATCH_NAMES >= ENDED_MAX).then_some(())?;
+        let mut oldest = self.ended.range(self.kept_count()..).take(BATCH_NAMES);
+        (oldest.len() == BATCH_NAMES).then_some(())?;
+        oldest.try_fold(0, |until, it| Some(after(it.ended_at?, it.window_ms).max(until)))
+    }
+
+    pub fn store_names(&self) -> Vec<stored::EndedName> {
+        self.ended.iter().map(Convert::store).chain(self.condensed.store()).collect()
+    }
+
+    pub fn load_names(&mut self, mut rows: Vec<stored::EndedName>) -> Result<(), Malformed> {
+        let divider = rows.iter().position(|it| it.window_ms == stored::EndedName::DIVIDER_MS);
+        self.condensed = Convert::load(rows.split_off(divider.unwrap_or(rows.len())))?;
+        self.ended = Convert::load(rows)?;
+        Ok(())
     }
 
     fn kept_count(&self) -> usize {
@@ -165,6 +203,10 @@ impl Streams {
         }
         let was_repeated = claim.is_new && claim.attempt > 1 && self.placed.contains_key(&id);
         was_repeated.then_some(Arrival::KeepName(claim.name))
+    }
+
+    pub fn has_names_to_condense(&self) -> bool {
+        self.resumables.end_of_surplus().is_some()
     }
 
     /// Acknowledges a user's goodbye, and all before it, though the guest has yet to read that. It is in the
@@ -305,7 +347,8 @@ impl Streams {
     /// The guest's clock has moved.
     pub fn expire_resumables(&mut self, now: Instant) {
         let kept = self.resumables.kept_count();
-        let Resumables { open, ended } = &mut self.resumables;
+        let Resumables { open, ended, condensed } = &mut self.resumables;
+        condensed.expire(now);
         let undated = ended.iter_mut().rev().take_while(|it| it.ended_at.is_none());
         undated.for_each(|it| it.ended_at = Some(now));
         let is_old = |it: &EndedName| it.ended_at.is_some_and(|at| after(at, it.window_ms) <= now);
@@ -359,8 +402,18 @@ fn restarted(unread: &[u8], stopped: bool) -> Receiver {
     Receiver::restore(ReceiverState { received, unread, ending: None, stopped })
 }
 
+impl Convert<stored::Resumables> for Resumables {
+    fn store(&self) -> stored::Resumables {
+        stored::Resumables { open: self.open.store(), ended: self.store_names() }
+    }
+
+    fn load(stored::Resumables { open, ended }: stored::Resumables) -> Result<Self, Malformed> {
+        let mut all = Self { open: Convert::load(open)?, ..Self::default() };
+        all.load_names(ended).map(|()| all)
+    }
+}
+
 convert!(struct Claim as stored::Claim { name, attempt, is_new, input_from, output_from, window_ms });
-convert!(struct Resumables as stored::Resumables { open, ended });
 convert!(struct Resumable as stored::ResumableUser {
     claim, head, has_whole_head, input_bytes, repeated_bytes, absent_since, pings,
 });
@@ -423,13 +476,35 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "a sound request was refused"]
     fn a_repeated_request_that_never_arrived_is_taken_however_many_names_are_kept() {
-        let mut streams = Streams::default();
-        for user in 1..ENDED_MAX as u64 + 2 {
+        let (mut streams, many) = (Streams::default(), ENDED_MAX as u64 + 3000);
+        for user in 1..many {
+            if streams.has_names_to_condense() {
+                streams.apply(Arrival::CondenseNames).unwrap();
+            }
             let key = connect(&mut streams, user, user).expect("a sound request was refused");
             streams.forget(key, Frame::Release);
+            streams.expire_resumables(0);
         }
+        let mut successor = Streams::default();
+        successor.apply(Arrival::ParentsCalls(&streams.carry_parents_calls())).unwrap();
+        for mut streams in [Streams::load(streams.store()).unwrap(), successor] {
+            assert!(
+                (1..many).step_by(7).all(|user| connect(&mut streams, many + user, user).is_none())
+            );
+            assert!(connect(&mut streams, 2 * many, many).is_some());
+            streams.expire_resumables(1_000_000_000);
+            assert_eq!(streams.resumables.store_names().len(), ENDED_MIN);
+        }
+    }
+
+    #[test]
+    fn a_name_that_was_forgotten_before_any_were_condensed_is_still_refused() {
+        let mut streams = Streams::default();
+        let ended = |_| EndedName { name: [9; 16], window_ms: 1_000, ended_at: Some(0) };
+        streams.resumables.ended = (0..ENDED_MAX).map(ended).collect();
+        streams.apply(Arrival::CondenseNames).unwrap();
+        assert_eq!(connect(&mut streams, 1, 1), None);
     }
 
     #[test]
