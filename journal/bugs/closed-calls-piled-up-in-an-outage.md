@@ -14,3 +14,5 @@ Keeping their first pace would hold later calls up for as long as the outage had
 
 **Cost, and what is left.** A call is offered 50 times, and the parent's later requests to that child wait for it, so for 25 s if the child stays full or no longer listens. Then it is dropped.
 A program that closes the 3,841st unread does not see its 503. If the host takes over 1 s to turn a call away, a later one can pass it, and a handover of the anchor before the refusal still loses it.
+
+[A later fix](a-closed-call-to-a-full-child-was-dropped.md) ended the limit of 25 s.

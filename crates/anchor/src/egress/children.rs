@@ -21,14 +21,15 @@ use driftwood_protocol::{ProgramId, Target, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::offers;
 use super::unsent::Reach;
 use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
 use crate::session::Session;
-use crate::switchboard::{Refusal, Stream};
+use crate::switchboard::{Refusal, Stream, Unseen};
 use crate::wire::Wire;
 use crate::{OutsideTcp, ingress, relay};
 
@@ -74,7 +75,7 @@ struct Directory {
 /// What becomes of a request.
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call { wire: Wire, rewritten: Bytes, turned_away: watch::Receiver<bool> },
+    Call { wire: Wire, rewritten: Bytes, verdict: watch::Receiver<Option<Unseen>> },
     /// This is the whole answer.
     Done(&'static [u8]),
 }
@@ -87,7 +88,7 @@ struct Start {
 }
 
 /// Cancel safe. After a refusal, this attempt has done nothing. A call opens its child's stream with
-/// `opening`, unless it is sent only once.
+/// `opening`, unless it is sent only once. The child has turned it away `refusals` times.
 pub async fn handle(
     port: &Port,
     to: &Target,
@@ -95,6 +96,7 @@ pub async fn handle(
     key: &str,
     opening: Option<Opening>,
     request: &[u8],
+    refusals: u8,
 ) -> Result<Handled, Notice> {
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
     let (body, target) = (&request[length..], head.target.clone());
@@ -103,14 +105,17 @@ pub async fn handle(
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
-    port.hub.upstreams.unsent.narrow(port, Reach::Child(name.into()));
-    if port.hub.upstreams.unsent.is_full(port)
+    let reach = if refusals > 0 { Reach::FullChild } else { Reach::Child };
+    port.hub.upstreams.unsent.narrow(port, reach(name.into()));
+    if refusals > 0 {
+        offers::pause(port, refusals).await;
+    } else if port.hub.upstreams.unsent.is_full(port)
         && port.hub.children.remembered(&FullName::new(port, app, name), key).is_none()
     {
         let message = "too many of this program's requests wait for a controller";
         return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
     }
-    port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
+    let is_next = port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
     let full_name = FullName::new(port, app, name);
     let action = match (&*head.method, rest) {
         ("PUT", "") => {
@@ -126,14 +131,16 @@ pub async fn handle(
                 "PUT /NAME starts a program, DELETE /NAME removes it, and /NAME/ calls it";
             return Err(Notice::new(StatusCode::METHOD_NOT_ALLOWED, message));
         }
+        // Calls can undo neither a start nor a removal, so a child that stays full holds up only other calls.
+        _ if !is_next => return Err(offers::stays_full()),
         _ => {
             head.target = target[1 + name.len()..].to_owned();
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             ingress::remove_own_headers(&mut head.headers);
-            let (wire, turned_away) = connect(port, &full_name, key, opening).await?;
+            let (wire, verdict) = connect(port, &full_name, key, opening).await?;
             let rewritten = [&head.encode(), body].concat().into();
-            return Ok(Handled::Call { wire, rewritten, turned_away });
+            return Ok(Handled::Call { wire, rewritten, verdict });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;
@@ -159,10 +166,18 @@ async fn connect(
     full_name: &FullName,
     key: &str,
     opening: Option<Opening>,
-) -> Result<(Wire, watch::Receiver<bool>), Notice> {
+) -> Result<(Wire, watch::Receiver<Option<Unseen>>), Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
-    let (slot, turned_away) = loop {
+    let mut is_crowded = false;
+    let (slot, verdict) = loop {
+        if std::mem::take(&mut is_crowded) {
+            sleep(offers::PAUSE).await;
+            let is_awaited = !port.with(|stream| stream.is_closed_by_program());
+            if is_awaited || hub.upstreams.unsent.is_full(port) {
+                return Err(ingress::explain(Refusal::TooManyConnections));
+            }
+        }
         let find = hub.children.ask(port, full_name, key, ChildAction::Find);
         let child = match remembered {
             Some(child) if hub.switchboard().is_attached(child) => Some(child),
@@ -178,6 +193,7 @@ async fn connect(
             Some(Ok(slot)) => break (slot, switchboard.with(slot, Stream::watch_admission)),
             // The name may have been given to another since.
             Some(Err(Refusal::Ended)) if remembered.take().is_some() => {}
+            Some(Err(Refusal::TooManyConnections)) => is_crowded = true,
             Some(Err(refusal)) => return Err(ingress::explain(refusal)),
         }
     };
@@ -186,7 +202,7 @@ async fn connect(
         Notice::new(StatusCode::SERVICE_UNAVAILABLE, format!("cannot connect: {error}"))
     })?;
     relay::start(child, Wire::plain(far), Session::raw());
-    Ok((Wire::plain(near), turned_away))
+    Ok((Wire::plain(near), verdict))
 }
 
 impl Children {

@@ -29,7 +29,7 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
-use super::closed_call::{ClosedCall, OFFER_PAUSE};
+use super::offers::Offer;
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
@@ -88,7 +88,7 @@ enum Stage {
     },
     Asking(Question),
     Answering(Reply),
-    /// The attempt has failed, and the program is to make another after a pause. For a [`ClosedCall`],
+    /// The attempt has failed, and the program is to make another after a pause. After an [`Offer`],
     /// the anchor may.
     BackingOff,
 }
@@ -178,7 +178,7 @@ struct Observed {
     resumption: Option<(Bytes, RequestInfo)>,
     /// It may have acted on that request, and taken the answer off an earlier stream that is still open.
     may_have_accepted: bool,
-    closed_call: Option<Box<ClosedCall>>,
+    call: Option<Box<Offer>>,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -223,17 +223,17 @@ impl Attempt<'_> {
                 }
                 Stage::Asking(question) => {
                     let next = self.unless_cut(self.ask(question, wire)).await?;
-                    let closed_call = &mut self.server.lock().closed_call;
-                    closed_call.take_if(|_| !matches!(next, Stage::BackingOff));
-                    if !closed_call.as_ref().is_some_and(|it| it.is_turned_away()) {
+                    let call = &mut self.server.lock().call;
+                    call.take_if(|_| !matches!(next, Stage::BackingOff));
+                    if !call.as_ref().is_some_and(|it| it.is_turned_away()) {
                         drop(turn.take());
                     }
                     next
                 }
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
                 Stage::BackingOff => {
-                    let closed_call = self.server.lock().closed_call.take();
-                    match closed_call {
+                    let call = self.server.lock().call.take();
+                    match call {
                         Some(call) => {
                             self.unless_cut(Box::pin(self.offer_again(*call, &mut turn))).await?
                         }
@@ -305,9 +305,6 @@ impl Attempt<'_> {
         info: &mut RequestInfo,
         failures: u8,
     ) -> Option<Wire> {
-        if failures > 0 {
-            sleep(OFFER_PAUSE).await;
-        }
         let (attempt, interface) = (self.number, self.interface);
         let opening = (self.rule.retry != Retry::Never || attempt > 1)
             .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
@@ -315,15 +312,13 @@ impl Attempt<'_> {
             biased;
             // A child is never down. The wait is Driftwood's own, and must not lose a request.
             () = self.until_cancelled(false), if attempt > 1 => return None,
-            handled = children::handle(self.port, &self.rule.to, app, key, opening, request) => handled,
+            handled = children::handle(self.port, &self.rule.to, app, key, opening, request, failures) => handled,
         };
         match handled {
-            Ok(Handled::Call { wire, rewritten, turned_away }) => {
-                if self.port.with(|stream| stream.is_closed_by_program()) {
-                    let (key, request, offers) = (key.to_owned(), request.clone(), failures + 1);
-                    let call = ClosedCall { key, request, info: *info, offers, turned_away };
-                    self.server.lock().closed_call = Some(Box::new(call));
-                }
+            Ok(Handled::Call { wire, rewritten, verdict }) => {
+                let (key, number) = (key.to_owned(), failures.saturating_add(1));
+                let offer = Offer { key, request: request.clone(), info: *info, number, verdict };
+                self.server.lock().call = Some(Box::new(offer));
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
             }
@@ -332,15 +327,31 @@ impl Attempt<'_> {
         }
     }
 
-    async fn offer_again(&self, mut call: ClosedCall, turn: &mut Option<Turn>) -> Option<Stage> {
-        if !call.needs_another_offer(self.port).await {
-            self.count_failure(self.in_doubt());
-            return None;
+    async fn offer_again(&self, mut call: Offer, turn: &mut Option<Turn>) -> Option<Stage> {
+        match call.needs_another(self.port).await {
+            Ok(true) => {}
+            Ok(false) if self.is_last() => {
+                let message = format!("{} gave no answer to attempt {}", self.rule.to, self.number);
+                return self.explain(&bad_gateway(message), self.in_doubt(), call.info.for_head);
+            }
+            Ok(false) => return Some(Stage::BackingOff),
+            Err(notice) => return self.refuse(&notice, call.info.for_head),
         }
         let unsent = &self.port.hub.upstreams.unsent;
         *turn = Some(unsent.put_back(self.port, self.rule.to.clone(), turn.take()));
-        let ClosedCall { key, request, info, offers, .. } = call;
-        Some(Stage::Dialling { key, request, info, failures: offers })
+        let Offer { key, request, info, number, .. } = call;
+        Some(Stage::Dialling { key, request, info, failures: number })
+    }
+
+    /// Lets go of the copy of a call once its child has taken it, since the answer may take hours.
+    async fn forget_taken_call<T>(&self) -> T {
+        let verdict = self.server.lock().call.as_ref().map(|it| it.verdict.clone());
+        if let Some(mut verdict) = verdict
+            && Box::pin(verdict.wait_for(Option::is_some)).await.is_err()
+        {
+            self.server.lock().call = None;
+        }
+        pending().await
     }
 
     async fn get_ticket(&self, request: &[u8], info: RequestInfo) -> Option<Wire> {
@@ -420,6 +431,7 @@ impl Attempt<'_> {
         let head = tokio::select! {
             biased;
             head = self.await_head(question, wire.as_mut()?) => head,
+            never = self.forget_taken_call() => never,
             () = sleep(Wait::Progress.limit()), if is_limited => {
                 Some(Err(AttemptError::Lost(io::ErrorKind::TimedOut.into())))
             }
@@ -459,7 +471,7 @@ impl Attempt<'_> {
         if self.resumed().is_some() {
             return self.handle_setback(setback, &message);
         }
-        if self.is_last() && self.server.lock().closed_call.is_none() {
+        if self.is_last() && self.server.lock().call.is_none() {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)

@@ -3,9 +3,9 @@
 mod alpn;
 mod answer;
 mod children;
-mod closed_call;
 mod effect;
 mod local_ports;
+mod offers;
 mod own_ticket;
 mod pool;
 mod public;

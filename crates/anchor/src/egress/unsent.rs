@@ -10,7 +10,9 @@ use std::sync::Arc;
 use driftwood_net::watch;
 use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
+use super::offers::FULL_FOR_MAX;
 use crate::hub::Port;
 use crate::switchboard::{STREAMS_PER_PROGRAM_MAX, Slot};
 
@@ -32,6 +34,8 @@ pub enum Reach {
     /// Those to a server. For an app, the request has yet to be read.
     All,
     Child(String),
+    /// The same, for a call that this child has turned away.
+    FullChild(String),
     None,
 }
 
@@ -71,10 +75,11 @@ impl Unsent {
     }
 
     /// Waits for the program's closed requests to the same server or child. One that is closed itself
-    /// waits for none, since nobody is told that it has succeeded. Cancel safe.
-    pub async fn wait_for_closed(&self, port: &Port, to: &Target, child: Option<&str>) {
+    /// waits for none, since nobody is told that it has succeeded. Returns false if some are left,
+    /// because their child stays full. Cancel safe.
+    pub async fn wait_for_closed(&self, port: &Port, to: &Target, child: Option<&str>) -> bool {
         if port.with(|stream| stream.is_closed_by_program()) {
-            return;
+            return true;
         }
         let mut ahead = Vec::new();
         self.with(port, |entries| {
@@ -86,15 +91,24 @@ impl Unsent {
         });
         let is_apart = |reach: &Reach| match reach {
             Reach::All => false,
-            Reach::Child(theirs) => Some(&**theirs) != child,
+            Reach::Child(theirs) | Reach::FullChild(theirs) => Some(&**theirs) != child,
             Reach::None => true,
         };
-        for mut turn in ahead {
-            tokio::select! {
-                biased;
-                () = port.until(|stream| stream.is_closed_by_program().then_some(())) => return,
-                () = async { drop(turn.wait_for(is_apart).await) } => {}
+        let waiting = async {
+            let (mut deadline, mut is_clear) = (None, true);
+            for mut turn in ahead {
+                let is_known = |it: &Reach| is_apart(it) || matches!(it, Reach::FullChild(_));
+                if turn.wait_for(is_known).await.is_ok() && !is_apart(&turn.borrow()) {
+                    let deadline = *deadline.get_or_insert_with(|| Instant::now() + FULL_FOR_MAX);
+                    is_clear &= timeout_at(deadline, turn.wait_for(is_apart)).await.is_ok();
+                }
             }
+            is_clear
+        };
+        tokio::select! {
+            biased;
+            () = port.until(|stream| stream.is_closed_by_program().then_some(())) => true,
+            is_clear = waiting => is_clear,
         }
     }
 

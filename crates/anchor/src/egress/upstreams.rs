@@ -32,6 +32,8 @@ pub struct Upstreams {
     ports: LocalPorts,
     idle: Mutex<Pool<Idle>>,
     pub(super) unsent: Unsent,
+    /// Spaces out the calls that each program offers again to full children.
+    pub(super) offering: driftwood_net::KeyedSemaphore<ProgramId>,
 }
 
 struct Idle {
@@ -55,6 +57,7 @@ impl Upstreams {
             ports,
             idle,
             unsent: Unsent::default(),
+            offering: driftwood_net::KeyedSemaphore::new(1),
         }
     }
 

@@ -37,6 +37,13 @@ pub enum Demand {
     Gone,
 }
 
+/// Why a stream has ended before the guest could see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unseen {
+    NoRoom,
+    NotAttached,
+}
+
 /// What becomes of a user's connection when its socket is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Continuity {
@@ -95,7 +102,7 @@ pub struct Stream {
     pub(super) is_admitted: bool,
     /// Only one task waits for this, so the order in which Tokio wakes them does not matter.
     #[serde(skip)]
-    turned_away: Option<watch::Sender<bool>>,
+    turned_away: Option<watch::Sender<Option<Unseen>>>,
     is_draining: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
@@ -121,9 +128,9 @@ impl Stream {
         }
     }
 
-    /// Turns true if the program's host turns the stream away unseen, and closes once that cannot happen.
-    pub fn watch_admission(&mut self) -> watch::Receiver<bool> {
-        self.turned_away.insert(watch::Sender::new(false)).subscribe()
+    /// Says so if the stream ends unseen, and closes once that cannot happen.
+    pub fn watch_admission(&mut self) -> watch::Receiver<Option<Unseen>> {
+        self.turned_away.insert(watch::Sender::new(None)).subscribe()
     }
 
     /// Whether there is room for input, if `limit_bytes` may await acknowledgement.
@@ -379,7 +386,8 @@ impl Stream {
     pub(super) fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         self.is_admitted |= !matches!(frame, Frame::Reset(_) | Frame::Release);
         if let Some(turned_away) = self.turned_away.take() {
-            turned_away.send_replace(matches!(frame, Frame::Reset(Failure::Unreachable)));
+            let is_full = matches!(frame, Frame::Reset(Failure::Unreachable));
+            turned_away.send_replace(is_full.then_some(Unseen::NoRoom));
         }
         match frame {
             Frame::Data { offset, bytes } => {
@@ -492,6 +500,9 @@ impl Stream {
 
     pub(super) fn hang_up(&mut self) {
         (self.hung_up, self.waker, self.unwritten_bytes) = (true, None, 0);
+        if let Some(turned_away) = self.turned_away.take_if(|_| self.link.is_none()) {
+            turned_away.send_replace(Some(Unseen::NotAttached));
+        }
         self.suspend();
         self.cut(Failure::PeerLost);
     }
