@@ -14,3 +14,5 @@ A strict queue would leave the target idle while each caller in turn pauses betw
 **Cost.** A distant command waits about a second. A caller that gives up can hold others off for two more. Calls with no stamp are never held back, so a steady stream of those can still starve one that has.
 
 **Tests.** `a_distant_caller_gets_its_turn_though_a_near_one_comes_within_each_round_trip`, `a_caller_that_keeps_its_stale_stamp_neither_gets_in_nor_keeps_others_out`.
+
+[A later fix](calls-with-no-stamp-starved-a-command.md) has calls with no stamp take turns too.

@@ -99,9 +99,12 @@ impl Handle {
         };
         // The wait is here, and not in the leader, so that nothing is started for a caller who has left.
         let deadline = Instant::now() + COMMAND_TIMEOUT;
-        while command.makes_a_program() && Instant::now() < deadline {
+        // One that sends no stamp does not know to try again when it is another's turn.
+        let is_unstamped = self.caller.as_ref().is_some_and(|it| it.stamp.is_none());
+        while (is_unstamped || command.makes_a_program()) && Instant::now() < deadline {
             match self.try_command(command.clone()).await {
                 Err(refusal) if refusal.is_awaiting_executor() => sleep(VITALS_EVERY).await,
+                Err(refusal) if is_unstamped && refusal.is_stale() => sleep(VITALS_EVERY).await,
                 answer => return answer,
             }
         }

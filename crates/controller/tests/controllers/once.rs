@@ -254,3 +254,21 @@ async fn commands_that_race_for_one_target_are_each_carried_out_once() {
     futures::future::try_join_all((0..16).map(|_| direct.rotate_url("p"))).await.unwrap();
     assert_eq!(direct.inspect("p").await.unwrap().program.url_generation, 16);
 }
+
+#[tokio::test]
+async fn a_call_with_no_stamp_is_not_refused_because_it_is_anothers_turn() {
+    let scene = Scene::new().await;
+    scene.direct.set_secret("S", "s".into(), &Binding::default()).await.unwrap();
+    let remove = async |headers: &[(&str, &str)]| {
+        let request =
+            http::Request::delete("/v1/secrets/S").header("authorization", "Bearer token");
+        let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        deliver(&scene.url, request.body(Bytes::new()).unwrap()).await.status()
+    };
+    // The other keeps its place while it keeps trying, and is senior after a second.
+    let began_at = tokio::time::Instant::now();
+    while began_at.elapsed() < std::time::Duration::from_secs(2) {
+        assert!(!remove(&[("driftwood-call", "1"), ("driftwood-stamp", "0")]).await.is_success());
+    }
+    assert!(remove(&[]).await.is_success());
+}

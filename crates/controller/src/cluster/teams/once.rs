@@ -105,11 +105,8 @@ impl Cluster {
         if let (false, None, Command::On(id, command)) = (is_current, begun, command) {
             self.check_name_is_its(*id, command)?;
         }
-        let may_go_on = match caller.stamp.and(caller.id) {
-            Some(call) => self.teams.turns.admit(target, call, is_current, self.now),
-            None => is_current,
-        };
-        if !may_go_on {
+        // Callers that give no id share one place in the queue.
+        if !self.teams.turns.admit(target, caller.id.unwrap_or(0), is_current, self.now) {
             return Err(Refusal::stale());
         }
         match begun {
