@@ -20,7 +20,7 @@
 |---|---|---|
 | Four tests of the shipped detector fail if nodes are frozen for 0.6 s | Explained, and not run again | Silence for 250 ms [evicts by design](../failure-detection.md#what-it-costs). They are unchanged, and rely on their own cores. That such evictions cost no answer is what `interface/as_shipped.rs` checks |
 | The test of a metadata node's old disk fails if two JVMs take over 30 s to start | Fixed | The test was wrong: it counted time with no quorum. The 30 s now count from the nodes' return, and pings are checked throughout |
-| A deploy in the chat page's test took over 300 s | Explained, by reading | The limit that ends first is the lab's, for any command. A call itself has no timeout. But the client's 300 s for a pending command include the compilation, so such a deploy could then fail while executors load the module. That is open |
+| A deploy in the chat page's test took over 300 s | Explained, by reading | The limit that ends first is the lab's, for any command. A call itself has no timeout. But the client's 300 s for a pending command included the compilation, so such a deploy could then fail while executors load the module. That is [fixed](../bugs/compiling-used-up-a-deploys-patience.md) |
 | A sleeper did not learn of its anchor's death | Explained, by reading | The test kills the anchor at which its user starts, and a user whose handshake timed out used to move on. A user no longer does |
 | A journal node never opened its port | Open | See below |
 

@@ -24,13 +24,14 @@ use http::{Method, Request, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
+use super::patience::{PENDING_FOR_MAX, Patience, Try};
 use super::replay::ENTRIES_MAX;
 use super::transport::{Broken, Transport};
 use super::{
     CALL_HEADER, END_HEADER, ENDED_HEADER, OFFSET_HEADER, READS_HEADER, STAMP_HEADER, Upload,
 };
 use crate::records::to_json;
-use crate::view::RefusalKind::{Invalid, NotFound, Pending, Unavailable};
+use crate::view::RefusalKind::{Invalid, NotFound, Unavailable};
 use crate::view::{
     AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProblemKind,
     ProgramQuery, ProgramView, SecretView,
@@ -38,12 +39,6 @@ use crate::view::{
 use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
 use crate::{check_name, check_program_name};
 
-/// How long to retry when no controller listens, when none leads, and when a command is pending.
-const ABSENT_FOR_MAX: Duration = Duration::from_secs(3);
-const UNAVAILABLE_FOR_MAX: Duration = Duration::from_secs(30);
-const PENDING_FOR_MAX: Duration = Duration::from_secs(300);
-/// Longer than a controller waits for an election. So a call that lasted this long had a leader.
-const HELD_FOR_MIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const MAY_BE_DONE: &str = "an earlier try, whose answer was lost, may have removed it";
 
@@ -483,8 +478,8 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Result<Response<Bytes>, Refusal> {
-        let began_at = Instant::now();
-        let (mut turn, mut failing_since) = (self.first_to_answer().await, None);
+        let mut patience = Patience::new(self.patience, Instant::now());
+        let mut turn = self.first_to_answer().await;
         let (id, mut may_have_arrived) = (rand::random::<u64>(), false);
         let mut may_have_acted = false;
         loop {
@@ -534,26 +529,9 @@ impl Client {
                         )
                 }
             };
-            // The time for which a leader worked on the call was no outage.
-            if (was_cut_off || refusal.is_leader_lost())
-                && sent_at.elapsed() > HELD_FOR_MIN
-                && began_at.elapsed() < self.patience
-            {
-                failing_since = None;
-            }
-            let may_go_on = match refusal.kind {
-                Pending => {
-                    failing_since = None;
-                    began_at.elapsed() < self.patience
-                }
-                Unavailable => {
-                    turn += 1;
-                    let limit = if may_have_arrived { UNAVAILABLE_FOR_MAX } else { ABSENT_FOR_MAX };
-                    failing_since.get_or_insert_with(Instant::now).elapsed() < limit
-                }
-                _ => false,
-            };
-            if !may_go_on {
+            turn += usize::from(refusal.kind == Unavailable);
+            let failed = Try { refusal: &refusal, sent_at, was_cut_off, may_have_arrived };
+            if !patience.allows_another(failed, Instant::now()) {
                 return Err(refusal);
             }
             if !refusal.is_stale() || self.stamp.load(Relaxed) == stamp {

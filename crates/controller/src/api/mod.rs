@@ -16,6 +16,7 @@ mod listing;
 mod logs;
 mod machines;
 mod malformed;
+mod patience;
 mod proof;
 mod replay;
 mod restores;
