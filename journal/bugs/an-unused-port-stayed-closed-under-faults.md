@@ -18,3 +18,5 @@ and the announcer does not know the cluster's level. Beyond 2,048 ports in use, 
 
 **Tests.** `a_port_that_nobody_announces_is_released_though_leaders_change_and_nodes_keep_failing`, `ports_that_nobody_announces_make_way_for_a_new_one`.
 `a_forgotten_nodes_port_is_released_while_another_node_stays_down` is expected to fail.
+
+[A later fix](a-dead-node-kept-other-nodes-ports-closed.md) named the nodes, and that test passes.

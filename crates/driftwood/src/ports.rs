@@ -41,14 +41,22 @@ pub fn address_aliases(listen: &str, advertise: Option<&str>) -> Vec<String> {
     hosts.iter().map(String::as_str).chain(advertise).map(|host| join_address(host, port)).collect()
 }
 
-/// Keeps announcing `ports`, if there are any, to whichever of `controllers` leads.
-pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<String>) {
+/// Keeps announcing `ports`, if there are any, to whichever of `controllers` leads. They are those of `node`,
+/// if the leader knows whether that is up.
+pub fn announce(
+    network: Arc<dyn Network>,
+    controllers: Vec<String>,
+    node: Option<String>,
+    ports: Vec<String>,
+) {
     if ports.is_empty() || controllers.is_empty() {
         return;
     }
     tokio::spawn(async move {
         loop {
-            let tell = |to| Box::pin(driftwood_controller::announce(&*network, to, &ports));
+            let tell = |to| {
+                Box::pin(driftwood_controller::announce(&*network, to, node.as_deref(), &ports))
+            };
             let is_delivered =
                 select_ok(controllers.iter().map(String::as_str).map(tell)).await.is_ok();
             sleep(if is_delivered { ANNOUNCE_PORTS_EVERY } else { RETRY_PAUSE }).await;
@@ -60,13 +68,13 @@ pub fn announce(network: Arc<dyn Network>, controllers: Vec<String>, ports: Vec<
 /// own. `control_address` is where it leads, when it does.
 pub async fn announce_with_stores(
     (controller, control_address): (Handle, String),
-    own: Vec<String>,
+    (name, own): (&str, Vec<String>),
     stores: &Stores,
     security: &Security,
 ) -> Infallible {
     let journal = driftwood_journal::journal_nodes(&stores.journal, security.tls());
     let (journal, store) = (journal.map(|(catalog, _)| catalog), stores.store_nodes(security));
-    let (known, network) = ([own, named_by(stores)].concat(), security.network());
+    let (known, network) = (named_by(stores), security.network());
     loop {
         let mut ports = known.clone();
         let catalogs = journal.iter().chain(store.iter().map(NamedLedgers::catalog));
@@ -88,7 +96,8 @@ pub async fn announce_with_stores(
             Leadership::Following { control_address, .. } => control_address.clone(),
             Leadership::Leading(_) | Leadership::Unknown => control_address.clone(),
         };
-        let is_delivered = driftwood_controller::announce(&*network, &leader, &ports).await.is_ok();
+        let tell = |node, ports| driftwood_controller::announce(&*network, &leader, node, ports);
+        let is_delivered = tokio::try_join!(tell(Some(name), &own), tell(None, &ports)).is_ok();
         sleep(if is_delivered { ANNOUNCE_PORTS_EVERY } else { RETRY_PAUSE }).await;
     }
 }

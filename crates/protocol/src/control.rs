@@ -73,6 +73,8 @@ pub enum Greeting {
     /// From any node: some of the cluster's own ports. It disconnects once it has been
     /// answered.
     Ports(Vec<String>),
+    /// From level 3 on: the same, with the name of the node that has them.
+    PortsOf(String, Vec<String>),
 }
 
 impl Greeting {
@@ -86,7 +88,7 @@ impl Greeting {
                 };
                 [name, rack].into_iter().chain(zone).chain(addresses).all(|text| is_label(text))
             }
-            Self::Follower(_, name, _) => is_label(name),
+            Self::Follower(_, name, _) | Self::PortsOf(name, _) => is_label(name),
             Self::Successor(..) | Self::Ports(_) => true,
         }
     }
@@ -96,7 +98,7 @@ impl Greeting {
         match self {
             Self::Node(hello) => hello.cluster,
             Self::Follower(cluster, ..) | Self::Successor(cluster, _) => Some(*cluster),
-            Self::Ports(_) => None,
+            Self::Ports(_) | Self::PortsOf(..) => None,
         }
     }
 }

@@ -473,9 +473,10 @@ impl Cluster {
     }
 
     pub(super) fn release_unused_ports(&mut self) {
-        let are_all_up = self.settings.overdue_ports(self.now).next().is_none()
-            || self.nodes().iter().all(|it| it.state != NodeState::Down);
-        if self.settings.release_ports(are_all_up, self.now, &mut self.unsaved) {
+        let nodes = self.settings.has_overdue_ports(self.now).then(|| self.nodes());
+        let down = nodes.into_iter().flatten().filter(|it| it.state == NodeState::Down);
+        let down = Vec::from_iter(down.map(|it| it.name));
+        if self.settings.release_ports(&down, self.now, &mut self.unsaved) {
             self.send_anchor_settings();
         }
     }

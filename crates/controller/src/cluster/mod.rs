@@ -183,8 +183,8 @@ pub enum Input {
     Follower(String, FormatRange),
     /// What that follower has said. It comes first.
     FollowerSays(String, FromFollower),
-    /// These are some of the cluster's own ports.
-    Ports(Vec<String>),
+    /// These are some of the cluster's own ports, and the node that has them, if it says.
+    Ports(Option<String>, Vec<String>),
     /// The stores' nodes cannot be listed, so any port that goes unannounced may be one of theirs.
     KeepPorts,
     Command(RequestId, Command),
@@ -398,8 +398,8 @@ impl Cluster {
                 let is_known = self.settings.record().controllers.contains_key(&name);
                 self.controllers.handle_message(name, says, is_known, now);
             }
-            Input::Ports(ports) => {
-                if self.settings.handle_ports(ports, now, &mut self.unsaved) {
+            Input::Ports(node, ports) => {
+                if self.settings.handle_ports(node.as_deref(), ports, now, &mut self.unsaved) {
                     self.send_anchor_settings();
                 }
             }

@@ -30,17 +30,27 @@ fn role(greeting: &Greeting) -> Option<driftwood_tls::Role> {
             Some(driftwood_tls::Role::Anchor)
         }
         Greeting::Follower(..) | Greeting::Successor(..) => Some(driftwood_tls::Role::Controller),
-        Greeting::Ports(_) => None,
+        Greeting::Ports(_) | Greeting::PortsOf(..) => None,
     }
 }
 
-/// Tells the controller at `address` of some of the cluster's own ports. Fails unless it leads.
-pub async fn announce(network: &dyn Network, address: &str, ports: &[String]) -> io::Result<()> {
+/// Tells the controller at `address` of some of the cluster's own ports, which may be those of one `node`. Fails
+/// unless it leads.
+pub async fn announce(
+    network: &dyn Network,
+    address: &str,
+    node: Option<&str>,
+    ports: &[String],
+) -> io::Result<()> {
     let exchange = async {
         let socket = network.connect_to(driftwood_tls::Role::Controller, address).await?;
         let (mut inbound, mut outbound) =
             handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
-        outbound.send(&Greeting::Ports(ports.to_vec())).await?;
+        let greeting = match node.filter(|_| outbound.level() >= FormatLevel::V3) {
+            Some(node) => Greeting::PortsOf(node.to_owned(), ports.to_vec()),
+            None => Greeting::Ports(ports.to_vec()),
+        };
+        outbound.send(&greeting).await?;
         inbound.recv::<Down<()>>().await.map(drop)
     };
     timeout(GREETING_TIMEOUT, exchange).await?
@@ -167,11 +177,9 @@ pub async fn run(
                 inbox.send(Incoming::Successor(successor)).await;
                 DisconnectReason::Deliberate
             }
-            Greeting::Ports(mut ports) => {
-                permit.inspect(|permit| permit.retain_own(&mut ports));
-                inbox.send(Incoming::Input(Input::Ports(ports))).await;
-                _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
-                DisconnectReason::Deliberate
+            Greeting::Ports(ports) => take_ports(inbound, inbox, permit, None, ports).await,
+            Greeting::PortsOf(node, ports) => {
+                take_ports(inbound, inbox, permit, Some(node), ports).await
             }
         }
     };
@@ -180,6 +188,19 @@ pub async fn run(
         reason = listen => reason,
         () = send_messages(outbound, term, period, outgoing, is_backed_up) => DisconnectReason::Deliberate,
     }
+}
+
+async fn take_ports(
+    mut inbound: Inbound,
+    inbox: &Inbox,
+    permit: Option<&Permit>,
+    node: Option<String>,
+    mut ports: Vec<String>,
+) -> DisconnectReason {
+    permit.inspect(|permit| permit.retain_own(&mut ports));
+    inbox.send(Incoming::Input(Input::Ports(node, ports))).await;
+    _ = timeout(GREETING_TIMEOUT, inbound.recv::<()>()).await;
+    DisconnectReason::Deliberate
 }
 
 /// An anchor's questions can be shorter than their answers. So none is read while there is a

@@ -203,6 +203,9 @@ pub struct Settings {
     pub controllers: BTreeMap<String, FormatRange>,
     /// The cluster's own ports, as `host:port` or `*:port`.
     pub ports: BTreeSet<String>,
+    /// One for each of those, in their order. From level 3 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub port_uses: Vec<PortUse>,
     /// The most memory that any executor has ever had for one program.
     pub largest_room_bytes: u64,
     /// The cluster's clock when this was written. A controller counts on from the last value that it has
@@ -226,6 +229,15 @@ pub struct Settings {
     /// The id of the backup that is being restored. Until that is over, nothing runs or is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restoring: Option<String>,
+}
+
+/// What a later leader must know to release one of the cluster's ports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortUse {
+    /// Short digests of the names of the nodes that have announced it. Zero stands for any node.
+    pub owners: BTreeSet<u16>,
+    /// For how long none has.
+    pub silent_mins: u64,
 }
 
 /// When leaders were paused or could save nothing. The cluster's clock runs on then, and users cannot get in.

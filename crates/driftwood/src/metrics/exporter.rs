@@ -93,7 +93,7 @@ impl Args {
         port.set_nonblocking(true)?;
         block_on(async {
             let port = security.for_anyone(Box::new(tokio::net::TcpListener::from_std(port)?));
-            ports::announce(security.network(), self.controllers, self.ports);
+            ports::announce(security.network(), self.controllers, None, self.ports);
             let probe = StoreProbe::new(self.server, pid, self.dir, security.clone());
             match answer(port, probe).await {}
         })

@@ -186,8 +186,9 @@ impl Args {
             let Err(error) = ended.context("the controller has panicked")?;
             Err(error.into())
         };
+        let own = (&*self.identity.name, self.ports());
         tokio::select! {
-            never = ports::announce_with_stores(leader, self.ports(), &self.stores, security) => {
+            never = ports::announce_with_stores(leader, own, &self.stores, security) => {
                 match never {}
             }
             failure = serve_shared => failure,

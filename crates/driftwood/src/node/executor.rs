@@ -110,7 +110,8 @@ impl Args {
         self.metrics.serve(security, monitor.clone()).await?;
         let own = self.listen.iter().flat_map(|listen| ports::address_aliases(listen, None));
         let own = own.chain(self.metrics.ports(None)).collect();
-        ports::announce(security.network(), self.controllers.controllers.clone(), own);
+        let name = Some(self.identity.name.clone());
+        ports::announce(security.network(), self.controllers.controllers.clone(), name, own);
 
         let leave = CancellationToken::new();
         let mut terminate = signal(SignalKind::terminate())?;

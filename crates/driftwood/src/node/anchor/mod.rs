@@ -151,8 +151,8 @@ impl Args {
         let (advertise, controllers) = (self.advertise.as_deref(), self.controllers.controllers);
         let own =
             [ports::address_aliases(&self.link_listen, advertise), self.metrics.ports(advertise)];
-        ports::announce(security.network(), controllers.clone(), own.concat());
         let Identity { name, rack, .. } = self.identity;
+        ports::announce(security.network(), controllers.clone(), Some(name.clone()), own.concat());
         let (cluster, mut joined) = watch::channel(cluster);
         let dir = dir.to_owned();
         tokio::spawn(async move {

@@ -2,11 +2,12 @@
 //!
 //! Whatever changes the record also marks it as unsaved.
 
+mod ports;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
-use driftwood_protocol::timeouts::{ANNOUNCE_PORTS_EVERY, TICK};
 use driftwood_protocol::{FormatLevel, FormatRange, ProgramId};
 
 use super::unsaved::Unsaved;
@@ -15,13 +16,6 @@ use crate::records::{Key, Pinned, Settings, SleepClock};
 use crate::view::RefusalKind::Conflict;
 use crate::view::{Quota, Refusal};
 
-/// A machine that has left the cluster may come to serve programs on the same port.
-const FORGET_PORT_AFTER: Duration = Duration::from_hours(1);
-/// A node that is up announces its ports again within this.
-const PORTS_REPEATED_WITHIN: Duration = ANNOUNCE_PORTS_EVERY.saturating_add(Duration::from_secs(5));
-/// Together these keep the list within one commit.
-const PORTS_MAX: usize = 2_048;
-const PORT_BYTES_MAX: usize = 128;
 /// Quotas leave the rest of a commit to the ports and the nodes.
 const QUOTAS_BYTES_MAX: usize = 512 << 10;
 /// What one takes in the record, besides its app's name.
@@ -36,10 +30,7 @@ const THAW_AFTER: Duration = Duration::from_secs(10);
 pub struct ClusterSettings {
     record: Settings,
     saved_format: FormatLevel,
-    /// When each of the record's ports was last announced, or else when this term began.
-    ports_heard: BTreeMap<String, Duration>,
-    /// For how long each has been overdue since, not counting the time in which any node was down.
-    ports_overdue: BTreeMap<String, Duration>,
+    ports: BTreeMap<String, ports::Port>,
     /// When a node was last forgotten, unless its ports cannot be told from another's.
     node_forgotten_at: Option<Duration>,
     /// When the cluster's clock had the value that `record` has.
@@ -52,13 +43,12 @@ pub struct ClusterSettings {
 
 impl ClusterSettings {
     pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
-        let ports_heard = record.ports.iter().map(|port| (port.clone(), now)).collect();
+        let ports = ports::load(&record, now);
         let backups_heard = record.backups.keys().map(|id| (id.clone(), now)).collect();
         Self {
             record,
             saved_format,
-            ports_heard,
-            ports_overdue: BTreeMap::new(),
+            ports,
             node_forgotten_at: None,
             clock_set_at: now,
             backups_heard,
@@ -159,75 +149,6 @@ impl ClusterSettings {
             self.record.largest_room_bytes = bytes;
             unsaved.urgently(Key::Settings);
         }
-    }
-
-    /// Takes ports that a node has announced, which anchors keep programs away from. Returns whether the
-    /// list has changed. It is saved, so that an anchor's first settings have it whoever leads.
-    pub fn handle_ports(
-        &mut self,
-        ports: Vec<String>,
-        now: Duration,
-        unsaved: &mut Unsaved,
-    ) -> bool {
-        let is_plain = |port: &String| {
-            let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:[]*".contains(&byte);
-            port.len() <= PORT_BYTES_MAX && port.bytes().all(is_plain)
-        };
-        for port in ports.into_iter().filter(is_plain) {
-            self.ports_overdue.remove(&port);
-            if self.ports_heard.len() >= PORTS_MAX && !self.ports_heard.contains_key(&port) {
-                let stalest = self.overdue_ports(now).min_by_key(|(_, heard)| *heard);
-                stalest.map(|(it, _)| it.clone()).inspect(|it| _ = self.ports_heard.remove(it));
-            }
-            if self.ports_heard.contains_key(&port) || self.ports_heard.len() < PORTS_MAX {
-                self.ports_heard.insert(port, now);
-            }
-        }
-        self.ports_heard.retain(|_, heard| now < *heard + FORGET_PORT_AFTER);
-        self.save_ports(unsaved)
-    }
-
-    pub fn keep_ports(&mut self, now: Duration) {
-        self.ports_heard.values_mut().for_each(|heard| *heard = now);
-        self.ports_overdue.clear();
-    }
-
-    /// The ports that a node which is up would have announced again, and when each last was.
-    pub fn overdue_ports(&self, now: Duration) -> impl Iterator<Item = (&String, Duration)> {
-        let all = self.ports_heard.iter().map(|(port, heard)| (port, *heard));
-        all.filter(move |(_, heard)| now >= *heard + PORTS_REPEATED_WITHIN)
-    }
-
-    /// Announcements name no node. But a port that stays overdue while all nodes are up is nobody's, and just
-    /// after `forget` it is that node's. Call it in every tick. Returns whether the list has changed.
-    pub fn release_ports(
-        &mut self,
-        are_all_up: bool,
-        now: Duration,
-        unsaved: &mut Unsaved,
-    ) -> bool {
-        let forgotten_at = self.node_forgotten_at;
-        self.node_forgotten_at.take_if(|at| !are_all_up || now >= *at + PORTS_REPEATED_WITHIN);
-        let overdue = self.overdue_ports(now).filter(|_| are_all_up);
-        let count = self.ports_heard.len();
-        for (port, heard) in Vec::from_iter(overdue.map(|(port, heard)| (port.clone(), heard))) {
-            let overdue_for = self.ports_overdue.entry(port.clone()).or_default();
-            *overdue_for += TICK;
-            if *overdue_for >= ANNOUNCE_PORTS_EVERY || Some(heard) <= forgotten_at {
-                self.ports_heard.remove(&port);
-            }
-        }
-        self.ports_heard.len() < count && self.save_ports(unsaved)
-    }
-
-    fn save_ports(&mut self, unsaved: &mut Unsaved) -> bool {
-        let has_changed = !self.ports_heard.keys().eq(&self.record.ports);
-        if has_changed {
-            self.ports_overdue.retain(|port, _| self.ports_heard.contains_key(port));
-            self.record.ports = self.ports_heard.keys().cloned().collect();
-            unsaved.urgently(Key::Settings);
-        }
-        has_changed
     }
 
     pub fn is_drained(&self, name: &str) -> bool {
