@@ -12,3 +12,5 @@ Only the live recorder asks, so old journals replay as before, and 0.4.0 replays
 **Cost.** A handler that runs beside 256 connections can open none of its own.
 
 **Test.** `an_alarm_fires_while_the_program_has_all_the_connections_that_it_may`.
+
+[A later fix](alarm-beside-256-connections-can-call-nothing.md) gave the handler room of its own.

@@ -1,4 +1,4 @@
-# A timed-out call to a child can land after a later one (open)
+# A timed-out call to a child could land after a later one
 
 **Found by** an independent review of [the third fix for cancelled requests](cancelled-request-still-came-last.md). 0.4.0 has it too.
 
@@ -6,13 +6,25 @@
 
 **Cause.** A closed call keeps its first attempt through the outage, and anchors order only their own requests.
 
-**What has been tried.** Both lost requests, which is worse than their coming late.
+**What was tried first.** Both lost requests, which is worse than their coming late.
 
 - The anchor dropped a call that was closed over 20 ms after it was written. That lost notifications in a pause of the leader, since nothing tells them from calls that were given up.
 - The parent's host called closed requests off once a later one was answered through another anchor. That lost long requests with no fault, and missed this case, in which the anchor has taken the call.
 
-**The best design that we see,** which is not built: the parent's host sends all calls to one child through the same anchor for as long as a closed one is unfinished there, so that the anchor's own order holds.
-It needs the anchor to say when it is done with a closed call, and the host to keep that in its state, so a new record and a format level. The later call would then wait for a controller too.
-A fence at the child would keep the order only by dropping the earlier call.
+**Fix.** An anchor keeps its own requests in order, so the bug needs two anchors, and the only reason for a second was that effects follow the newest user.
+From format level 3 on, a parent's requests to its children stay with the anchor that carried the last one (`streams/outgoing.rs`). That anchor is in the host's state, so it outlasts a failover, a sleep and an upgrade.
+It is left, by a record, only once it drains, dies, falls silent or loses its link. Nothing is dropped, and no message changes.
 
-**Test.** [A script](../../known-issues/reviews/effects/timed_out_write_to_a_child_undoes_a_later_one.py) that is expected to fail.
+The anchor that started a child also knows it. So in the case above neither call needs a controller any more, and both succeed.
+
+**Rejected on paper.**
+
+- Staying only while a closed call is unfinished needs the anchor to say when it is done. It could do so by holding back its last acknowledgement, with no new format.
+  But each waiting call would then keep one of the parent's 256 streams, and the 257th notification of an outage would be lost.
+- A fence at the child keeps the order only by dropping the earlier call.
+- Keeping all of a parent's effects at one anchor needs no new format either, but makes its models' answers depend on a second anchor.
+
+**Test.** `calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait`.
+
+**Cost, and what is left.** A turn that calls a child may depend on two anchors, its user's and this one. The fix waits for `raise-format`.
+A closed call that still waits at an anchor which has been left can come late, [as one to a server can](cancelled-request-waited-in-a-stalled-anchor.md).

@@ -48,6 +48,10 @@ pub(crate) enum Record<'a> {
     /// Files have times of change and of birth from now on, and WASI 0.1 and `driftwood cp` reach all permissions.
     /// The first incarnation at level 3 makes one.
     FileDetails,
+    /// The streams that the program opens have room of their own from now on, and calls to children keep to one anchor.
+    OutgoingApart,
+    /// The next call to a child chooses that anchor anew.
+    LeaveChildrensAnchor,
     /// What a request of `driftwood cp` writes, encoded.
     Copy {
         id: u64,
@@ -138,6 +142,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::MemoryLimit { bytes } => Stored::MemoryLimit { bytes },
             Self::FileLimits(limits) => Stored::FileLimits(limits.store()),
             Self::FileDetails => Stored::FileDetails,
+            Self::OutgoingApart => Stored::OutgoingApart,
+            Self::LeaveChildrensAnchor => Stored::LeaveChildrensAnchor,
             Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
             Self::LastAttempts(rules) => Stored::LastAttempts(rules),
@@ -203,6 +209,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Inherit { call, carried } => Arrival::Inherit { call: call.map(Key), carried },
             Stored::FileLimits(limits) => return Convert::load(limits).map(Self::FileLimits),
             Stored::FileDetails => return Ok(Self::FileDetails),
+            Stored::OutgoingApart => return Ok(Self::OutgoingApart),
+            Stored::LeaveChildrensAnchor => return Ok(Self::LeaveChildrensAnchor),
             Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
             Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),

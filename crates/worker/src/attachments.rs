@@ -134,7 +134,7 @@ impl Attachments {
         (self.told.replace(route) != Some(route)).then_some(route)
     }
 
-    fn is_good(&self, boot: Boot) -> bool {
+    pub fn is_good(&self, boot: Boot) -> bool {
         self.anchors.get(&boot).is_some_and(Anchor::is_good)
     }
 

@@ -39,14 +39,16 @@ macro_rules! describe {
     (@ $level:ident: $($type:ident)*) => {{
         let (mut tracer, mut samples) = (tracer(), String::new());
         $(for sample in tracer.trace_simple_type::<$level::$type>().unwrap().1 {
-            let bytes = postcard::to_stdvec(&sample).unwrap();
-            let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-            writeln!(samples, "{} {hex}", stringify!($type)).unwrap();
+            writeln!(samples, "{} {}", stringify!($type), hex_of(&sample)).unwrap();
         })*
         let types = tracer.registry().expect("every enum is listed");
         let types = types.iter().map(|(name, layout)| format!("{name} {}\n", container(layout)));
         format!("{}\n{samples}", String::from_iter(types))
     }};
+}
+
+fn hex_of(sample: &impl serde::Serialize) -> String {
+    String::from_iter(super::encode(sample).iter().map(|byte| format!("{byte:02x}")))
 }
 
 fn container(layout: &ContainerFormat) -> String {
@@ -90,7 +92,7 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
 }
 
 fn newest_layout() -> String {
-    describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change)
+    describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change, OutgoingStreams)
 }
 
 #[test]
@@ -101,7 +103,12 @@ fn every_stored_type_has_the_layout_in_its_fixture() {
 /// What level 2 wrote is read with the newest types, and they write at level 2 until the raise.
 #[test]
 fn the_types_of_level_2_have_gained_nothing_but_variants_at_their_ends() {
-    let newest = newest_layout();
+    // The route's `Option` has become an enum of our own, so that it could gain one. Its sample was `Some`.
+    assert_eq!(super::encode(&v2::OutgoingStreams::Unrouted), super::encode(&None::<u64>));
+    let mut routed = tracer().trace_simple_type::<v2::Checkpoint>().unwrap().1.remove(0);
+    routed.state.host.net.streams.route = v2::OutgoingStreams::Routed(0x84);
+    let types = newest_layout().replace("route: OutgoingStreams,", "route: u64?,");
+    let newest = format!("{types}Checkpoint {}", hex_of(&routed));
     for old in include_str!("../../tests/fixtures/level-2/layout.txt").lines() {
         let mut additions = newest.lines().filter_map(|line| line.strip_prefix(old));
         assert!(additions.any(|it| it.is_empty() || it.starts_with(" | ")), "changed: {old}");

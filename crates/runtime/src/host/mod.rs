@@ -127,6 +127,8 @@ impl Host {
             }
             Record::MemoryLimit { bytes } => self.memory_limit.set(bytes),
             Record::FileDetails => self.fs.keep_details()?,
+            Record::OutgoingApart => self.net.streams.set_outgoing_apart(),
+            Record::LeaveChildrensAnchor => self.net.streams.set_childrens_anchor(None),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,

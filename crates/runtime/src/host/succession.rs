@@ -1,7 +1,7 @@
 //! How the host changes when its program gets new egress rules or new code, or becomes a fork.
 
 use driftwood_protocol::console::Excerpt;
-use driftwood_protocol::{EgressRule, Offset, Spec, Target};
+use driftwood_protocol::{Boot, EgressRule, Offset, Spec, Target};
 use serde::de::DeserializeOwned;
 
 use super::{Grants, Host, InvalidArrival};
@@ -54,20 +54,28 @@ impl Host {
             self.console.since(Offset(0));
         let serials = self.net.streams.stored_serials();
         let times: Vec<(u64, u64)> = times.store();
-        format::encode(&(
+        let mut encoded = format::encode(&(
             stored::Predecessor { serials, console_start, console: bytes.into() },
             times,
-        ))
+        ));
+        if let Some(Boot(anchor)) = self.net.streams.childrens_anchor() {
+            encoded.extend(format::encode(&anchor));
+        }
+        encoded
     }
 
     /// Comes after the streams have been inherited, as those may follow rules that are gone.
     pub(super) fn succeed(&mut self, predecessor: &[u8]) -> Result<(), InvalidArrival> {
         let (stored::Predecessor { serials, console_start, console }, rest) =
             postcard::take_from_bytes(predecessor).map_err(|_| InvalidArrival)?;
-        let times: Vec<(u64, u64)> =
-            if rest.is_empty() { Vec::new() } else { format::decode_whole(rest)? };
+        let (times, rest): (Vec<(u64, u64)>, _) = match rest {
+            [] => (Vec::new(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(|_| InvalidArrival)?,
+        };
+        let anchor = (!rest.is_empty()).then(|| format::decode_whole(rest)).transpose()?;
         let (bytes, times) = (console.into(), Convert::load(times)?);
         self.net.streams.set_serials(Convert::load(serials)?);
+        self.net.streams.set_childrens_anchor(anchor.map(Boot));
         self.console.follow(Excerpt { bytes, times, ..Excerpt::empty(Offset(console_start)) });
         self.net.regrant(&self.grants);
         Ok(())

@@ -214,6 +214,11 @@ impl Program {
         arriving.or_else(|| recorder.state.host.net.streams.newest_users_anchor())
     }
 
+    /// The anchor that its calls to children keep to, whatever the route.
+    pub fn childrens_anchor(&self) -> Option<Boot> {
+        self.recorder.lock().state.host.net.streams.childrens_anchor()
+    }
+
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
         self.recorder.lock().state.host.net.streams.summaries()

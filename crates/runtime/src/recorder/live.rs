@@ -33,6 +33,9 @@ impl Recorder {
             Mode::Live(live) => live.world.format_level(),
             Mode::Replay { .. } if self.state.host.fs.keeps_details() => FormatLevel::V3,
             Mode::Replay { .. } if self.state.host.net.has_refusals() => FormatLevel::V3,
+            Mode::Replay { .. } if self.state.host.net.streams.are_outgoing_apart() => {
+                FormatLevel::V3
+            }
             Mode::Replay { .. } => FormatLevel::OLDEST,
         }
     }
@@ -64,6 +67,7 @@ impl Recorder {
             self.admit_own(Record::FileLimits(file_limits));
         }
         self.keep_file_details();
+        self.set_outgoing_apart();
         self.state.host.net.streams.handle_going_live();
         if let Some(rules) = self.state.host.new_egress() {
             if self.state.calls > 0 && self.format_level() >= FormatLevel::V3 {
@@ -82,6 +86,16 @@ impl Recorder {
         let lacks = self.state.host.fs.paged().is_some_and(|files| !files.keeps_details());
         if lacks && self.format_level() >= FormatLevel::V3 {
             self.admit_own(Record::FileDetails);
+        }
+    }
+
+    /// Likewise. It goes with other records, since a raise of the level must wake nobody.
+    fn set_outgoing_apart(&mut self) {
+        if !self.state.host.net.streams.are_outgoing_apart()
+            && matches!(&self.mode, Mode::Live(live) if live.writer.len() > 0)
+            && self.format_level() >= FormatLevel::V3
+        {
+            self.admit_own(Record::OutgoingApart);
         }
     }
 
@@ -140,6 +154,8 @@ impl Recorder {
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))
                 }
+                Input::AnchorUnfit(anchor) => Ok((streams.childrens_anchor() == Some(*anchor))
+                    .then_some(Record::LeaveChildrensAnchor)),
                 Input::AnchorAway(anchor) => {
                     self.divert_effects(*anchor);
                     continue;
@@ -189,6 +205,7 @@ impl Recorder {
         self.keep_waiting_users();
         self.admit_due_losses();
         self.serve_own_host();
+        self.set_outgoing_apart();
         // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
         // guest could read a time from before these inputs, and set a timer that fires early.
         if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {

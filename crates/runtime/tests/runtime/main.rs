@@ -17,6 +17,7 @@ mod hostile;
 mod javascript;
 mod limits;
 mod moves;
+mod outgoing;
 mod parents_calls;
 mod python;
 mod recursion;

@@ -413,6 +413,11 @@ impl Live {
         if let Some(anchor) = program.newest_users_anchor() {
             self.attachments.handle_user(anchor);
         }
+        if let Some(anchor) = program.childrens_anchor()
+            && (!self.attachments.is_good(anchor) || self.attachments.is_in_doubt(anchor))
+        {
+            program.deliver(Input::AnchorUnfit(anchor));
+        }
         if let Some(route) = self.attachments.poll_route(now) {
             program.deliver(Input::Route(route));
         }

@@ -72,7 +72,8 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         carried: &'a [u8],
     },
-    /// Holds a `Predecessor`, and from level 2 on the `times` of its `Console`.
+    /// Holds a `Predecessor`, and from level 2 on the `times` of its `Console`. From level 3 on, the anchor of its
+    /// calls to children follows, if it has one.
     Predecessor(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The pieces together hold the `tmp` of a `FileSystem`.
     Files {
@@ -158,4 +159,8 @@ pub(crate) enum Record<'a> {
     },
     /// From level 3 on.
     CondenseNames,
+    /// From level 3 on.
+    OutgoingApart,
+    /// From level 3 on.
+    LeaveChildrensAnchor,
 }

@@ -40,12 +40,24 @@ pub(crate) struct Streams {
     pub all: BTreeMap<u64, Stream>,
     pub last_key: u64,
     pub serials: BTreeMap<u64, Serials>,
-    pub route: Option<u64>,
+    pub route: OutgoingStreams,
     pub backlog: Vec<u64>,
     pub refusing: bool,
     pub is_held: bool,
     pub parents_calls: ParentsCalls,
     pub resumables: Resumables,
+}
+
+/// The first two variants are the bytes of level 2's `Option<u64>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum OutgoingStreams {
+    Unrouted,
+    Routed(u64),
+    /// From level 3 on, after the record `OutgoingApart`.
+    Apart {
+        route: Option<u64>,
+        childrens_anchor: Option<u64>,
+    },
 }
 
 impl From<v1::Streams> for Streams {
@@ -54,7 +66,7 @@ impl From<v1::Streams> for Streams {
             all: old.all.into_iter().map(|(key, stream)| (key, stream.into())).collect(),
             last_key: old.last_key,
             serials: old.serials,
-            route: old.route,
+            route: old.route.map_or(OutgoingStreams::Unrouted, OutgoingStreams::Routed),
             backlog: old.backlog,
             refusing: old.refusing,
             is_held: false,

@@ -4,7 +4,7 @@ use driftwood_protocol::stream::{Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Serial, StreamId};
 
 use super::parents_calls::KEY_BYTES_MAX;
-use super::{Arrival, InvalidArrival, Key, Streams};
+use super::{Arrival, InvalidArrival, Key, MAX_STREAMS, Streams};
 use crate::host::net::dialogue::Dialogue;
 use crate::host::net::stream::{Place, Stream};
 
@@ -81,12 +81,13 @@ impl Streams {
 
     pub fn deduplicate_route(&self, route: Option<Boot>) -> Option<Arrival<'static>> {
         let avoids = |stream: &Stream| matches!(stream.place, Place::Unrouted { avoid: Some(_) });
-        let is_new = route != self.route || route.is_some() && self.all.values().any(avoids);
+        let is_new =
+            route != self.outgoing.route || route.is_some() && self.all.values().any(avoids);
         is_new.then_some(Arrival::Route(route))
     }
 
     pub fn deduplicate_loss(&self, anchor: Boot) -> Option<Arrival<'static>> {
-        (self.serials.contains_key(&anchor) || self.route == Some(anchor))
+        (self.serials.contains_key(&anchor) || self.outgoing.route == Some(anchor))
             .then_some(Arrival::AnchorLost(anchor))
     }
 
@@ -112,7 +113,7 @@ impl Streams {
     }
 
     pub(in crate::host::net) fn has_route_around(&self, anchor: Boot) -> bool {
-        self.route.is_some_and(|route| route != anchor)
+        self.outgoing.route.is_some_and(|route| route != anchor)
     }
 
     /// Whether an arrival neither begins nor ends anything.
@@ -187,7 +188,7 @@ impl Streams {
             }
             Arrival::ParentsCalls(carried) => self.inherit_parents_calls(carried)?,
             Arrival::Route(route) => {
-                self.route = route;
+                self.outgoing.route = route;
                 for stream in self.all.values_mut() {
                     if let Place::Unrouted { avoid } = &mut stream.place {
                         *avoid = None;
@@ -198,7 +199,7 @@ impl Streams {
                     .for_each(|key| self.place(key));
             }
             Arrival::AnchorLost(anchor) => {
-                self.route = self.route.filter(|route| *route != anchor);
+                self.outgoing.forget_anchors(|it| *it == anchor);
                 self.serials.remove(&anchor);
                 for (_, key) in Vec::from_iter(self.placed_at(anchor)) {
                     self.mark_dead(key, Failure::AnchorLost)?;
@@ -233,7 +234,7 @@ impl Streams {
     /// Nothing, if it is turned away.
     pub(super) fn admit_connection(&mut self, id: StreamId, dialogue: Dialogue) -> Option<Key> {
         self.make_way();
-        if self.refusing || self.is_full() || self.backlog.len() >= BACKLOG {
+        if self.refusing || self.incoming_load() >= MAX_STREAMS || self.backlog.len() >= BACKLOG {
             self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
             return None;
         }

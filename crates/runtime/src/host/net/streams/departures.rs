@@ -29,7 +29,7 @@ impl Streams {
 
     /// What keeps new streams from being opened at this anchor, if they would be.
     pub fn leave_route(&self, anchor: Boot) -> Option<Arrival<'static>> {
-        (self.route == Some(anchor)).then_some(Arrival::Route(None))
+        (self.outgoing.route == Some(anchor)).then_some(Arrival::Route(None))
     }
 
     /// How much output users who can resume have yet to confirm. An end counts as a byte.

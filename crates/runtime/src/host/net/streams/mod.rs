@@ -11,6 +11,7 @@ mod condensed_names;
 mod departures;
 mod handover;
 mod holding;
+mod outgoing;
 mod output;
 mod parents_calls;
 mod pings;
@@ -28,6 +29,7 @@ use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
 
 pub(crate) use self::handover::Carried;
+use self::outgoing::Outgoing;
 use self::parents_calls::ParentsCalls;
 pub(crate) use self::resting::RestingStreams;
 pub(crate) use self::resumables::ALL_ABSENT_BYTES;
@@ -36,7 +38,7 @@ use super::dialogue::Dialogue;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
 
-/// Each buffers at most one window of input and a send buffer of output.
+/// Each buffers at most one window of input and a send buffer of output. Those that are [`outgoing`] may count apart.
 const MAX_STREAMS: usize = 256;
 
 /// A stream's number within its program: much shorter in a record than a [`StreamId`].
@@ -119,8 +121,7 @@ pub(crate) struct Streams {
     /// Those that an anchor holds.
     placed: BTreeMap<StreamId, Key>,
     serials: BTreeMap<Boot, Serials>,
-    /// Where new streams are opened.
-    route: Option<Boot>,
+    outgoing: Outgoing,
     backlog: VecDeque<Key>,
     refusing: bool,
     is_held: bool,
@@ -147,13 +148,11 @@ impl Streams {
         self.all.len() >= MAX_STREAMS / 2
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.all.len() >= MAX_STREAMS
-    }
-
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
         self.outdate_answer();
-        self.make_way();
+        if !self.are_outgoing_apart() {
+            self.make_way();
+        }
         let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
         self.place(key);
         key
@@ -288,19 +287,6 @@ impl Streams {
         self.last_key
     }
 
-    fn place(&mut self, key: Key) {
-        let route = self.route.filter(|_| !self.is_held);
-        let (Some(anchor), Some(stream)) = (route, self.all.get_mut(&key)) else { return };
-        if matches!(stream.place, Place::Unrouted { avoid } if avoid != Some(anchor)) {
-            let serials = self.serials.entry(anchor).or_default();
-            serials.egress += 1;
-            let id = StreamId { anchor, serial: Serial::Egress(serials.egress) };
-            stream.place = Place::At(id);
-            self.placed.insert(id, key);
-            self.touched.insert(id);
-        }
-    }
-
     fn collect(&mut self, key: Key) {
         if self
             .all
@@ -330,7 +316,7 @@ impl Streams {
 convert!(struct Key(u64));
 convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
-    all, last_key, serials, route, backlog, refusing, is_held, parents_calls, resumables,
+    all, last_key, serials, route = outgoing, backlog, refusing, is_held, parents_calls, resumables,
 } without {
     placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
     writes_to_users, raw_writes

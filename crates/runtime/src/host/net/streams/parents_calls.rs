@@ -19,7 +19,7 @@ use driftwood_protocol::egress::{is_earlier_key, split_key};
 use driftwood_protocol::stream::{Ending, Failure, Progress, Receiver, Sender};
 use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
 
-use super::{InvalidArrival, Key, Streams};
+use super::{InvalidArrival, Key, MAX_STREAMS, Streams};
 use crate::format::{self, Malformed, convert, require, stored};
 use crate::host::Instant;
 use crate::host::net::dialogue::{Dialogue, final_head};
@@ -246,7 +246,7 @@ impl Streams {
     }
 
     fn answer_repeat(&mut self, id: StreamId, answer: Option<Bytes>, interface: FormatLevel) {
-        if self.is_full() {
+        if self.incoming_load() >= MAX_STREAMS {
             return self.final_frames.push_back((id, Frame::Reset(Failure::Unreachable)));
         }
         let answer = answer.unwrap_or_else(|| {

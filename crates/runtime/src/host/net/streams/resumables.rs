@@ -338,7 +338,7 @@ impl Streams {
 
     /// Called before a stream is added.
     pub(super) fn make_way(&mut self) {
-        if self.all.len() + SPARE_STREAMS >= MAX_STREAMS {
+        if self.incoming_load() + SPARE_STREAMS >= MAX_STREAMS {
             let oldest = self.absent().map(|(key, _)| key).next();
             oldest.into_iter().for_each(|key| self.give_up_on_user(key));
         }

@@ -47,7 +47,8 @@ impl Streams {
         }
         self.forget_parents_calls();
         self.discard_output();
-        (self.serials, self.route, self.resumables) = Default::default();
+        (self.serials, self.resumables) = Default::default();
+        self.outgoing.forget_anchors(|_| true);
     }
 
     /// An effect that is broken in this way is not sent again.

@@ -1,0 +1,110 @@
+//! The streams that a program opens: how many there may be, and which anchor gets each.
+//!
+//! From format level 3 on they are set apart from users' connections, by a record, since both answers are replayed.
+//! They then have room of their own. And calls to children no longer follow users from anchor to anchor: a closed
+//! one may wait at its anchor long after the host has forgotten it, and only that anchor can keep later ones behind it.
+
+use driftwood_protocol::stream::Opening;
+use driftwood_protocol::{Boot, Serial, StreamId};
+
+use super::{Key, MAX_STREAMS, Streams};
+use crate::format::{Convert, Malformed, stored};
+use crate::host::net::stream::Place;
+
+#[derive(Default)]
+pub(super) struct Outgoing {
+    /// Where new streams are opened.
+    pub route: Option<Boot>,
+    is_apart: bool,
+    /// Where the last request to a child went, unless that anchor has since been left.
+    childrens_anchor: Option<Boot>,
+}
+
+impl Outgoing {
+    pub fn forget_anchors(&mut self, is_lost: impl Fn(&mut Boot) -> bool) {
+        self.route.take_if(&is_lost);
+        self.childrens_anchor.take_if(is_lost);
+    }
+}
+
+impl Streams {
+    pub fn are_outgoing_apart(&self) -> bool {
+        self.outgoing.is_apart
+    }
+
+    pub(in crate::host) fn set_outgoing_apart(&mut self) {
+        self.outgoing.is_apart = true;
+    }
+
+    pub fn childrens_anchor(&self) -> Option<Boot> {
+        self.outgoing.childrens_anchor
+    }
+
+    pub(in crate::host) fn set_childrens_anchor(&mut self, anchor: Option<Boot>) {
+        self.outgoing.childrens_anchor = anchor.filter(|_| self.outgoing.is_apart);
+    }
+
+    /// How many streams count against one more that comes in.
+    pub(super) fn incoming_load(&self) -> usize {
+        self.load(false)
+    }
+
+    /// Whether the guest may open no more.
+    pub(in crate::host::net) fn is_full(&self) -> bool {
+        self.load(true) >= MAX_STREAMS
+    }
+
+    fn load(&self, is_outgoing: bool) -> usize {
+        match self.outgoing.is_apart {
+            true => self.all.values().filter(|it| it.opening.is_some() == is_outgoing).count(),
+            false => self.all.len(),
+        }
+    }
+
+    pub(super) fn place(&mut self, key: Key) {
+        let route = self.outgoing.route.filter(|_| !self.is_held);
+        let (Some(route), Some(stream)) = (route, self.all.get_mut(&key)) else { return };
+        let Place::Unrouted { avoid } = stream.place else { return };
+        let is_for_child = matches!(
+            stream.opening.as_deref(),
+            Some(Opening::Effect { rule, .. }) if rule.to.app().is_some()
+        );
+        let kept = self.outgoing.childrens_anchor.filter(|_| is_for_child);
+        let Some(anchor) = kept.into_iter().chain([route]).find(|it| Some(*it) != avoid) else {
+            return;
+        };
+        let serials = self.serials.entry(anchor).or_default();
+        serials.egress += 1;
+        let id = StreamId { anchor, serial: Serial::Egress(serials.egress) };
+        stream.place = Place::At(id);
+        self.placed.insert(id, key);
+        self.touched.insert(id);
+        if is_for_child {
+            self.set_childrens_anchor(Some(anchor));
+        }
+    }
+}
+
+impl Convert<stored::OutgoingStreams> for Outgoing {
+    fn store(&self) -> stored::OutgoingStreams {
+        match (self.is_apart, self.route.store()) {
+            (false, None) => stored::OutgoingStreams::Unrouted,
+            (false, Some(route)) => stored::OutgoingStreams::Routed(route),
+            (true, route) => stored::OutgoingStreams::Apart {
+                route,
+                childrens_anchor: self.childrens_anchor.store(),
+            },
+        }
+    }
+
+    fn load(stored: stored::OutgoingStreams) -> Result<Self, Malformed> {
+        let (is_apart, route, children) = match stored {
+            stored::OutgoingStreams::Unrouted => (false, None, None),
+            stored::OutgoingStreams::Routed(route) => (false, Some(route), None),
+            stored::OutgoingStreams::Apart { route, childrens_anchor } => {
+                (true, route, childrens_anchor)
+            }
+        };
+        Ok(Self { route: route.map(Boot), is_apart, childrens_anchor: children.map(Boot) })
+    }
+}

@@ -1,0 +1,76 @@
+//! The room and the anchors of the streams that a program opens, before and after the level is raised.
+
+use std::time::Duration;
+
+use driftwood_protocol::stream::Failure;
+use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame};
+use driftwood_runtime::Input;
+
+use crate::alarms::{NINE, rings, set};
+use crate::effects::REQUEST;
+use crate::rig::{ANCHOR, DISRUPTIONS, OTHER_ANCHOR, spec};
+use crate::scripted::*;
+
+/// Writes and closes a request. Returns the anchor that it went to, if it was sent.
+fn notify(guest: &mut ScriptedGuest, address: &str) -> Option<Boot> {
+    let before = Vec::from_iter(guest.peers.keys().copied());
+    let fd = guest.connect(address).unwrap();
+    guest.write(fd, REQUEST).unwrap();
+    guest.close(fd);
+    let stream = *guest.peers.keys().find(|it| !before.contains(it))?;
+    assert_eq!(guest.peer(stream).read(), REQUEST);
+    guest.run_until_idle();
+    Some(stream.anchor)
+}
+
+#[test]
+fn users_cannot_take_the_streams_that_an_alarms_handler_needs() {
+    let guest = &mut ScriptedGuest::new();
+    set(guest, "a", NINE);
+    let listener = guest.get("listen", &[], b"").unwrap();
+    for _ in 0..256 {
+        guest.connect_user();
+        guest.get("sock_accept", &[listener, 0], b"").unwrap();
+    }
+    assert_eq!(notify(guest, "model:80"), None, "journals of level 2 must replay as they ran");
+
+    guest.world.set_format_level(FormatLevel::V3);
+    guest.world.advance(Duration::from_mins(61));
+    assert_eq!(rings(guest), ["a"]);
+    assert_eq!(notify(guest, "model:80"), Some(ANCHOR));
+    assert!(guest.checkpoint());
+    assert_eq!(std::iter::from_fn(|| guest.connect("cache:6379").ok()).count(), 256);
+    guest.crash(Duration::ZERO);
+    let user = guest.connect_user();
+    guest.run_until_idle();
+    assert_eq!(guest.peer(user).final_frame, Some(Frame::Reset(Failure::Unreachable)));
+    guest.replay_on(&guest.code).unwrap();
+}
+
+#[test]
+fn calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait() {
+    const KID: &str = "kid.app.driftwood:80";
+    for disruption in DISRUPTIONS {
+        let mut spec = spec();
+        spec.egress.push(EgressRule::new("http://kid.app.driftwood".parse().unwrap()));
+        let guest = &mut ScriptedGuest::with(spec, disruption);
+        let notify_by = |guest: &mut ScriptedGuest, route, address| {
+            guest.program.deliver(Input::Route(Some(route)));
+            notify(guest, address).unwrap()
+        };
+        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
+        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), OTHER_ANCHOR);
+
+        guest.world.set_format_level(FormatLevel::V3);
+        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
+        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), ANCHOR);
+        assert_eq!(notify_by(guest, OTHER_ANCHOR, "model:80"), OTHER_ANCHOR);
+
+        guest.program.deliver(Input::AnchorUnfit(ANCHOR));
+        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), OTHER_ANCHOR);
+        assert_eq!(notify_by(guest, ANCHOR, KID), OTHER_ANCHOR);
+        guest.lose_anchor(OTHER_ANCHOR);
+        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
+        guest.replay_on(&guest.code).unwrap();
+    }
+}
