@@ -17,7 +17,7 @@ of its APIs 240,000 times each, and the doubtful ones 1,600,000 times, and watch
 | `new Request` | 145 | ours |
 | `new AbortController` | 113 | ours |
 | `new FormData` | 48, and all of each `File` | [ours](bugs/typescript-blobs-end-the-program.md) |
-| A rejection that nobody handles | 428 | **still leaks** |
+| A rejection that nobody handles | 428 | [freed](bugs/dropped-answers-used-up-the-streams.md) |
 | Timers, events, streams, `Headers`, `Response`, `Blob`, text, crypto | 0 | |
 
 The official SDKs make a `URL` and an `AbortController` for each request, so mending `fetch` alone would have left a

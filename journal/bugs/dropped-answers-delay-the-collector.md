@@ -19,6 +19,6 @@ kept. A longer wait drops more answers, which keep more pages.
 | Before | 13 after 30,000 requests | 38.1 to 44.1 by then; in another run 42.0 from 35,000 to 126,000 | 256 |
 | After | 7 from request 1,400 on, and 8 by 45,000 | 38.1 throughout 47,000 requests | about 65, at times 190 |
 
-**What is left.** A signal that outlives its answers still holds them, so dropping endless answers under one lifelong signal
+**What was left,** until [a later fix](dropped-answers-used-up-the-streams.md). A signal that outlives its answers still holds them, so dropping endless answers under one lifelong signal
 behaves as before. And some collections free no answer, probably since looking at a weak reference during marking keeps its target:
 two runs of some 47,000 requests reached 256 streams about five times in all. Cancelling a body closes it at once.

@@ -14,7 +14,8 @@ const FIXES = {
   ],
   "internal/streams/duplexify.js": [
     ["the result of a function", /= fromAsyncGen\(body\)$/m, "$&; if (isDuplexNodeStream(value)) return value;"],
-    ["the end of a generator's input", /ac\.abort\(\)/, "ac.abort(err); resolve?.({ done: true, cb() {} }); resolve = null;"],
+    // It then throws. A clean end would pass half of the input off as all of it.
+    ["the end of a generator's input", /ac\.abort\(\)/, "ac.abort(err); resolve?.({ done: false, cb() {} }); resolve = null;"],
     ["the failure of a readable half", /(readable = false\s+if \(err\) \{\s+destroyer\()r/, "$1w"],
   ],
   "internal/streams/end-of-stream.js": [

@@ -8,7 +8,7 @@ import { replace } from "./repairs.js";
 const EDITS = {
   ...STREAM_EDITS,
   // See guest/node/fs.js.
-  "@jsonjoy.com/fs-node/lib/volume.js": (source) => replace(source, /Promise\.resolve\(\)(?=\s*\.then)/g, "__driftwood.turnOfFiles()", "the start of calls on files"),
+  "@jsonjoy.com/fs-node/lib/volume.js": (source) => replace(source, /Promise\.resolve\(\)\s*\.then/g, "__driftwood.inTurnOfFiles", "the start of calls on files"),
   "assert/build/internal/util/comparisons.js": (source) =>
     replace(compareHiddenState(source), /val1 == val2/, "$& || Object.is(val1, val2)", "the loose comparison, which must take NaN for itself"),
   "buffer/index.js": failAsNodeDoes,

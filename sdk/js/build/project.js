@@ -15,6 +15,12 @@ const NO_NATIVE_CODE = "native code cannot run in a harness; use a pure JavaScri
 // Packages load their addons through these, by names that a bundler cannot follow.
 const ADDON = /\.node$|^(bindings|node-gyp-build(-optional-packages)?|@mapbox\/node-pre-gyp)$/;
 
+/**
+ * Their builds for Node.js work here, and their others give other results. That cannot be the rule, since
+ * some builds for Node.js need what we lack. See journal/bugs/packages-got-builds-with-other-results.md.
+ */
+const FOR_NODE = ["iconv-lite", "stripe"];
+
 /** The package that a file belongs to, or else the file. */
 const ownerOf = (path) => path.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? path;
 
@@ -27,7 +33,7 @@ export async function bundleProject(main) {
 }
 
 /** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
-async function bundle(main, unresolved = new Set(), forNode = new Set()) {
+async function bundle(main, unresolved = new Set(), forNode = new Set(FOR_NODE)) {
   try {
     return await build(options(main, unresolved, forNode));
   } catch ({ errors }) {
@@ -83,11 +89,10 @@ const addons = {
 
 const anyOf = (names) => [...names].map((name) => name.replace(/[^\w@/-]/g, "\\$&")).join("|");
 
-/** These packages' builds for Workers import modules that only Cloudflare has. */
+/** For those above, and for packages whose builds for Workers import modules that only Cloudflare has. */
 const buildsForNode = (packages) => ({
   name: "builds for Node.js",
   setup(bundler) {
-    if (packages.size === 0) return;
     bundler.onResolve({ filter: new RegExp(`^(${anyOf(packages)})(/|$)`) }, async ({ path, kind, resolveDir }) => ({
       path: await resolveFor("node", { ...bundler.initialOptions, conditions: [] }, path, { kind, resolveDir }),
     }));

@@ -3,6 +3,7 @@
 
 import { readFile } from "node:fs/promises";
 
+import { watchMicrotasks } from "./microtasks.js";
 import { transfers } from "./transfers.js";
 
 export function replace(source, pattern, replacement, what) {
@@ -54,5 +55,5 @@ function useOwnTransfers(bindings) {
 export async function repairBindings(bindings) {
   const script = (name) => readFile(new URL(name, import.meta.url), "utf8");
   const repaired = giveProjectsArrays(dropLogging(freeArguments(bindings)));
-  return [useOwnTransfers(repaired), await script("rejections.js"), await script("collector.js")].join("\n");
+  return [useOwnTransfers(repaired), `(${watchMicrotasks})($memory, contentGlobal);`, await script("rejections.js"), await script("collector.js")].join("\n");
 }

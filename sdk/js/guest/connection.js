@@ -20,6 +20,8 @@ export function when(event, callback) {
 }
 
 export class Connection {
+  static openCount = 0;
+
   /** How much has been written that the host has had no room for yet. */
   unsentBytes = 0;
   isBroken = false;
@@ -56,6 +58,7 @@ export class Connection {
 
   constructor(handle) {
     this.#handle = handle;
+    Connection.openCount += 1;
   }
 
   /** Exactly `count` bytes. Throws if the connection ends first. */
@@ -165,6 +168,7 @@ export class Connection {
     }
     await this.flushed();
     ingress.close(this.#handle);
+    Connection.openCount -= 1;
   }
 
   async #receiveMore() {

@@ -5,8 +5,9 @@ import { read as readBody } from "driftwood:host/fetch@0.1.0";
 import { URL } from "whatwg-url-minimum";
 
 import { latin1Bytes } from "./bytes.js";
-import { when } from "./connection.js";
+import { Connection, when } from "./connection.js";
 import { decompress } from "./decompress.js";
+import { collectGarbage, collection } from "./garbage.js";
 import { cancelTask, hold, isServer, release } from "./lifetime.js";
 import { Request } from "./request.js";
 import { BODILESS, describe, REDIRECTS, Response } from "./response.js";
@@ -18,6 +19,8 @@ const USUAL_HEADERS = { accept: "*/*", "accept-language": "*", "user-agent": "no
 
 /** Reading this far ahead finishes most answers whose body the project never looks at. */
 const PIECES_AHEAD = 4;
+/** The host's limit on connections and answers together. */
+const MAX_STREAMS = 256;
 
 export async function fetch(input, init) {
   if (init?.integrity) throw new TypeError("`integrity` is not supported on Driftwood");
@@ -26,6 +29,9 @@ export async function fetch(input, init) {
   const body = await request.bytes();
   let attempt = { method, url: new URL(request.url), headers: request.headers, body };
   for (let redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+    if (Answer.areCrowding()) collectGarbage();
+    // All requests wait for it, and so stay in order.
+    if (collection) await collection;
     const response = await new Answer(attempt, signal).response();
     const location = REDIRECTS.includes(response.status) && response.headers.get("location");
     if (!location || redirect === "manual") {
@@ -55,6 +61,9 @@ class Answer {
    * whole page and puts off the next: see journal/bugs/dropped-answers-delay-the-collector.md.
    */
   static #waiting = new Map();
+  /** How many of those a collection has already found in use. */
+  static #usedCount = 0;
+  static #openCount = 0;
 
   #isClosed = false;
   #method;
@@ -75,16 +84,31 @@ class Answer {
     const target = [url.protocol === "https:", url.host, url.pathname + url.search];
     const usual = Object.entries(USUAL_HEADERS).filter(([name]) => !headers.has(name));
     this.#handle = this.#attempt(() => host.send(method, target, [...headers, ...usual], body));
+    Answer.#openCount += 1;
     this.#signal = signal;
     signal.addEventListener("abort", this.#handleAbort);
+  }
+
+  /** Whether answers that may have been dropped fill a quarter of the streams that there would be without them. */
+  static areCrowding() {
+    const [{ size }, room] = [Answer.#waiting, MAX_STREAMS - Answer.#openCount - Connection.openCount];
+    if (size === 0 || 3 * Math.max(size - Answer.#usedCount, 0) < room) return false;
+    Answer.#usedCount = size;
+    return true;
+  }
+
+  static #free(handle) {
+    Answer.#waiting.delete(handle);
+    Answer.#usedCount = Math.min(Answer.#usedCount, Answer.#waiting.size);
+    Answer.#openCount -= 1;
+    host.close(handle);
   }
 
   static #closeDropped() {
     Answer.#waiting.forEach((reference, handle) => {
       const answer = reference.deref();
       if (!answer) {
-        Answer.#waiting.delete(handle);
-        host.close(handle);
+        Answer.#free(handle);
       } else if (!answer.#output.deref()) {
         // Only its signal holds it.
         answer.#close();
@@ -174,10 +198,9 @@ class Answer {
   #close() {
     if (this.#isClosed) return;
     this.#isClosed = true;
-    Answer.#waiting.delete(this.#handle);
     if (this.#timer !== undefined) cancelTask(this.#timer);
     if (isServer) release(this);
     this.#signal.removeEventListener("abort", this.#handleAbort);
-    host.close(this.#handle);
+    Answer.#free(this.#handle);
   }
 }

@@ -7,6 +7,7 @@ import { encode, Opcode, read, Violation } from "./frames.js";
 import { parseUrl, requestUpgrade } from "./handshake.js";
 import { cancelTask, hold, release, scheduleTask } from "./lifetime.js";
 import { callBack } from "./report.js";
+import { withTicks } from "./ticks.js";
 
 const MAX_MESSAGE_BYTES = 64 << 20;
 const CLOSE_PATIENCE_MS = 30_000;
@@ -111,9 +112,11 @@ export class WebSocket extends EventTarget {
   }
 
   #emit(event) {
-    this.dispatchEvent(event);
-    const handler = this[`on${event.type}`];
-    if (handler) callBack(handler, this, event);
+    withTicks(() => {
+      this.dispatchEvent(event);
+      const handler = this[`on${event.type}`];
+      if (handler) callBack(handler, this, event);
+    });
   }
 
   async #run(target, options) {

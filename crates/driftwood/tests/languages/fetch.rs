@@ -68,3 +68,9 @@ fn fetch_follows_the_standard_and_lets_go_of_answers_that_nobody_reads() -> Resu
     // The slack is for answers that have been dropped since the last collection.
     assert_flat(&mut agent, 3000, 32 << 10, answer)
 }
+
+#[test]
+fn dropped_answers_and_unhandled_rejections_do_not_pile_up() -> Result<()> {
+    let project = Project::bare("typescript", "main.ts", include_str!("careless.ts"))?;
+    assert_flat(&mut InProcess::start(&project, &[])?, 600, 32 << 10, answer)
+}

@@ -43,6 +43,8 @@ export const [sign, verify] = [signatures.sign, signatures.verify].map(withOptio
 
 export class Hash extends Transform {
   #state;
+  /** The end of the stream leaves the digest here, for one call of `digest`. */
+  #flushed;
 
   constructor(state) {
     super();
@@ -55,7 +57,8 @@ export class Hash extends Transform {
   }
 
   digest(encoding) {
-    const digest = Buffer.from(this.#state.digest());
+    const digest = Buffer.from(this.#flushed ?? this.#state.digest());
+    this.#flushed = undefined;
     return encoding && encoding !== "buffer" ? digest.toString(encoding) : digest;
   }
 
@@ -69,7 +72,8 @@ export class Hash extends Transform {
   }
 
   _flush(done) {
-    done(null, this.digest());
+    this.#flushed = this.#state.digest();
+    done(null, Buffer.from(this.#flushed));
   }
 }
 

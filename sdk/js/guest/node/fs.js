@@ -5,6 +5,7 @@ import { resolve } from "node:path";
 
 import { createFsFromVolume, Volume } from "memfs";
 
+import { nextTick, withTicks } from "../ticks.js";
 import { setImmediate } from "../timers.js";
 import { completePromises } from "./fs-promises.js";
 import { storage } from "./fs-storage.js";
@@ -14,7 +15,8 @@ const volume = new Volume(storage);
 
 // Calls that are not synchronous wait for this, in order. As in Node.js, they end in a later task, so timers and users get their turn.
 let turn;
-__driftwood.turnOfFiles = () => (turn ??= new Promise((begin) => setImmediate(() => ((turn = undefined), begin()))));
+const nextTurn = () => (turn ??= new Promise((begin) => setImmediate(() => ((turn = undefined), begin()))));
+__driftwood.inTurnOfFiles = (call) => nextTurn().then(() => withTicks(call));
 
 /** In place of the package's, which sorts in script and needs every link's parent. */
 volume._readdir = (path, { encoding, recursive, withFileTypes }) => {
@@ -100,7 +102,7 @@ const RESULTS = { read: ["bytesRead", "buffer"], readv: ["bytesRead", "buffers"]
 // If the callback of one of these throws, the package would call it again.
 for (const name of ["exists", ...Object.keys(RESULTS)]) {
   const original = fs[name];
-  const apart = (argument) => (typeof argument === "function" ? (...outcome) => queueMicrotask(() => argument(...outcome)) : argument);
+  const apart = (argument) => (typeof argument === "function" ? (...outcome) => nextTick(argument, ...outcome) : argument);
   fs[name] = (...given) => original(...given.map(apart));
 }
 for (const [name, [count, bytes]] of Object.entries(RESULTS)) {

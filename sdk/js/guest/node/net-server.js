@@ -5,6 +5,7 @@ import { EventEmitter } from "node:events";
 import { acceptUsers } from "../accept.js";
 import { latin1Of } from "../bytes.js";
 import { callBack } from "../report.js";
+import { withTicks } from "../ticks.js";
 import { callable } from "./callable.js";
 import { coded } from "./errors.js";
 import { isIP, Socket } from "./net.js";
@@ -114,7 +115,7 @@ async function welcome(server, connection) {
   const socket = Socket.ofUser(connection, { server, ...remote, localAddress: local.address, localFamily: local.family, localPort: local.port });
   sockets.add(socket);
   socket.once("close", () => (sockets.delete(socket), closeIfEmpty(server)));
-  callBack(server.emit, server, "connection", socket);
+  withTicks(() => callBack(server.emit, server, "connection", socket));
   // Reading is what notices that the user has left.
   socket.read(0);
 }

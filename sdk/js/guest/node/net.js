@@ -11,6 +11,7 @@ import { Connection } from "../connection.js";
 import { currentContext, inContext } from "../context.js";
 import { hold, release } from "../lifetime.js";
 import { callBack } from "../report.js";
+import { withTicks } from "../ticks.js";
 import { coded } from "./errors.js";
 import { abortError } from "./events.js";
 
@@ -149,7 +150,7 @@ export class Socket extends Duplex {
   /** Listeners run in the context in which the socket was connected, and their errors are uncaught ones. */
   #asEvent(method) {
     const connection = this.#connection;
-    return (...args) => connection === this.#connection && inContext(this.#context, callBack, undefined, [method, this, ...args]);
+    return (...args) => connection === this.#connection && withTicks(() => inContext(this.#context, callBack, undefined, [method, this, ...args]));
   }
 
   #handleBytes(bytes) {
@@ -200,7 +201,7 @@ export class Socket extends Duplex {
     this.#finishWrite = finish;
     connection.write(bytes, () => this.#idleTimer?.refresh());
     if (connection.unsentBytes === 0) finish();
-    else connection.flushed().then(() => callBack(finish));
+    else connection.flushed().then(() => withTicks(() => callBack(finish)));
   }
 
   _writev(parts, done) {

@@ -76,7 +76,7 @@ function defineWhole(name, convert) {
   };
   zlib[name] = (data, ...rest) => {
     const callback = rest.pop();
-    Promise.try(zlib[`${name}Sync`], data, ...rest).then((output) => callback(null, output), callback);
+    Promise.try(zlib[`${name}Sync`], data, ...rest).then((output) => process.nextTick(callback, null, output), (error) => process.nextTick(callback, error));
   };
 }
 

@@ -85,6 +85,21 @@ fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<
 }
 
 #[test]
+fn a_package_whose_other_builds_differ_gets_the_one_for_node() -> Result<()> {
+    let project = Project::bare("typescript", "main.ts", "import 'iconv-lite'; import 'other';")?;
+    for name in ["iconv-lite", "other"] {
+        let write = |file, text: &str| project.write(&format!("node_modules/{name}/{file}"), text);
+        write("package.json", r#"{"exports": {"node": "./node.js", "default": "./web.js"}}"#)?;
+        write("node.js", &format!("console.log('{name} for node')"))?;
+        write("web.js", &format!("console.log('{name} for the web')"))?;
+    }
+    project.build()?;
+    let module = String::from_utf8_lossy(&fs::read(project.path("agent.wasm"))?).into_owned();
+    assert!(module.contains("iconv-lite for node") && module.contains("other for the web"));
+    Ok(())
+}
+
+#[test]
 fn a_limit_on_memory_that_the_engine_cannot_reach_is_refused() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", "")?;
     project.write("driftwood.toml", "name = 'agent'\nmodule = 'agent.wasm'\nmemory = '3GiB'")?;

@@ -1,11 +1,12 @@
 // When streams, files and sockets say that they are done, and what they have done by then.
 
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import fsp from "node:fs/promises";
 import net from "node:net";
 import readline from "node:readline";
-import { Duplex, PassThrough, Readable, Writable } from "node:stream";
+import { compose, Duplex, PassThrough, Readable, Writable } from "node:stream";
 import { finished, pipeline } from "node:stream/promises";
 
 import { probeEach } from "./probes.js";
@@ -31,6 +32,33 @@ probeEach("completions", {
     stream.cork();
     stream.write("x", (error) => codes.push(error.code));
     await once(stream.destroy(), "close");
+    return codes;
+  },
+  async "a function does not take a cut input for a whole one"() {
+    const saved = [];
+    const save = async (input) => void saved.push(await Readable.from(input).toArray());
+    for (const sink of [Duplex.from(save), compose(new PassThrough(), save)]) {
+      const upload = new PassThrough();
+      upload.write("half");
+      setImmediate(() => upload.destroy(new Error("cut")));
+      saved.push(await outcome(pipeline(upload, sink)));
+      await new Promise((resolve) => setImmediate(resolve));
+    }
+    return saved;
+  },
+  async "a hash has its digest after a pipeline"() {
+    const hash = createHash("md5");
+    await pipeline(Readable.from(["abc"]), hash);
+    return [hash.digest("hex"), hash.read().toString("hex"), (await outcome((async () => hash.digest())())) === "done"];
+  },
+  async "a recursive mkdir fails as mkdir does"() {
+    const [dir, codes] = [scratch(), {}];
+    fs.mkdirSync(dir);
+    fs.writeFileSync(`${dir}/file`, "");
+    for (const [name, target] of Object.entries({ dangling: "nothing", loop: "loop", "to-file": "file", "to-dir": "." })) fs.symlinkSync(target, `${dir}/${name}`);
+    for (const start of ["file", "dangling", "loop", "to-file", "to-dir", "new"]) {
+      for (const rest of ["", "/", "/.", "/..", "/a", "/a/b", "/../c"]) codes[start + rest] = await outcome((async () => fs.mkdirSync(`${dir}/${start}${rest}`, { recursive: true }))());
+    }
     return codes;
   },
   "any typed array is bytes": () => new PassThrough().end(new Uint16Array([258])).read().toString("hex"),

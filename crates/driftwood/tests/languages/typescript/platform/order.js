@@ -1,6 +1,10 @@
 // The order of timers, and signals that must arrive.
 
+import fs from "node:fs";
 import { stat } from "node:fs/promises";
+import http from "node:http";
+import { Readable } from "node:stream";
+import zlib from "node:zlib";
 
 import { probeEach, sleep } from "./probes.js";
 
@@ -92,4 +96,30 @@ probeEach("ticks", {
     await sleep(2);
     return log;
   },
+  async "after a stream has failed"() {
+    const stream = new Readable().destroy(new Error("heard"));
+    for (let count = 0; count < 50; count++) await null;
+    return new Promise((resolve) => (stream.on("error", ({ message }) => resolve(message)), setImmediate(resolve, "missed")));
+  },
 });
+
+const PLACES = {
+  "a microtask": (act) => queueMicrotask(act),
+  "a tick": (act) => process.nextTick(act),
+  "a file's callback": (act) => fs.stat("/", act),
+  "a read's callback": (act) => fs.read(fs.openSync("/dev/null"), Buffer.alloc(1), 0, 1, null, act),
+  "a file's promise": (act) => stat("/").then(act),
+  "zlib's callback": (act) => zlib.gzip("", act),
+  "an answer's callback": (act) => http.request(process.env.SERVER, { method: "HEAD" }, (answer) => (answer.resume(), act())).end(),
+};
+for (const [place, start] of Object.entries(PLACES)) {
+  const starts = {
+    tick: (done) => process.nextTick(done),
+    promise: (done) => Promise.resolve().then(done),
+    "tick's promise": (done) => process.nextTick(queueMicrotask, done),
+    "tick's tick": (done) => process.nextTick(process.nextTick, done),
+    "promise's tick": (done) => queueMicrotask(() => process.nextTick(done)),
+    "late promise": (done) => Promise.resolve().then().then().then().then(done),
+  };
+  probeEach("ticks", { [`in ${place}`]: () => new Promise((resolve) => start(() => resolve(orderOf(starts)))) });
+}

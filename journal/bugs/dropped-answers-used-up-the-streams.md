@@ -1,0 +1,18 @@
+# Dropped answers used up a JavaScript program's streams
+
+2027-01-09. It was left over from [an earlier fix](dropped-answers-delay-the-collector.md).
+
+**How it showed.** A program that dropped long answers unread reached 256 streams, and its requests got 503s until the collector happened to run.
+
+**Cause.** Only a collection shows that an answer has been dropped, and the collector runs when the heap has grown, whatever the number of streams. The larger the heap, the longer that takes.
+
+**Fix.** `fetch` has the collector run once unread answers fill a quarter of the streams that would be free without them, counting users' connections too.
+Answers that outlive a collection do not count towards the next. The engine has no call for it, so `garbage.js` allocates buffers until a weak reference dies.
+Cancelling the oldest answers would have been simpler, but would break one that is read late.
+
+**Unhandled rejections** were listed as leaking 428 bytes each. The engine kept them in a set, which `report.js` has emptied ever since it began to report them. The entry was stale.
+
+**Test.** `dropped_answers_and_unhandled_rejections_do_not_pile_up` drops 1,800 answers under one signal beside a large heap, reads one late, and leaves 54,000 rejections unhandled.
+
+**Cost.** A full collection for every 64 dropped answers, and more often if few streams are free. A program needs a new build.
+A dropped answer whose server sends under four pieces and then neither more nor the end still keeps its stream, since it looks like one that is being read.
