@@ -17,10 +17,31 @@ const encodingOf = (options?: Encoding): BufferEncoding => (typeof options === "
 const plain = <T extends Entry>(entry: T) => ({ ...entry, isFile: entry.isFile(), isDirectory: entry.isDirectory(), isSymbolicLink: entry.isSymbolicLink() });
 
 const { chmod, cp, link, mkdir, readdir, readlink, realpath, rename, rm, symlink, utimes } = fs.promises;
+
+/** `/tmp` is another file system than `/workspace`. */
+async function mv(from: string, to: string): Promise<void> {
+  try {
+    await rename(from, to);
+  } catch (error) {
+    if ((error as { code?: string }).code !== "EXDEV") throw error;
+    await cp(from, to, { recursive: true, preserveTimestamps: true, verbatimSymlinks: true });
+    await rm(from, { recursive: true });
+  }
+}
+
+/** The shell edits a file as UTF-8, and would write U+FFFD back for each byte that is not. */
+async function writeFile(path: string, data: string | Uint8Array, options?: Encoding): Promise<void> {
+  if (typeof data === "string" && data.includes("\ufffd") && fs.existsSync(path)) {
+    const old = fs.readFileSync(path);
+    if (!old.equals(Buffer.from(old.toString()))) throw new Error(`${path} is not UTF-8, and this would damage it`);
+  }
+  fs.writeFileSync(path, data, encodingOf(options));
+}
+
 const files = {
-  chmod, cp, link, readdir, readlink, realpath, rm, symlink, utimes,
+  chmod, link, mv, readdir, readlink, realpath, rm, symlink, utimes, writeFile,
+  cp: (from: string, to: string, options?: { recursive?: boolean }) => cp(from, to, { ...options, verbatimSymlinks: true }),
   mkdir: async (path: string, options?: { recursive?: boolean }): Promise<void> => void (await mkdir(path, options)),
-  mv: rename,
   resolvePath: resolve,
   exists: async (path: string) => fs.existsSync(path),
   stat: async (path: string) => plain(fs.statSync(path)),
@@ -28,7 +49,6 @@ const files = {
   readdirWithFileTypes: async (path: string) => fs.readdirSync(path, { withFileTypes: true }).map(plain),
   readFile: async (path: string, options?: Encoding) => fs.readFileSync(path, encodingOf(options)),
   readFileBuffer: async (path: string) => fs.readFileSync(path),
-  writeFile: async (path: string, data: string | Uint8Array, options?: Encoding) => fs.writeFileSync(path, data, encodingOf(options)),
   appendFile: async (path: string, data: string | Uint8Array, options?: Encoding) => fs.appendFileSync(path, data, encodingOf(options)),
   getAllPaths: () => fs.readdirSync("/workspace", { recursive: true, encoding: "utf8" }).map((path: string) => `/workspace/${path}`),
 };

@@ -14,7 +14,7 @@ use crate::DRIFTWOOD;
 use crate::project::output;
 
 /// What the model asks for, and what it must then be told.
-const SCRIPTS: [(&str, &str); 5] = [
+const SCRIPTS: [(&str, &str); 8] = [
     ("git clone SERVER/shop.git", "Cloned into /workspace/shop"),
     ("grep -rn recieve shop/src", "shop/src/orders.py:2:"),
     (
@@ -23,6 +23,9 @@ const SCRIPTS: [(&str, &str); 5] = [
     ),
     ("cd shop && rm OLD && git add -A && git commit -m 'Fix a typo'", "Committed"),
     ("cd shop && git push && git log", "Fix a typo"),
+    ("mkdir /tmp/d && echo moved > /tmp/d/a && mv /tmp/d . && ls /tmp && cat d/a", "moved"),
+    ("ln -s a d/link && cp -r d e && echo to $(readlink e/link)", "to a\n"),
+    ("echo Y+kgeAo= | base64 -d > latin; sed -i s/x/y/ latin || base64 latin", "Y+kgeAo="),
 ];
 
 fn git(dir: &Path, args: &str) -> Command {
