@@ -56,6 +56,7 @@ pub const GO_SDK: Tree = &[
     file!("go", "std/net/options.go"),
     file!("go", "std/os/files.go"),
     file!("go", "std/runtime/collector.go"),
+    file!("go", "std/runtime/notes.go"),
     file!("go", "std/runtime/slices.go"),
     file!("go", "std/runtime/slices.s"),
     file!("go", "std/syscall/paths.go"),

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/signal"
+	"runtime/pprof"
 	"strings"
 	"syscall"
 	"time"
@@ -118,6 +120,12 @@ func listening() {
 }
 
 func main() {
+	// Each of these leaves a goroutine waiting inside the runtime, which must not starve the network.
+	_, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	must(0, pprof.StartCPUProfile(io.Discard))
+	defer pprof.StopCPUProfile()
+
 	dialing()
 	lookingUp()
 	fetching()
