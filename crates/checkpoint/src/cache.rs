@@ -20,10 +20,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as KeyLock, OwnedMutexGuard, oneshot};
 
 use crate::cache_file::{self, CHECKSUM_BYTES};
-use crate::calls::Calls;
+use crate::calls::{Call, Calls};
 use crate::files::Files;
 use crate::inventory::Inventory;
-use crate::slowness::{Slowness, TRIAL_BYTES};
+use crate::slowness::{Slowness, TRIAL_BYTES, TRIAL_PIECE_BYTES};
 use crate::{Ciphertext, Disk, Error, Store};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(20);
@@ -188,9 +188,10 @@ impl Cache {
         self.hangs() || self.local.as_ref().is_some_and(|local| local.slowness.lock().is_slow())
     }
 
-    /// Some guest gets nowhere, and may be waiting for pages from this disk. Say so every second while that lasts.
-    pub fn suspect_slowness(&self) {
-        self.local.iter().for_each(|local| local.slowness.lock().handle_suspicion());
+    /// So many `guests` get nowhere, and may be waiting for pages from this disk. Say so every second while that lasts.
+    pub fn suspect_slowness(&self, guests: usize) {
+        let guests = u32::try_from(guests).unwrap_or(u32::MAX);
+        self.local.iter().for_each(|local| local.slowness.lock().handle_suspicion(guests));
     }
 
     /// Looks out for a short call that never returns, and makes one whenever there is none. Probes are
@@ -208,8 +209,7 @@ impl Cache {
                 let (call, shared) = (local.calls.begin(), local.clone());
                 local.disk.run(Box::new(move || {
                     shared.measure();
-                    shared.try_speed(round);
-                    drop(call);
+                    shared.try_speed(round, call);
                 }));
             }
             tokio::time::sleep(PROBE_EVERY).await;
@@ -465,13 +465,19 @@ impl Local {
         space
     }
 
-    /// Each `round` reads another part, which the device is less likely to have at hand.
-    fn try_speed(&self, round: u64) {
+    /// Each `round` reads another part, which the device is less likely to have at hand. Each piece is
+    /// a `call` of its own, since a disk that answers those does not hang.
+    fn try_speed(&self, round: u64, mut call: Call) {
         if self.slowness.lock().wants_trial() {
             let largest = self.inventory.lock().largest();
             let took = largest.and_then(|(key, bytes)| {
                 let start = round.checked_rem(bytes / TRIAL_BYTES)? * TRIAL_BYTES;
-                self.disk.time_read(&key, start..start + TRIAL_BYTES)
+                let read = |piece| {
+                    drop(std::mem::replace(&mut call, self.calls.begin()));
+                    let start = start + piece * TRIAL_PIECE_BYTES;
+                    self.disk.time_read(&key, start..start + TRIAL_PIECE_BYTES)
+                };
+                (0..TRIAL_BYTES / TRIAL_PIECE_BYTES).map(read).sum()
             });
             self.slowness.lock().handle_trial(took);
         }

@@ -24,8 +24,6 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 const UNFINISHED: &str = ".unfinished-";
 /// Smaller files cannot flood a disk, and each would cost a new thread.
 const WRITTEN_BACK_BYTES_MIN: u64 = 32 << 10;
-/// A timed read is several of these in a row, so that latency counts too.
-const TIMED_PIECE_BYTES: usize = 256 << 10;
 const DIRECT_ALIGNMENT: usize = 4096;
 
 pub(crate) struct Files {
@@ -140,12 +138,11 @@ fn time_read(file: &File, range: Range<u64>) -> io::Result<Duration> {
         let counts = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
         Duration::from_nanos(counts.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
     };
-    let mut buffer = vec![0; TIMED_PIECE_BYTES + DIRECT_ALIGNMENT];
+    let bytes = usize::try_from(range.end - range.start).map_err(io::Error::other)?;
+    let mut buffer = vec![0; bytes + DIRECT_ALIGNMENT];
     let aligned = buffer.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let (queued_before, began) = (queued(), Instant::now());
-    for start in range.step_by(TIMED_PIECE_BYTES) {
-        file.read_exact_at(&mut buffer[aligned..][..TIMED_PIECE_BYTES], start)?;
-    }
+    file.read_exact_at(&mut buffer[aligned..][..bytes], range.start)?;
     Ok(began.elapsed().saturating_sub(queued().saturating_sub(queued_before)))
 }
 

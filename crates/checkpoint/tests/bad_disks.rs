@@ -119,7 +119,7 @@ async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_b
     ] {
         read_ms.store(ms, Ordering::Relaxed);
         for _ in 0..seconds {
-            is_guest_stuck.then(|| cache.suspect_slowness());
+            is_guest_stuck.then(|| cache.suspect_slowness(1));
             sleep(Duration::from_secs(1)).await;
         }
         assert_eq!(
@@ -127,6 +127,21 @@ async fn a_slow_disk_counts_as_hung_once_a_guest_suffers_and_until_it_has_long_b
             (hangs, false),
             "after {seconds} s at {ms} ms"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_many_guests_read_at_once_is_judged_by_what_it_gives_them_together() {
+    for (ms, guests, is_unfit) in [(100, 20, false), (1_000, 133, false), (1_000, 20, true)] {
+        let disk = Scripted { read_ms: Arc::new(ms.into()), while_writing: Box::new(|| ()) };
+        let cache = Cache::new(disk, Store::memory(), u64::MAX);
+        let watched = cache.clone();
+        tokio::spawn(async move { watched.watch_disk().await });
+        for _ in 0..60 {
+            cache.suspect_slowness(guests);
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(cache.is_unfit(), is_unfit, "{guests} guests at {ms} ms");
     }
 }
 

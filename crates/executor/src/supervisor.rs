@@ -309,8 +309,8 @@ impl Supervisor {
                 || *counted != before
                 || !gauges.stop_reading(before)
         });
-        if self.active_slots().any(|slot| slot.counted.is_starved) {
-            self.ports.restorer.layers.cache.suspect_slowness();
+        if let starved @ 1.. = self.starved_guests() {
+            self.ports.restorer.layers.cache.suspect_slowness(starved);
         }
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
@@ -356,7 +356,11 @@ impl Supervisor {
     /// Whether the guests that compute are too many for the cores, as of the last tick. Nothing else need
     /// be late for that, since the executor and the guests that answer quickly go ahead of them.
     pub fn is_crowded(&self) -> bool {
-        self.active_slots().filter(|slot| slot.counted.is_starved).count() >= STARVED_MIN
+        self.starved_guests() >= STARVED_MIN
+    }
+
+    fn starved_guests(&self) -> usize {
+        self.active_slots().filter(|slot| slot.counted.is_starved).count()
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {
