@@ -24,7 +24,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::{Kind, link_to};
 use crate::lanes::Lanes;
@@ -104,6 +104,7 @@ pub struct Store {
     /// The key of the claim without which a directory is not written to.
     required_claim: Arc<OnceLock<String>>,
     refusal: Arc<Mutex<Option<String>>>,
+    reserved_in_vain_at: Arc<Mutex<Option<Instant>>>,
     lanes: Arc<Lanes>,
     stride: Stride,
     kind: Kind,
@@ -143,6 +144,7 @@ impl Store {
             has_custody: Arc::new(true.into()),
             required_claim: Arc::default(),
             refusal: Arc::default(),
+            reserved_in_vain_at: Arc::default(),
             lanes: Arc::default(),
             stride: Stride::NEAR,
             kind: Kind::Other,
@@ -200,13 +202,15 @@ impl Store {
         refusal.map(|it| Error::Unavailable(format!("{it} ({error})"))).map_or(outcome, Err)
     }
 
-    /// Shows that it can write: by an empty object, or by asking store nodes, which that would not reach.
+    /// Shows that it can write: by a small object, or by asking store nodes, which that would not reach.
     pub async fn try_write(&self) -> Result<(), Error> {
         self.objects(TRIAL_KEY)?;
         match &self.kind {
             Kind::StoreNodes(ledgers) => {
                 ledgers.0.reach_enough().await.map_err(|error| unavailable(TRIAL_KEY, error))
             }
+            // Reading an empty file shows nothing of a mount that fails only on data.
+            Kind::Files(_) => self.upload(TRIAL_KEY, Bytes::from("trial")).await,
             _ => self.upload(TRIAL_KEY, Bytes::new()).await,
         }
     }

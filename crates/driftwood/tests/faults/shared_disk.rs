@@ -6,6 +6,8 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use driftwood::disk_space::{Use, measure};
+use driftwood_checkpoint::Store;
+use driftwood_encryption::Keys;
 use driftwood_lab::{Cluster, Load, Role, wait, with_own_mounts};
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -32,10 +34,15 @@ fn problems(cluster: &Cluster) -> Result<String> {
     Ok(status["problems"].to_string())
 }
 
-fn fill_the_disk(replicated: bool) -> Result<()> {
+fn small_disk(size: &str) -> Result<tempfile::TempDir> {
     let disk = tempfile::tempdir()?;
-    let mount = ["-t", "tmpfs", "-o", "size=2g", "none"];
+    let mount = ["-t", "tmpfs", "-o", &format!("size={size}"), "none"];
     ensure!(Command::new("mount").args(mount).arg(disk.path()).status()?.success());
+    Ok(disk)
+}
+
+fn fill_the_disk(replicated: bool) -> Result<()> {
+    let disk = small_disk("2g")?;
     let disk = disk.path();
     let cluster = cluster().replicated(replicated).within(disk).up()?;
     let load = Load::start(&cluster, write_heavy())?;
@@ -75,4 +82,31 @@ fn starts_copies_and_store_nodes_give_way_to_the_journal_in_that_order() -> Resu
 #[test]
 fn starts_copies_and_a_store_of_files_give_way_to_the_embedded_journal() -> Result<()> {
     with_own_mounts(|| fill_the_disk(false))
+}
+
+/// The test stands in for executors, and drops a mebibyte of copies whenever they would. Its clock is virtual.
+#[test]
+fn copies_give_way_to_a_checkpoint_that_is_larger_than_a_step() -> Result<()> {
+    with_own_mounts(|| {
+        let disk = small_disk("200m")?;
+        let disk = disk.path();
+        let store = Store::open(&format!("file://{}", disk.display()), None, Keys::for_tests())?;
+        fill_for(Use::NewCopies, disk)?;
+        let copies = File::options().write(true).open(disk.join("filler"))?;
+        let give_way = async {
+            loop {
+                if measure(disk)?.is_short_for(Use::KeptCopies) {
+                    copies.set_len(copies.metadata()?.len().saturating_sub(1 << 20))?;
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        };
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build()?.block_on(async {
+            tokio::select! {
+                stored = store.put("large", vec![0; 30 << 20].into()) => Ok(stored?),
+                failed = give_way => failed,
+            }
+        })
+    })
 }

@@ -20,6 +20,7 @@ use super::part::{Part, Place, total_bytes};
 use super::peer::Peers;
 use super::{Holders, Opened, REVIEW_EVERY, RelyOn, watch};
 use crate::layers::LayerError;
+use crate::retry::retry;
 use crate::scheduler::{LARGE_BYTES, Work};
 
 /// An upload leaves the link to programs that wait for their only standby, for so many seconds at most.
@@ -248,20 +249,27 @@ impl Holders {
         // The chain here may have been merged across that layer's top.
         while bytes_after(&layers).is_none() && layers.pop().is_some() {}
         let is_large = bytes_after(&layers).is_some_and(|(_, at_most)| at_most > LARGE_BYTES);
-        let _ticket = self
-            .layers
-            .scheduler
-            .admit(if is_large { Work::Upload } else { Work::StoreCall })
-            .await;
-        let object = match self.span(program, layers.last().map(Layer::moment), top, &stored).await
-        {
-            // It has been merged across meanwhile.
-            Err(LayerError::NotHeld) => {
-                layers.clear();
-                self.span(program, None, top, &stored).await
+        let work = if is_large { Work::Upload } else { Work::StoreCall };
+        let (store, prefix) = (self.layers.cache.store(), program.prefix());
+        let (object, _ticket) = loop {
+            let ticket = self.layers.scheduler.admit(work).await;
+            let object =
+                match self.span(program, layers.last().map(Layer::moment), top, &stored).await {
+                    // It has been merged across meanwhile.
+                    Err(LayerError::NotHeld) => {
+                        layers.clear();
+                        self.span(program, None, top, &stored).await
+                    }
+                    object => object,
+                }?;
+            let bytes = object.size() as u64;
+            if store.make_room(&prefix, bytes).await.is_ok() {
+                break (object, ticket);
             }
-            object => object,
-        }?;
+            // Smaller ones may fit meanwhile.
+            drop((object, ticket));
+            retry(&self.layers.meters, || store.make_room(&prefix, bytes)).await?;
+        };
         // An earlier incarnation's upload of this capture may yet land, even one that ran here.
         let tag = match self.layers.tag {
             own if top.epoch == epoch => own,
