@@ -153,7 +153,9 @@ impl Cluster {
             Report::Holding(all) => {
                 all.into_iter().for_each(|(id, holding)| self.handle_holding(boot, id, holding))
             }
-            Report::Damaged(object) => self.handle_damaged(object),
+            Report::Damaged(object) => {
+                self.run_audit(|audit, facts| audit.handle_failed_read(object, facts));
+            }
             Report::Checked(findings) => self.handle_checked(boot, &findings),
             Report::Leftovers(programs) => self.handle_leftovers(boot, programs),
             Report::Modules(page) => {

@@ -55,6 +55,10 @@ pub struct Audit {
     /// The subjects with damage, and how many objects have been repaired since there were none.
     damaged: BTreeSet<Subject>,
     repaired: usize,
+    /// Those of them for which there is only an executor's word, and when that will do. They are treated as
+    /// damaged in every way, except that the store is not blamed.
+    suspected: BTreeMap<Subject, Duration>,
+    has_blamed_store: bool,
     decisions: VecDeque<Decision>,
 }
 
@@ -84,6 +88,8 @@ impl Audit {
             scrub: Scrub::new(now, scrubbed, leader.store_pace.scrub_pass_min),
             damaged: BTreeSet::new(),
             repaired: 0,
+            suspected: BTreeMap::new(),
+            has_blamed_store: false,
             decisions: VecDeque::new(),
         }
     }
@@ -162,13 +168,21 @@ impl Audit {
         self.cases.get(&Subject::Program(id)).is_some_and(|it| it.has(wait))
     }
 
-    /// It may have been deleted because nothing names it now.
+    /// The store has been seen to lack a good copy.
     pub fn handle_damage(&mut self, object: Object, facts: &Facts) {
-        let (subject, ticket) = (object.subject(), self.ticket);
-        if facts.named(&subject).contains(&object)
-            && self.open(subject.clone(), facts.now).handle_damage(object, ticket)
-        {
-            self.note_damage(subject);
+        let subject = object.subject();
+        if self.add_damage(object, facts) {
+            self.blame_store(&subject);
+        }
+    }
+
+    /// An executor could not read `object`. The fault may be its own, so others get time to read it.
+    pub fn handle_failed_read(&mut self, object: Object, facts: &Facts) {
+        let subject = object.subject();
+        let is_first = !self.damaged.contains(&subject);
+        if self.add_damage(object, facts) && is_first {
+            let time_to_read = patience(&Vec::from_iter(facts.named(&subject)));
+            self.suspected.insert(subject, facts.now + time_to_read);
         }
     }
 
@@ -191,10 +205,16 @@ impl Audit {
                 Condition::Damaged => self.handle_damage(object.clone(), facts),
                 Condition::Restored if !self.damaged.contains(subject) => {
                     self.note_damage(subject.clone());
+                    self.blame_store(subject);
                     self.note_repairs(subject, 1);
                 }
                 _ => {}
             }
+        }
+        let has_mended = !findings.rewritten.is_empty()
+            || conditions.iter().any(|it| it.1 == Condition::Restored);
+        if has_mended && self.suspected.contains_key(subject) {
+            self.blame_store(subject);
         }
         let case = self.open(subject.clone(), facts.now);
         let repaired = case.handle_findings(executor, findings, facts);
@@ -207,6 +227,8 @@ impl Audit {
     pub fn handle_tick(&mut self, facts: &Facts) {
         self.decisions.extend(self.listings.poll(facts).map(Decision::List));
         self.listings.poll_missing().into_iter().for_each(|it| self.handle_damage(it, facts));
+        let unrefuted = self.suspected.extract_if(.., |_, until| *until <= facts.now);
+        Vec::from_iter(unrefuted).iter().for_each(|(subject, _)| self.blame_store(subject));
         // A restore may never end. Its program is read afterwards, and the scrub does not wait for that.
         let is_unread = |it: &Subject| {
             self.cases.get(it).is_some_and(|it| it.has(Wait::Scrub))
@@ -297,8 +319,7 @@ impl Audit {
         };
         self.asked_last = executor;
         let check = case.check(self.next_ticket(), subject, facts);
-        let bytes = facts::total_bytes(&check.objects);
-        let overdue_at = now + PATIENCE + Duration::from_secs(bytes / PATIENCE_BYTES_PER_S);
+        let overdue_at = now + patience(&check.objects);
         case.handle_asked(executor, self.ticket, overdue_at);
         self.checks.entry(executor).or_default().insert(subject.clone(), (self.ticket, overdue_at));
         self.decisions.push_back(Decision::Check(executor, check));
@@ -311,12 +332,26 @@ impl Audit {
         }
     }
 
+    /// Returns false if nothing names the object now, which may be why it has gone.
+    fn add_damage(&mut self, object: Object, facts: &Facts) -> bool {
+        let (subject, ticket) = (object.subject(), self.ticket);
+        let is_named = facts.named(&subject).contains(&object);
+        if is_named && self.open(subject.clone(), facts.now).handle_damage(object, ticket) {
+            self.note_damage(subject);
+        }
+        is_named
+    }
+
     /// One event covers all damage until everything is repaired, since every program may be affected.
-    fn note_damage(&mut self, subject: Subject) {
-        self.listings.handle_damage();
-        if self.damaged.is_empty() {
+    fn blame_store(&mut self, subject: &Subject) {
+        self.suspected.remove(subject);
+        if !std::mem::replace(&mut self.has_blamed_store, true) {
             self.decisions.push_back(Decision::Announce("has lost or corrupted objects".into()));
         }
+    }
+
+    fn note_damage(&mut self, subject: Subject) {
+        self.listings.handle_damage();
         self.damaged.insert(subject.clone());
         self.decisions.push_back(Decision::SaveDamage(subject));
     }
@@ -325,15 +360,23 @@ impl Audit {
         if count == 0 {
             return;
         }
-        self.repaired += count;
+        if !self.suspected.contains_key(subject) {
+            self.repaired += count;
+        }
         self.decisions.push_back(Decision::SaveDamage(subject.clone()));
-        if self.damage(subject).next().is_none()
-            && self.damaged.remove(subject)
-            && self.damaged.is_empty()
+        if self.damage(subject).next().is_none() {
+            self.damaged.remove(subject);
+            self.suspected.remove(subject);
+        }
+        if self.damaged.len() == self.suspected.len() && std::mem::take(&mut self.has_blamed_store)
         {
             let repaired = problems::count(std::mem::take(&mut self.repaired), "object");
             let text = format!("is whole again: {repaired} restored or replaced");
             self.decisions.push_back(Decision::Announce(text));
         }
     }
+}
+
+fn patience(objects: &[Object]) -> Duration {
+    PATIENCE + Duration::from_secs(facts::total_bytes(objects) / PATIENCE_BYTES_PER_S)
 }

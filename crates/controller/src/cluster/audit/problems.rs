@@ -18,7 +18,8 @@ impl Audit {
         let (mut lost_programs, mut lost_modules) = (Names::default(), BTreeSet::new());
         let (mut programs, mut modules, mut objects) = (0, 0, 0);
         let mut examples = Vec::new();
-        for (subject, case) in self.damaged.iter().filter_map(|it| self.cases.get_key_value(it)) {
+        let certain = self.damaged.iter().filter(|it| !self.suspected.contains_key(it));
+        for (subject, case) in certain.filter_map(|it| self.cases.get_key_value(it)) {
             let is_lost = case.is_lost(subject, facts);
             match subject {
                 Subject::Module(module) if is_lost => {
@@ -77,8 +78,11 @@ impl Audit {
                  what it lacks: if its disk is not mounted, mount it; keep the executors' disks"
             )
         });
+        let suspicion = (!self.suspected.is_empty()).then(|| {
+            format!("an executor could not read some objects of {STORE}, and others are trying")
+        });
         [
-            StoreCopies.of(behind.into_iter().chain(repairs)),
+            StoreCopies.of(behind.into_iter().chain(repairs).chain(suspicion)),
             DataLoss.of(lost_programs.into_iter().chain(lost_modules)),
             StoreCopies.of(self.scrub.problem(facts.now)),
         ]
