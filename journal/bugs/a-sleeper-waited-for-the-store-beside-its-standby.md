@@ -16,7 +16,12 @@
 
 **Cost.** None while the store is up. No message changed. The first such wake of an outage waits until a call to the store has failed.
 
+## A sleeper on a draft
+
+The first fix left out a sleeper on a draft, whose stored layers had since given way on a full disk. A lender picks drafts by the program's spans, which a wake does not have.
+It needs none: what is newer than the checkpoint never gives way. So the wake borrows the checkpoint, and puts its own parts on top. That also works if the standby lacks the draft.
+The test is `a_sleeper_on_a_draft_borrows_the_checkpoint_that_has_given_way_on_its_own_disk`.
+
 ## What is left
 
-- If no standby has room either, the store has the only copy, and the wake waits.
-- By reading, so does a sleeper on a draft whose stored layers have since given way on a full disk. A lender picks drafts by the program's spans, which a wake does not have.
+If no standby has room either, the store has the only copy, and the wake waits. The state could only have stayed in memory, which is the first design that was rejected above.

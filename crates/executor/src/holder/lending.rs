@@ -14,7 +14,7 @@ use driftwood_checkpoint::{Ciphertext, Error, Stride, Turn, Urgency};
 use driftwood_image as image;
 use driftwood_net::{Inbound, Network, Outbound, within};
 use driftwood_protocol::feed::{Call, Label};
-use driftwood_protocol::{ClusterId, Layer, Lineage, ProgramId};
+use driftwood_protocol::{Checkpoint, ClusterId, Layer, Lineage, ProgramId};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
@@ -146,6 +146,33 @@ impl Holders {
             self.layers.downloads.shun(&lender.source);
         };
         open.await.inspect_err(shun).ok()
+    }
+
+    /// Opens the chain that a sleeper rests on: a lender's parts as far as `checkpoint`, and from there to
+    /// any `draft` those that are here, which never give way.
+    pub async fn borrow_below(
+        &self,
+        network: &(Arc<dyn Network>, ClusterId),
+        program: ProgramId,
+        checkpoint: &Checkpoint,
+        draft: Option<Point>,
+    ) -> Option<Opened> {
+        let stored = &checkpoint.layers;
+        let lineage = Lineage { checkpoint: checkpoint.clone(), ..Lineage::default() };
+        let asking = CancellationToken::new().drop_guard();
+        let lender = self.find_lender(network, program, &lineage, asking).await;
+        let mut own = match draft {
+            Some(draft) => {
+                let mut path = self.look(program, |it| it.chain.paths(stored)).to(draft.moment)?;
+                let top = stored.last().map(Layer::moment);
+                path.drain(..path.iter().position(|part| part.label.after == top)?);
+                self.open_path(program, &path, stored).await.ok()?
+            }
+            None => Opened::default(),
+        };
+        let (_, lent) = self.borrow(program, lender, stored, |_| false).await?;
+        own.layers.splice(..0, lent.layers);
+        Some(own)
     }
 
     /// Opens the `old` parts that make the stored checkpoint, and the `new` ones that follow.

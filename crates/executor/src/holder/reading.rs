@@ -247,7 +247,7 @@ impl Holders {
         Ok(sources.collect())
     }
 
-    async fn open_path(
+    pub(super) async fn open_path(
         &self,
         program: ProgramId,
         path: &[Part],

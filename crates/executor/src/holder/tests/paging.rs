@@ -272,3 +272,27 @@ async fn borrowed_drafts_are_kept_while_the_heap_below_them_is_on_its_way() {
         assert_eq!(owner.ownership.backlog().is_broken, !keeps_pin);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sleeper_on_a_draft_borrows_the_checkpoint_that_has_given_way_on_its_own_disk() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b]);
+    owner.capture(MIB);
+    owner.store().await;
+    owner.capture(100);
+    a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.unwrap();
+    until(|| b.has(&owner)).await;
+    a.disk.leave_free(0);
+    until(|| !a.has(&owner)).await;
+    cluster.stop_store();
+
+    let (network, lineage) = (cluster.wires.clone() as Arc<dyn Network>, &owner.history.latest);
+    let (network, draft) =
+        ((network, Default::default()), a.holders.newest(PROGRAM, lineage, |_| true));
+    let opened = a.holders.borrow_below(&network, PROGRAM, &lineage.checkpoint, draft);
+    let layers = timeout(MINUTE, opened).await.unwrap().unwrap().layers;
+    assert_eq!(layers.last().unwrap().state().unwrap().len(), 100);
+    Image::chain(layers).unwrap();
+}
