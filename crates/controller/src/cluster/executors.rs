@@ -94,6 +94,7 @@ impl Cluster {
                 self.fleet.change(incarnation.program, |it| {
                     it.deferred = Deferred { checkpoint, waited_after, ..Deferred::default() }
                 });
+                self.release_if_outrun(incarnation.program, boot);
                 self.advance_history(incarnation.program);
             }
             Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {

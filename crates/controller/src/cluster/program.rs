@@ -291,7 +291,7 @@ impl Cluster {
         }
     }
 
-    /// No replica may be in the middle of a round, as what it reads may then be deleted.
+    /// No round of a replica may still be awaited, as what it reads may then be deleted.
     pub(super) fn apply_deferred(&mut self, id: ProgramId, owner: Boot) {
         let watermarks =
             self.fleet.executor(owner).map(|it| it.vitals.watermarks).unwrap_or_default();

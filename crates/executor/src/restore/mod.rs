@@ -89,7 +89,8 @@ impl Restorer {
         earlier: Option<Preparation>,
     ) -> Preparation {
         let progress = earlier.as_ref().map(Preparation::progress).unwrap_or_default();
-        Preparation::start(progress.clone(), |hurry| async move {
+        let base = assignment.history.latest.checkpoint.clone();
+        Preparation::start(Some(base), progress.clone(), |hurry| async move {
             tokio::select! {
                 biased;
                 replica = self.build_round(&assignment, earlier, hurry) => replica,
@@ -142,6 +143,7 @@ impl Restorer {
     ) -> Result<Replica, RestoreError> {
         StopPoint::Assigned.reach("");
         let was_expected = preparation.is_some();
+        let preparation = preparation.filter(|it| it.may_serve(&lineage.checkpoint));
         let finish = async {
             let earlier = Preparation::finish(preparation).await;
             let ahead_us = earlier.as_ref().map_or(0, |it| it.restored.recovery.total_us());
@@ -170,7 +172,7 @@ impl Restorer {
             let replica = tokio::select! {
                 biased;
                 opened = self.open(spec, &checkpoint, draft) => opened??,
-                lent = self.borrow_in_an_outage(spec, &checkpoint), if draft.is_none() => lent,
+                lent = self.borrow_in_an_outage(spec, &checkpoint, draft) => lent,
             };
             self.load(replica).await
         };
@@ -179,18 +181,19 @@ impl Restorer {
     }
 
     /// An executor with no room for a sleeper's files leaves them to the store. Its standbys may have them too.
-    async fn borrow_in_an_outage(&self, spec: &Arc<Spec>, checkpoint: &Checkpoint) -> Replica {
+    async fn borrow_in_an_outage(
+        &self,
+        spec: &Arc<Spec>,
+        checkpoint: &Checkpoint,
+        draft: Option<Point>,
+    ) -> Replica {
         loop {
             sleep(PAUSE_MIN).await;
-            if !self.layers.meters.is_store_down() {
-                continue;
-            }
-            let lineage = Lineage { checkpoint: checkpoint.clone(), ..Lineage::default() };
-            let asking = CancellationToken::new().drop_guard();
-            let lender = self.holders.find_lender(&self.network, spec.id, &lineage, asking).await;
-            let lent = self.holders.borrow(spec.id, lender, &checkpoint.layers, |_| false);
-            if let Some((_, chain)) = lent.await {
-                return Replica { chain, ..Replica::new(spec, lineage.checkpoint, None) };
+            if self.layers.meters.is_store_down()
+                && let Some(chain) =
+                    self.holders.borrow_below(&self.network, spec.id, checkpoint, draft).await
+            {
+                return Replica { chain, ..Replica::new(spec, checkpoint.clone(), draft) };
             }
         }
     }

@@ -1,5 +1,6 @@
 //! A replica being built for a move or a suspected failure, which an assignment may take over.
 
+use driftwood_protocol::Checkpoint;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -13,6 +14,8 @@ pub struct Preparation {
     hurry: CancellationToken,
     /// Shared with the rounds before, which it may wait for, and with the restore that takes it over.
     progress: Progress,
+    /// What the replica is built from, unless it is new code.
+    base: Option<Checkpoint>,
 }
 
 /// Where an incarnation leaves the new code that has taken over from it.
@@ -32,13 +35,22 @@ impl std::fmt::Debug for Bequest {
 
 impl Preparation {
     /// Starts `round`, which is given a token that is cancelled once somebody is waiting for it.
-    pub(super) fn start<F>(progress: Progress, round: impl FnOnce(CancellationToken) -> F) -> Self
+    pub(super) fn start<F>(
+        base: Option<Checkpoint>,
+        progress: Progress,
+        round: impl FnOnce(CancellationToken) -> F,
+    ) -> Self
     where
         F: Future<Output = Option<Replica>> + Send + 'static,
     {
         let hurry = CancellationToken::new();
         let round = tokio::spawn(progress.track(round(hurry.clone())));
-        Self { round: AbortOnDropHandle::new(round), hurry, progress }
+        Self { round: AbortOnDropHandle::new(round), hurry, progress, base }
+    }
+
+    /// Whether a restore from `checkpoint` could go on from its replica. If not, it is not worth waiting for.
+    pub(super) fn may_serve(&self, checkpoint: &Checkpoint) -> bool {
+        self.base.as_ref().is_none_or(|base| base == checkpoint)
     }
 
     pub fn progress(&self) -> Progress {
@@ -48,7 +60,10 @@ impl Preparation {
     /// One whose replica is new code, which the old code's incarnation will leave behind.
     pub fn for_successor() -> (Self, Bequest) {
         let (bequest, successor) = oneshot::channel();
-        (Self::start(Progress::default(), |_| async { successor.await.ok() }), Bequest(bequest))
+        (
+            Self::start(None, Progress::default(), |_| async { successor.await.ok() }),
+            Bequest(bequest),
+        )
     }
 
     /// The replica, as soon as may be, if there is one and it went well.

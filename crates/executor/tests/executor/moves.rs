@@ -7,7 +7,7 @@ use driftwood_protocol::timeouts::VITALS_EVERY;
 use driftwood_protocol::{Position, Span};
 use tokio::time::sleep;
 
-use crate::rig::Rig;
+use crate::rig::{MINUTE, Rig};
 
 /// Moves a program whose user asks so many `questions` after the replica's only round. Returns how
 /// it was recovered.
@@ -61,4 +61,20 @@ async fn an_executor_that_is_told_to_end_as_it_joins_says_so_once_it_is_admitted
     rig.leave.cancel();
     rig.during(sleep(Duration::from_secs(1))).await;
     rig.admitted().until(|it| matches!(it, Report::Leaving)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_assignment_does_not_wait_for_a_round_that_began_from_another_checkpoint() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    user.ask(b'a').await;
+    rig.until(|report| matches!(report, Report::DropFallback(_))).await;
+    rig.release().await;
+    rig.objects.config_mut(|it| it.wait_get_per_call = 1_000 * MINUTE);
+    let mut older = rig.program.clone();
+    older.history.latest.checkpoint.layers.iter_mut().for_each(|it| it.serial += 100);
+    rig.order(Order::Prepare(older));
+    rig.until(|report| matches!(report, Report::ReplicaStalled(_))).await;
+    user.say(b'z').await;
+    rig.assign();
+    assert_eq!(rig.during(user.hear()).await, b'z');
 }

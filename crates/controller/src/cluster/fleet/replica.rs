@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
+use driftwood_protocol::timeouts::STALLED_AFTER;
 
 use crate::view::Ending;
 
@@ -14,6 +15,12 @@ const SLOW_ROUND: Duration = Duration::from_secs(5);
 /// The first round restores lazily, and the second loads the rest of the memory.
 const ROUNDS_MIN: u32 = 2;
 const ROUNDS_MAX: u32 = 6;
+/// The end of a longer round is not awaited if the program has stored so many checkpoints during it. The second
+/// is newer than all that the round replays, and only a guest that hardly blocks stores them so often.
+const LONG_ROUND: Duration = Duration::from_secs(20);
+const CHECKPOINTS_AHEAD: u32 = 2;
+const _: () =
+    assert!(LONG_ROUND.as_secs() >= 2 * STALLED_AFTER.as_secs(), "a stall is known first");
 pub const ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Replica {
@@ -23,6 +30,7 @@ pub struct Replica {
     is_in_round: bool,
     rounds: u32,
     round_began_at: Duration,
+    checkpoints_in_round: u32,
     /// How long the round before this one took.
     previous_round: Option<Duration>,
 }
@@ -53,6 +61,7 @@ impl Replica {
             is_in_round: false,
             rounds: 0,
             round_began_at: Duration::ZERO,
+            checkpoints_in_round: 0,
             previous_round: None,
         }
     }
@@ -61,6 +70,17 @@ impl Replica {
         self.previous_round = (self.rounds > 0).then(|| now.saturating_sub(self.round_began_at));
         (self.rounds, self.round_began_at) = (self.rounds + 1, now);
         self.is_in_round = self.purpose != Purpose::Suspicion;
+        self.checkpoints_in_round = 0;
+    }
+
+    /// The owner has stored one. Returns why it is to release the program now, if it has left the round far behind.
+    pub fn handle_checkpoint(&mut self, now: Duration) -> Option<Ending> {
+        let Purpose::Move(ending) = self.purpose else { return None };
+        self.checkpoints_in_round += 1;
+        let is_outrun = self.checkpoints_in_round >= CHECKPOINTS_AHEAD
+            && now >= self.round_began_at + LONG_ROUND
+            && !self.has_stalled;
+        (is_outrun && std::mem::take(&mut self.is_in_round)).then_some(ending)
     }
 
     /// Whether its next `Prepared` takes a move or a race a step further.

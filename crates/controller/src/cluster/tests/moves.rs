@@ -56,6 +56,29 @@ fn a_program_that_outruns_its_replica_is_released_and_goes_on_from_its_newest_ch
 }
 
 #[test]
+fn a_move_does_not_wait_for_a_round_that_the_programs_checkpoints_have_left_far_behind() {
+    for (every_s, has_stalled, is_released) in
+        [(4, false, true), (4, true, false), (24, false, false)]
+    {
+        let mut world = World::with_programs(2, 2, 1);
+        world.node("e1").defers_orders = true;
+        world.ask(migrate("p0", "e1"));
+        if has_stalled {
+            world.report("e1", Report::ReplicaStalled(world.incarnation("p0")));
+        }
+        let mut layers = Vec::new();
+        for serial in 1..=20_u64.div_ceil(every_s) {
+            assert_eq!(world.load("e0"), 1);
+            world.pass(secs(every_s));
+            layers = world.checkpoint("p0", &[serial]);
+        }
+        world.pass(secs(2));
+        assert_eq!(world.load("e0") == 0, is_released);
+        assert_eq!(world.inspect("p0").history.latest.checkpoint.layers == layers, is_released);
+    }
+}
+
+#[test]
 fn slow_rounds_go_on_while_each_is_shorter_than_the_last() {
     let mut world = World::with_programs(2, 2, 1);
     world.node("e1").defers_orders = true;
