@@ -77,6 +77,13 @@ pub enum Supply {
     Unfed,
 }
 
+/// Whether most of so many bytes are of no use to a program whose whole state is in the `stored` layers, as
+/// after it has deleted its files. A few megabytes are not worth any work.
+pub fn is_mostly_obsolete(bytes: u64, stored: &[Layer]) -> bool {
+    let stored_bytes = stored.iter().map(|layer| layer.bytes).fold(0, u64::saturating_add);
+    bytes.saturating_sub(4 << 20) / 2 > stored_bytes
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,7 +3,10 @@
 //! A wake only gives the program an owner, which takes it over as it would any sleeper. Whether the guest
 //! then runs is the owner's decision, so a wake that comes too soon fires no timer.
 
+use std::time::Duration;
+
 use driftwood_protocol::control::{Incarnation, Order, millis};
+use driftwood_protocol::holding::is_mostly_obsolete;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::stop_point::StopPoint;
 use driftwood_protocol::timeouts::STALLED_AFTER;
@@ -27,7 +30,19 @@ impl Cluster {
         let could_be_woken = !self.unsaved.is_stuck(self.now)
             && !self.audit.is_damaged(id, &checkpoint)
             && !self.audit.lacks_module(&program.spec.module);
-        if could_be_woken && self.fleet.is_current(owner, incarnation) {
+        if !could_be_woken || !self.fleet.is_current(owner, incarnation) {
+            return;
+        }
+        // Its holders' files stay as they are from then on, so they first let go of a bulky fallback.
+        let fallback = program
+            .saved
+            .iter()
+            .flat_map(|it| &it.history.fallback)
+            .flat_map(|it| &it.checkpoint.layers);
+        let fallback_bytes = fallback.map(|layer| layer.bytes).fold(0, u64::saturating_add);
+        if is_mostly_obsolete(fallback_bytes, &checkpoint.layers) {
+            self.handle_drop_fallback(id);
+        } else {
             self.order(owner, Order::PutAway(incarnation, checkpoint));
         }
     }
@@ -86,8 +101,9 @@ impl Cluster {
         while !self.awaits_arrivals() {
             self.policies.wakes.forget_woken(&self.fleet);
             let next = self.policies.wakes.next(&self.fleet, self.now, clock);
-            // All ask the same of an executor, so the rest would fare no better.
-            if next.map(|(it, _)| it.id()).is_none_or(|id| self.wake(id, None).is_err()) {
+            // In the end all ask the same of an executor, so the rest would fare no better.
+            let next = next.map(|(it, waited)| (it.id(), waited));
+            if next.is_none_or(|(id, waited)| self.wake_after(id, None, waited).is_err()) {
                 break;
             }
         }
@@ -95,8 +111,22 @@ impl Cluster {
 
     /// Gives a long sleeper an owner, which may have to be this one.
     pub(super) fn wake(&mut self, id: ProgramId, only: Option<Boot>) -> Result<(), WhyNot> {
+        self.wake_after(id, only, Duration::MAX)
+    }
+
+    fn wake_after(
+        &mut self,
+        id: ProgramId,
+        only: Option<Boot>,
+        waited: Duration,
+    ) -> Result<(), WhyNot> {
         let program = self.fleet.long_sleeper(id).ok_or(WhyNot::NotFree)?;
-        let owner = self.place(&wakes::wish(program, only))?;
+        let place = |placed: Result<_, _>, wish| placed.or_else(|_| self.place(&wish));
+        let owner = wakes::wishes(program, only, waited).fold(Err(WhyNot::NotFree), place)?;
+        let bytes = wakes::expected_bytes(program);
+        if let Some(owner) = self.fleet.executor_mut(owner) {
+            owner.strain.expect_arrival(bytes, self.now);
+        }
         StopPoint::Waking.reach("");
         let clock = self.sleep_clock();
         let is_awaited = self.policies.wakes.is_queued(id);

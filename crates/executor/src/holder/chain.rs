@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Layer;
 use driftwood_protocol::feed::{Label, Outline};
-use driftwood_protocol::holding::Moment;
+use driftwood_protocol::holding::{Moment, is_mostly_obsolete};
 
 use super::part::{Part, Place, Point, total_bytes};
 
@@ -30,6 +30,8 @@ pub const RUN_BYTES_MAX: u64 = 64 << 20;
 /// Drafts that cannot go to disk are merged in memory once there are this many, or this much.
 pub const DRAFTS_MAX: usize = 128;
 pub const IN_MEMORY_BYTES_MAX: u64 = 32 << 20;
+/// If the merge that is due does not fit on the disk, the newest parts that do are merged once there are so many.
+const PARTIAL_MERGE_PARTS_MIN: usize = 16;
 
 #[derive(Default)]
 pub struct Chain {
@@ -227,8 +229,9 @@ impl Chain {
         let has_room = self.lacking_bytes(paths) <= room_bytes;
         [self.received, self.outline.tip].into_iter().flatten().find_map(|top| {
             let path = paths.to(top)?;
-            let write = self.unsettled(&path, may_download).filter(|_| has_room);
-            let write = write.or_else(|| self.compactable(&path, room_bytes).filter(|_| has_room));
+            let write = self.unsettled(&path, may_download);
+            let write = write.or_else(|| self.obsolete(&path, room_bytes));
+            let write = write.or_else(|| self.compactable(&path, room_bytes)).filter(|_| has_room);
             let shrink = || self.shrinkable(&path).map(|run| Job::Shrink(run.into()));
             write.map(|run| Job::Write(run.into())).or_else(shrink)
         })
@@ -272,6 +275,18 @@ impl Chain {
         (!is_unfinished || total_bytes(run) >= SETTLE_BYTES).then(|| first_few(run))
     }
 
+    /// The whole chain of a program that rests on its saved checkpoint, if the store's copy of that is far
+    /// smaller. No later capture may come to have it compacted. An older checkpoint keeps its own parts.
+    fn obsolete<'a>(&self, path: &'a [Part], room_bytes: u64) -> Option<&'a [Part]> {
+        let (Outline { required, stored, tip, .. }, top) = (&self.outline, self.stored_top()?);
+        let is_at_rest = path.last()?.label.top == top
+            && *tip == Some(top)
+            && (required.is_empty() || required.contains(&top));
+        let is_worth_it = path.len() > 1 && is_mostly_obsolete(total_bytes(path), stored);
+        let fits = || stored.iter().map(|layer| layer.bytes).sum::<u64>() <= room_bytes;
+        (is_at_rest && is_worth_it && path.iter().all(Part::is_on_disk) && fits()).then_some(path)
+    }
+
     /// The last part on disk is left out, since a standby may have yet to get what follows the one before.
     fn compactable<'a>(&'a self, path: &'a [Part], room_bytes: u64) -> Option<&'a [Part]> {
         let memory_bytes = usize::try_from(self.outline.memory_bytes).unwrap_or(usize::MAX);
@@ -279,9 +294,12 @@ impl Chain {
         self.runs(older, Part::is_on_disk).find_map(|run| {
             let sizes = Vec::from_iter(run.iter().map(|part| part.label.bytes));
             let run = &run[driftwood_image::compaction(&sizes, memory_bytes)?..];
-            let largest_bytes = run.iter().map(|part| part.label.bytes).max()?;
-            let bytes = total_bytes(run).min(self.outline.memory_bytes).max(largest_bytes);
-            (run.len() > 1 && bytes <= room_bytes).then_some(run)
+            let fits = |run: &&[Part]| {
+                let largest_bytes = run.iter().map(|part| part.label.bytes).max().unwrap_or(0);
+                total_bytes(*run).min(self.outline.memory_bytes).max(largest_bytes) <= room_bytes
+            };
+            let fitting = (0..run.len() - 1).map(|first| &run[first..]).find(fits)?;
+            (fitting.len() >= run.len().min(PARTIAL_MERGE_PARTS_MIN)).then_some(fitting)
         })
     }
 

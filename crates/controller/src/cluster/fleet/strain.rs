@@ -96,7 +96,13 @@ impl Strain {
     }
 
     pub fn expect_arrival(&mut self, bytes: u64, now: Duration) {
-        self.arriving.push((now + ARRIVAL_TAKES, bytes));
+        // Thousands may wake in a second, and each placement adds these up.
+        match self.arriving.last_mut() {
+            Some((at, sum)) if now + ARRIVAL_TAKES < *at + ARRIVAL_TAKES / 10 => {
+                *sum = sum.saturating_add(bytes);
+            }
+            _ => self.arriving.push((now + ARRIVAL_TAKES, bytes)),
+        }
     }
 
     pub fn arriving_bytes(&self) -> u64 {

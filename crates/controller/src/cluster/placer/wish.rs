@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
-use crate::cluster::fleet::{Fitness, Program, Purpose};
+use crate::cluster::fleet::{Executor, Fitness, Program, Purpose};
 use crate::view::Ending;
 
 /// That some executor should take on a duty.
@@ -61,6 +61,25 @@ pub struct Needs {
 pub struct Room {
     pub bytes: u64,
     pub percent: u64,
+    /// Whether what has been reserved for programs that are on their way counts too.
+    pub counts_arrivals: bool,
+}
+
+impl Room {
+    pub fn new(bytes: u64, percent: u64) -> Self {
+        Self { bytes, percent, counts_arrivals: true }
+    }
+
+    pub fn measured(percent: u64) -> Self {
+        Self { bytes: 0, percent, counts_arrivals: false }
+    }
+
+    pub fn is_on(self, executor: &Executor) -> bool {
+        match self.counts_arrivals {
+            true => executor.has_room_for(self.bytes, self.percent),
+            false => executor.memory_percent_with(self.bytes) < self.percent,
+        }
+    }
 }
 
 impl Needs {

@@ -42,7 +42,7 @@ pub fn due(fleet: &Fleet, now: Duration) -> Vec<(ProgramId, Option<Boot>)> {
 /// then it may as well run one more.
 pub fn owner(program: &Program, avoid: Option<Boot>) -> Wish {
     // One that was stopped to save an executor would be stopped again on another that is as full.
-    let room = program.shed_bytes.map(|bytes| Room { bytes, percent: SHED_PERCENT });
+    let room = program.shed_bytes.map(|bytes| Room::new(bytes, SHED_PERCENT));
     Wish::new(program, Duty::Own, Needs { avoid, room, ..Needs::at_worst(Fitness::Draining) })
 }
 

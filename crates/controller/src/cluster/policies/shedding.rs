@@ -95,7 +95,7 @@ fn moves_for_cpu(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
 }
 
 fn wish(program: &Program, bytes: u64, spare_cpu: bool) -> Wish {
-    let room = Some(Room { bytes, percent: ROOMY_PERCENT });
+    let room = Some(Room::new(bytes, ROOMY_PERCENT));
     Wish::to_move(
         program,
         Ending::Shed,

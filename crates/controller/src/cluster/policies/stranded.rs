@@ -52,7 +52,7 @@ fn wish(
     let has_had_turn = |it: &&Program| owners_anchors || now >= it.assigned_at + TURN;
     let program = fleet.program(id).filter(|it| it.may_move(now)).filter(has_had_turn)?;
     fleet.owner_of(program).filter(|it| it.lacked_anchors.contains(&anchor) && it.is_healthy())?;
-    let (anchor, room) = (Some(anchor), Some(Room { bytes: 0, percent: SHED_PERCENT }));
+    let (anchor, room) = (Some(anchor), Some(Room::measured(SHED_PERCENT)));
     let needs = Needs { anchor, owners_anchors, room, ..Needs::at_worst(Fitness::Cordoned) };
     Some(Wish::to_move(program, Ending::Evacuated, needs))
 }

@@ -35,7 +35,7 @@ impl Thrift {
         let bytes = source.vitals.memory.used_bytes / source.vitals.programs.max(1) as u64;
         let needs = || Needs {
             price_max: Some(source.price() / 100 * (100 - SAVING_PERCENT_MIN)),
-            room: Some(Room { bytes, percent: ROOMY_PERCENT }),
+            room: Some(Room::new(bytes, ROOMY_PERCENT)),
             spare_cpu: true,
             ..Needs::at_worst(Fitness::Good)
         };

@@ -311,3 +311,50 @@ fn sleepers_that_no_cache_has_are_a_problem_for_which_nothing_waits() {
     world.pass(secs(1));
     assert!(!world.has_problem("only copy"));
 }
+
+#[test]
+fn a_sleeper_is_put_away_only_once_its_holders_may_drop_a_fallback_that_is_mostly_deleted_files() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.checkpoint_of("p0", &[1], 60 << 20);
+    world.checkpoint("p0", &[2]);
+    let (owner, id) = (world.owner("p0"), world.incarnation("p0"));
+    world.report(&owner, Report::Status(id, Status::Sleeping));
+    for is_put_away in [false, true] {
+        world.pass(secs(5));
+        assert_eq!(world.inspect("p0").history.fallback.is_none(), is_put_away);
+        world.report(&owner, Report::Storable(id));
+        assert_eq!(world.was_ordered(|it| matches!(it, Order::PutAway(..))), is_put_away);
+    }
+}
+
+/// Long sleepers of 3 GiB each, and executors with so many GiB.
+fn with_large_long_sleepers(count: usize, capacities_gib: &[u64]) -> World {
+    let mut world = World::with_programs(capacities_gib.len(), 1, count);
+    for name in (0..count).map(|n| format!("p{n}")) {
+        world.checkpoint_of(&name, &[1], 3 << 30);
+        world.put_away(&name, None);
+    }
+    for (index, gib) in capacities_gib.iter().enumerate() {
+        world.node(&format!("e{index}")).vitals.memory.capacity_bytes = gib << 30;
+    }
+    world.pass(secs(1));
+    (0..count).for_each(|n| world.ask_for(&format!("p{n}")));
+    world
+}
+
+#[test]
+fn long_sleepers_that_wake_together_go_where_their_memory_fits() {
+    let world = with_large_long_sleepers(6, &[4, 32]);
+    assert!(world.load("e0") <= 1 && world.load("e0") + world.load("e1") == 6);
+}
+
+#[test]
+fn wakes_beyond_the_memory_wait_until_the_first_have_been_measured_and_no_longer() {
+    for (used_gib, woken) in [(0, 6), (7, 3)] {
+        let mut world = with_large_long_sleepers(6, &[8]);
+        assert_eq!(world.load("e0"), 3);
+        world.node("e0").vitals.memory.used_bytes = used_gib << 30;
+        world.pass(secs(4));
+        assert_eq!(world.load("e0"), woken);
+    }
+}

@@ -538,8 +538,13 @@ impl World {
 
     /// Has the program's owner report a checkpoint made of layers with these serials.
     pub fn checkpoint(&mut self, name: &str, serials: &[u64]) -> Vec<Layer> {
+        self.checkpoint_of(name, serials, 1)
+    }
+
+    /// The same, with layers of so many `bytes` each.
+    pub fn checkpoint_of(&mut self, name: &str, serials: &[u64], bytes: u64) -> Vec<Layer> {
         let (incarnation, owner) = (self.incarnation(name), self.owner(name));
-        let layer = |&serial| Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes: 1 };
+        let layer = |&serial| Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes };
         let layers: Vec<_> = serials.iter().map(layer).collect();
         let checkpoint = Checkpoint { layers: layers.clone(), chunks: 1 };
         let from = self.nodes[&owner].vitals.durable;

@@ -4,7 +4,8 @@ use driftwood_protocol::{Boot, Epoch, Position};
 use futures::FutureExt;
 
 use super::rig::{Cluster, KIB, Owner, PROGRAM, until};
-use crate::holder::part::{key, parse_key};
+use crate::holder::chain::{Chain, Job};
+use crate::holder::part::{Part, Place, key, parse_key};
 
 #[test]
 fn a_files_name_says_what_it_holds_and_any_other_name_is_ignored() {
@@ -50,4 +51,18 @@ async fn a_standby_that_is_just_short_of_the_checkpoint_goes_on_from_the_fallbac
     let turns =
         [&a, &b].map(|it| it.holders.until_better(PROGRAM, latest, fallback).now_or_never());
     assert_eq!(turns, [None, Some(())]);
+}
+
+#[test]
+fn a_chain_stays_short_on_a_disk_that_has_no_room_for_a_new_base() {
+    let mut chain = Chain::default();
+    chain.outline.memory_bytes = 100 << 20;
+    for serial in 1..=30 {
+        let top = Moment { epoch: Epoch(1), serial, capturer: 1 };
+        let bytes = if serial <= 2 { 100 << 20 } else { 1 << 10 };
+        let label = Label { after: chain.outline.tip.replace(top), top, resume: None, bytes };
+        chain.add(Part { label, place: Place::Disk });
+    }
+    let job = chain.next_job(&chain.paths(&[]), 10 << 20, false);
+    assert!(matches!(&job, Some(Job::Write(run)) if run.len() == 27), "{job:?}");
 }

@@ -223,3 +223,26 @@ async fn a_full_disk_seldom_has_a_corrupt_layer_read_again() {
     sleep(MINUTE).await;
     assert!((1..=4).contains(&a.take_damage_reports()) && a.has(&owner));
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_sleeper_has_deleted_leaves_every_holder_with_its_fallback_and_no_sooner() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b]);
+    owner.capture(6 * MIB);
+    owner.store().await;
+    sleep(MINUTE).await;
+    let fallback = owner.tip.unwrap();
+    owner.capture(KIB);
+    owner.store_on(Vec::new()).await;
+    sleep(MINUTE).await;
+    assert!([&a, &b].iter().all(|it| it.holders.has(PROGRAM, fallback)));
+
+    owner.history.fallback = None;
+    a.holders.own(owner.id, &owner.history);
+    for node in [&a, &b] {
+        until(|| node.disk.used_bytes() < MIB).await;
+        node.assert_restores(&owner).await;
+    }
+}

@@ -14,7 +14,7 @@ use driftwood_protocol::control::{Incarnation, Report};
 use driftwood_protocol::disk_room::Space;
 use driftwood_protocol::feed::{Label, Resume};
 use driftwood_protocol::holding::{Holding, Moment, Standbys, Supply};
-use driftwood_protocol::{Boot, Checkpoint, Epoch, History, Position, ProgramId};
+use driftwood_protocol::{Boot, Checkpoint, Epoch, History, Layer, Position, ProgramId};
 use object_store::memory::InMemory;
 use object_store::throttle::ThrottledStore;
 use parking_lot::Mutex;
@@ -327,7 +327,11 @@ impl Owner {
     }
 
     pub async fn store(&mut self) {
-        let (top, below) = (self.tip.unwrap(), self.history.latest.checkpoint.layers.clone());
+        self.store_on(self.history.latest.checkpoint.layers.clone()).await;
+    }
+
+    pub async fn store_on(&mut self, below: Vec<Layer>) {
+        let top = self.tip.unwrap();
         self.holders.begin_upload(self.id, top);
         let layers = self.holders.store(self.id, below, top, false).await.unwrap();
         self.ownership.build_on(layers.clone());
