@@ -16,3 +16,13 @@
 | A failover repeats a long computation in a module that 0.3.0 built | No fix is possible | Its code has no ticks, and its journal replays only on that code. An upgrade cures it. |
 | A versioned bucket keeps what is deleted | Not a bug | That is what its owner has asked of it. The manual says to make the bucket without versioning, and its policy gives no right to delete versions. |
 | A store node that returns keeps surplus copies | Not a bug | They go with their objects. [Deleting them sooner would race with a repair](../a-replicated-checkpoint-store.md). |
+| A busy but sound cache disk is called hung | Fixed | [Its file](../bugs/a-busy-cache-disk-was-called-hung.md) |
+| The store is blamed for objects that one executor cannot read | Fixed | [Its file](../bugs/one-executors-bad-mount-was-blamed-on-the-store.md) |
+| A sleeper's deleted files stay in caches | Fixed | [Its file](../bugs/a-sleepers-deleted-files-stayed-in-caches.md) |
+| On shared cores, workers starve behind the I/O thread, and a guest behind its capture | Fixed after a worker's first long wait. The lack of cores remains | [Its file](../bugs/workers-starved-behind-their-io-thread.md). The gain for users was not shown. |
+| A large checkpoint is refused while droppable copies remain, and holds up others | Fixed | [Its file](../bugs/a-large-checkpoint-was-refused-beside-droppable-copies.md) |
+| The store fills a disk that it shares with the journal, and users stall once the last 2 GiB have gone | No fix is possible | Starts have been refused and copies dropped by then. What is left is checkpoints that lineages name, and the journal since them, and none of it may be deleted. Lending the journal's room to the store would only move the end. |
+| A guest that never blocks holds up a drain | Fixed at format level 3, unless the store is out | [Its file](../bugs/a-guest-that-never-blocks-held-up-a-drain.md) |
+| A sleeper whose executor has no room waits for an outage of the store | Fixed if any standby has its checkpoint. Otherwise no fix is possible | [The store then has the only copy](../bugs/a-sleeper-waited-for-the-store-beside-its-standby.md). |
+| A long sleeper's wake reserves no memory | Fixed | [Its file](../bugs/a-long-sleepers-wake-reserved-no-memory.md) |
+| A full executor takes minutes to give new programs a second standby | Not a bug: the cores are lacking | Seeding takes them from guests, and [without pacing users stalled for 6.6 s](../losing-a-full-rack.md). First standbys are not paced, and one second standby is always being seeded. No other pace was tried. |

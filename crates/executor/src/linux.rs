@@ -21,7 +21,7 @@ use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use driftwood_sandbox::be_nice;
 use driftwood_tasks::Scheduler;
-use driftwood_worker::{CATCHING_UP_NICENESS, SystemWorld};
+use driftwood_worker::{CATCHING_UP_NICENESS, JOB_NICENESS, SystemWorld};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::process::Resource;
@@ -35,8 +35,6 @@ use crate::platform::Platform;
 /// These two are granted only with the privilege to raise priorities.
 const HEARTBEAT_NICENESS: i32 = -15;
 const IO_NICENESS: i32 = -10;
-/// Not the idle class: a starved thread may hold `mmap_lock`.
-const BACKGROUND_NICENESS: i32 = 15;
 /// A job is starved if it takes this much longer than twice its CPU time. Guests would then outrun their
 /// drafts, and a failover would have all that to replay.
 const STARVED_AFTER: Duration = Duration::from_secs(1);
@@ -76,7 +74,7 @@ impl Linux {
         let capacity_bytes = memory::capacity_bytes().min(memory_limit.unwrap_or(u64::MAX));
         let spare_bytes = (capacity_bytes / MEMORY_PER_SPARE_BUFFERS).min(SPARE_BUFFERS_BYTES_MAX);
         Buffer::keep_spare(usize::try_from(spare_bytes).unwrap_or_default());
-        let background = start_pool("background", BACKGROUND_NICENESS)?;
+        let background = start_pool("background", JOB_NICENESS)?;
         let catching_up = start_pool("catching-up", CATCHING_UP_NICENESS)?;
         let cores = std::thread::available_parallelism()?.get();
         let (io, incarnations) = start_io(cores.div_ceil(CORES_PER_IO_THREAD).min(IO_THREADS_MAX))?;

@@ -1,5 +1,6 @@
 //! Workers as processes. Each module has a zygote, which has loaded its code and forks them.
 
+mod core_waits;
 mod priority;
 mod serve;
 mod slices;
@@ -21,7 +22,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-pub use self::priority::CATCHING_UP_NICENESS;
+pub use self::priority::{CATCHING_UP_NICENESS, JOB_NICENESS};
 pub use self::serve::serve;
 pub use self::world::SystemWorld;
 use crate::watchdog::{PROBE_EVERY, Watchdog};

@@ -6,6 +6,10 @@
 //!
 //! So a guest is favoured while it is being restored, and while it computes for longer than a time
 //! slice. The latter is rationed, and needs the right to raise a priority again (`RLIMIT_NICE`).
+//!
+//! Where other services share the cores, the kernel splits the executor's share among its threads by weight,
+//! whichever cores they are on. A guest then gets an 87th of what the I/O thread does, and waits seconds for
+//! a turn. So one that has waited that long is *starved* for a while, and all its threads weigh more.
 
 use std::time::Duration;
 
@@ -13,8 +17,10 @@ use std::time::Duration;
 const FAVOURED_NICENESS: i32 = 0;
 /// A ninth of that weight.
 pub const USUAL_NICENESS: i32 = 10;
-/// Not the idle class: a job holds locks that its own guest may wait for.
-pub const JOB_NICENESS: i32 = 15;
+/// No lower: a job holds locks that its own guest may wait for, such as that of the memory map.
+pub const JOB_NICENESS: i32 = USUAL_NICENESS;
+/// For a starved guest that never blocks, or whose captures are slow. Dozens of those must not crowd out the executor, or their own captures.
+const STARVED_GREEDY_NICENESS: i32 = 5;
 /// Three times a guest's weight, for work on drafts that has fallen behind.
 pub const CATCHING_UP_NICENESS: i32 = 5;
 
@@ -27,6 +33,8 @@ const TIME_PER_FAVOUR: u32 = 10;
 /// would outrun its drafts on a starved machine, and a failover would have all that to replay.
 const SLOW_CAPTURE: Duration = Duration::from_secs(1);
 
+const STARVED_FOR: Duration = Duration::from_secs(60);
+
 /// Times are the machine's uptime.
 #[derive(Default)]
 pub struct Priority {
@@ -35,6 +43,9 @@ pub struct Priority {
     state: State,
     /// When all the favour that it has had will have been earned.
     paid_off_at: Duration,
+    starved_until: Duration,
+    /// What the guest's thread was last given, if it has been given any.
+    niceness: Option<i32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,7 +77,19 @@ impl Priority {
     /// One of a capture's jobs begins. Returns its niceness.
     pub fn handle_capturing(&mut self, now: Duration) -> i32 {
         self.capture.0.get_or_insert(now);
-        if self.capture.1 >= SLOW_CAPTURE { CATCHING_UP_NICENESS } else { JOB_NICENESS }
+        let is_behind = self.capture.1 >= SLOW_CAPTURE;
+        self.job_niceness(now).min(if is_behind { CATCHING_UP_NICENESS } else { JOB_NICENESS })
+    }
+
+    /// That of any other job.
+    pub fn job_niceness(&self, now: Duration) -> i32 {
+        if now < self.starved_until { FAVOURED_NICENESS } else { JOB_NICENESS }
+    }
+
+    /// The guest's thread has had to wait long for a core.
+    pub fn handle_long_wait(&mut self, now: Duration) {
+        // A slice that could not be ended may have lowered the thread meanwhile.
+        (self.starved_until, self.niceness) = (now + STARVED_FOR, None);
     }
 
     pub fn handle_captured(&mut self, now: Duration) {
@@ -75,7 +98,6 @@ impl Priority {
 
     /// The niceness to change to after a time slice, if any.
     pub fn poll_niceness(&mut self, now: Duration, is_computing: bool) -> Option<i32> {
-        let was_favoured = self.is_favoured();
         if let State::Favoured(since) = self.state {
             self.paid_off_at = self.paid_off_at.max(since) + (now - since) * TIME_PER_FAVOUR;
         }
@@ -87,12 +109,14 @@ impl Priority {
             State::Usual | State::Favoured(_) if has_credit => State::Favoured(now),
             _ => State::Spent,
         };
-        let niceness = if was_favoured { USUAL_NICENESS } else { FAVOURED_NICENESS };
-        (self.is_favoured() != was_favoured).then_some(niceness)
-    }
-
-    fn is_favoured(&self) -> bool {
-        matches!(self.state, State::Restoring | State::Favoured(_))
+        let niceness = match (self.state, now < self.starved_until) {
+            (State::Restoring, _) => return None,
+            (State::Favoured(_), _) => FAVOURED_NICENESS,
+            (State::Usual, true) if !is_ahead && self.capture.1 < SLOW_CAPTURE => FAVOURED_NICENESS,
+            (_, true) => STARVED_GREEDY_NICENESS,
+            (_, false) => USUAL_NICENESS,
+        };
+        (self.niceness.replace(niceness) != Some(niceness)).then_some(niceness)
     }
 }
 
@@ -133,6 +157,20 @@ mod tests {
             priority.handle_restored(at(60_000 + took_ms));
             assert_eq!(priority.handle_capturing(at(70_000)), niceness);
         }
+    }
+
+    #[test]
+    fn a_guest_that_has_waited_long_for_a_core_weighs_more_for_a_while_and_its_jobs_no_less() {
+        let (mut priority, at) = (Priority::default(), Duration::from_secs);
+        priority.handle_restored(at(0));
+        assert!(priority.poll_niceness(at(0), false) >= Some(priority.job_niceness(at(0))));
+        priority.handle_long_wait(at(1));
+        assert_eq!(priority.poll_niceness(at(1), false), Some(FAVOURED_NICENESS));
+        assert_eq!(priority.handle_capturing(at(2)), FAVOURED_NICENESS);
+        priority.handle_captured(at(2));
+        assert_eq!(priority.poll_niceness(at(3), true), None);
+        assert_eq!(priority.poll_niceness(at(4), true), Some(STARVED_GREEDY_NICENESS));
+        assert_eq!(priority.poll_niceness(at(61), false), Some(USUAL_NICENESS));
     }
 
     #[test]

@@ -15,7 +15,8 @@ use driftwood_sandbox::{Channel, Limits, Wait, be_nice, confine, fork_on_request
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::io::retry_on_intr;
 
-use super::priority::{JOB_NICENESS, Priority};
+use super::core_waits::CoreWaits;
+use super::priority::Priority;
 use super::world::thread_cpu;
 use super::{Load, SystemWorld, slices};
 use crate::runner::{Done, Job, Runner};
@@ -78,6 +79,7 @@ fn work(
 ) -> io::Result<std::convert::Infallible> {
     _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
     never_preempt();
+    let mut core_waits = CoreWaits::open();
     driftwood_image::open_kernel_interfaces();
     // Keys for hashing pages come from this generator, which the zygote has used.
     rand::rng().reseed().map_err(io::Error::other)?;
@@ -103,7 +105,7 @@ fn work(
                 Job::Precopy(_) | Job::Compress(_) => {
                     priority.handle_capturing(SystemWorld.uptime())
                 }
-                _ => JOB_NICENESS,
+                _ => priority.job_niceness(SystemWorld.uptime()),
             };
             jobs.start(job, niceness)?;
         }
@@ -117,9 +119,11 @@ fn work(
             }
             channel.push(&event);
         }
-        priority
-            .poll_niceness(SystemWorld.uptime(), runner.is_computing())
-            .inspect(|it| be_nice(*it));
+        let now = SystemWorld.uptime();
+        if core_waits.poll_long_wait(now) {
+            priority.handle_long_wait(now);
+        }
+        priority.poll_niceness(now, runner.is_computing()).inspect(|it| be_nice(*it));
         let is_in_slot = channel.flush_to_slot();
         // An executor that is behind with this program's records holds it up here.
         channel.flush(Wait::Yes)?;
