@@ -173,6 +173,7 @@ public final class MetadataServer extends QuorumPeerMain {
                 return null;
             });
             if (zxid != 0) {
+                disk.handleSynced();
                 unsynced = 0;
                 noteSynced(zxid);
             }

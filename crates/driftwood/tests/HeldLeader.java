@@ -31,6 +31,7 @@ public class HeldLeader {
         switch (args[2]) {
             case "late-proposal" -> lateProposal();
             case "hung-disk" -> hungDisk();
+            case "slow-disk" -> slowDisk();
             default -> Runtime.getRuntime().halt(2);
         }
         Runtime.getRuntime().halt(0);
@@ -49,16 +50,41 @@ public class HeldLeader {
     private static void hungDisk() throws Exception {
         QuorumPeer hung = leader();
         ZooKeeper client = connect(hung);
-        Field log = FileTxnSnapLog.class.getDeclaredField("txnLog");
-        log.setAccessible(true);
-        Callable<Boolean> saysSo = () -> Environment.list().contains(new Environment.Entry("driftwood.hung", "true"));
-        synchronized (log.get(hung.getTxnFactory())) {
+        synchronized (logOf(hung)) {
             client.create("/held", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT, (code, path, it, name) -> {}, null);
-            until(saysSo);
+            until(HeldLeader::saysSo);
             until(() -> peers().anyMatch(peer -> peer != hung && peer.leader != null && serves(peer)));
         }
-        until(() -> !saysSo.call() && peers().filter(peer -> peer.leader != null).count() == 1);
+        until(() -> !saysSo() && peers().filter(peer -> peer.leader != null).count() == 1);
         leader();
+    }
+
+    /** Each of the leader's writes waits for 1.5 s, which is far from a hang. */
+    private static void slowDisk() throws Exception {
+        QuorumPeer slow = leader();
+        ZooKeeper client = connect(slow);
+        Runnable write = () -> client.setData("/", null, -1, (code, path, it, stat) -> {}, null);
+        while (!saysSo()) {
+            synchronized (logOf(slow)) {
+                write.run();
+                Thread.sleep(1500);
+            }
+            Thread.sleep(100);
+        }
+        until(() -> {
+            write.run();
+            return !saysSo();
+        });
+    }
+
+    private static Object logOf(QuorumPeer peer) throws Exception {
+        Field log = FileTxnSnapLog.class.getDeclaredField("txnLog");
+        log.setAccessible(true);
+        return log.get(peer.getTxnFactory());
+    }
+
+    private static boolean saysSo() {
+        return Environment.list().contains(new Environment.Entry("driftwood.hung", "true"));
     }
 
     /** Returns the server that led before. */

@@ -674,6 +674,11 @@ async fn a_leader_whose_disk_hangs_says_so_and_is_replaced_and_comes_back_with_i
     hold_leader("hung-disk").await;
 }
 
+#[tokio::test]
+async fn a_leader_whose_syncs_are_too_slow_for_a_follower_says_so_until_they_are_quick() {
+    hold_leader("slow-disk").await;
+}
+
 async fn hold_leader(case: &str) {
     let (dir, network) = (tempfile::tempdir().unwrap(), Loopback::claim().unwrap());
     let mut java = tokio::process::Command::from(driftwood::servers::java().unwrap());

@@ -255,7 +255,7 @@ fn metadata_problems(reports: &[(String, Option<String>)]) -> Vec<String> {
         let problem = match report {
             None => "is down: start it again, with an empty disk if its own is lost",
             _ if has_text(report, HUNG) => {
-                "has a disk that hangs: leave the other metadata nodes up, and replace the disk"
+                "has a disk that hangs or crawls: leave the other metadata nodes up, and replace the disk"
             }
             _ if has_text(report, "Mode: waiting") => {
                 "may have an old disk, so it waits until both other metadata nodes are up"
