@@ -275,8 +275,13 @@ impl Anchor {
             role,
             formats: FormatRange::SUPPORTED,
         };
-        let uplink =
-            Uplink { network: self.cluster.clone(), controllers, hello, log_progress: None };
+        let uplink = Uplink {
+            network: self.cluster.clone(),
+            controllers,
+            hello,
+            log_progress: None,
+            followers: Arc::default(),
+        };
         let hub = self.hub.clone();
         let vitals = move || {
             let switchboard = hub.switchboard();

@@ -29,6 +29,7 @@ mod error;
 mod named;
 mod proto;
 mod provenance;
+mod reach;
 mod read;
 mod recent;
 mod recover;

@@ -185,7 +185,9 @@ impl Node {
                 formats: FormatRange::SUPPORTED,
             },
             log_progress: Some(Box::new(progress.clone())),
+            followers: Arc::default(),
         };
+        let followers = uplink.followers.clone();
         let (journal, meters, vitals) = (executor.journal.clone(), meters.clone(), vitals.clone());
         let (controllers, keys) = (executor.controllers.len(), executor.keys.clone());
         let (cache, orders) = (executor.cache.clone(), Arc::new(Mutex::new(orders)));
@@ -215,6 +217,7 @@ impl Node {
                 keys,
                 old_key_on_disk: Some(cache.oldest_key()).filter(|key| *key < keys.writes),
                 controllers,
+                followers: Some(followers.load(std::sync::atomic::Ordering::Relaxed)),
                 commit_us: meters.commit_us.get(),
                 journal_bytes: meters.journal_bytes.get(),
                 checkpoint_bytes: meters.checkpoint_bytes.get(),

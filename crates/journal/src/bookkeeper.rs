@@ -106,6 +106,10 @@ impl Ledgers for BookKeeper {
         self.0.reaches(servers).await
     }
 
+    async fn is_in_reach(&self) -> bool {
+        self.0.reach(|all| all / 2 + 1).await.is_ok()
+    }
+
     async fn warm_up(&self, nonce: u64) {
         match self.0.warm_up(nonce).await {}
     }

@@ -214,6 +214,11 @@ impl Journal {
         self.ledgers.missing_copies(&ids).await
     }
 
+    /// Whether most journal nodes answer this process, as they must for a seal.
+    pub async fn is_in_reach(&self) -> bool {
+        self.ledgers.is_in_reach().await
+    }
+
     /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.
     /// `nonce` must differ between calls.
     pub async fn warm_up(self, nonce: u64) {

@@ -108,6 +108,11 @@ pub trait Ledgers: Send + Sync + 'static {
         true
     }
 
+    /// Whether most of the servers answer, if there are any.
+    async fn is_in_reach(&self) -> bool {
+        true
+    }
+
     /// Keeps the servers ready for a seal, if they need that. It may never return.
     async fn warm_up(&self, _nonce: u64) {}
 }

@@ -5,6 +5,8 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 
 use driftwood_protocol::control::{Down, Greeting, Hello, Secret};
 use driftwood_protocol::timeouts::{CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL, FOLLOWING_EVERY};
@@ -53,6 +55,7 @@ impl Standing {
 pub struct Caller<'a> {
     pub network: &'a dyn Network,
     pub hello: &'a Hello,
+    pub followers: &'a AtomicU8,
     /// The calls to all controllers wait on it, and dial in the order in which it wakes them.
     pub standing: crate::watch::Sender<Standing>,
     pub recipients: watch::Sender<Recipients>,
@@ -73,7 +76,9 @@ impl Caller<'_> {
         let (mut standing, mut complained_of) = (self.standing.subscribe(), None);
         loop {
             let (in_use, dropped) = oneshot::channel();
-            let answer = self.call(index, address, in_use).await;
+            let mut follows = false;
+            let answer = self.call(index, address, in_use, &mut follows).await;
+            self.followers.fetch_sub(follows.into(), Relaxed);
             let now = *standing.borrow();
             match answer {
                 Ok(Answer::Leads(leader)) if now.prefers(&leader) => {
@@ -105,6 +110,7 @@ impl Caller<'_> {
         index: usize,
         address: &str,
         in_use: oneshot::Sender<Infallible>,
+        follows: &mut bool,
     ) -> io::Result<Answer> {
         let greet = async {
             let socket = self.network.connect_to(driftwood_tls::Role::Controller, address).await?;
@@ -140,6 +146,9 @@ impl Caller<'_> {
                 }
                 Down::Following(_) => {}
                 _ => return Err(io::Error::other("the controller did not state its term")),
+            }
+            if !std::mem::replace(follows, true) {
+                self.followers.fetch_add(1, Relaxed);
             }
         }
         Ok(Answer::Foreign(cluster))

@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Down, Hello, Up};
@@ -51,6 +52,8 @@ pub struct Uplink {
     /// What an executor's heartbeats say. It must not block. An anchor sends none: the verdict on it
     /// takes far longer than any retransmission.
     pub log_progress: Option<Box<dyn Fn() -> LogProgress + Send + Sync>>,
+    /// Kept at how many controllers have said that they follow, on connections that are still open.
+    pub followers: Arc<AtomicU8>,
 }
 
 /// What lasts from one connection to the next.
@@ -95,8 +98,14 @@ impl Uplink {
             highest: Term::default(),
             has_leader: false,
         });
-        let caller =
-            Caller { network: &*self.network, hello: &self.hello, standing, recipients, found };
+        let caller = Caller {
+            network: &*self.network,
+            hello: &self.hello,
+            followers: &self.followers,
+            standing,
+            recipients,
+            found,
+        };
         let mut calls = FuturesUnordered::new();
         for (index, address) in self.controllers.iter().enumerate() {
             calls.push(caller.keep_calling(index, address));

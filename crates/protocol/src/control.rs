@@ -494,6 +494,9 @@ pub struct Vitals {
     pub old_key_on_disk: Option<crate::KeyId>,
     /// How many controllers it was given. The leader may not have met them all.
     pub controllers: usize,
+    /// How many of them it is connected to, besides the leader. 0.4.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followers: Option<u8>,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
     /// How late its own tasks and its workers have lately got their turns on a core, on average. Many

@@ -6,8 +6,6 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -47,20 +45,7 @@ impl NamedLedgers {
 
     /// Returns once as many bookies as a ledger has copies have answered that they are sound.
     pub async fn reach_enough(&self) -> Result<(), Error> {
-        let bookie_list = self.client.bookie_list_within(PERIOD).await?;
-        let listed = bookie_list.iter().filter(|it| it.state != BookieState::Unregistered);
-        // A question that was dropped would take its connection with it.
-        let mut answers = FuturesUnordered::from_iter(listed.map(|it| {
-            let (ledgers, address) = (self.clone(), it.address.clone());
-            tokio::spawn(async move { ledgers.health(&address).await })
-        }));
-        let mut sound = 0;
-        while sound < self.copies {
-            let answer = answers.next().await;
-            let answer = answer.ok_or_else(|| self.too_few(&format!("only {sound} answer")))?;
-            sound += usize::from(matches!(answer, Ok(Health::Sound)));
-        }
-        Ok(())
+        self.client.reach(|_| self.copies).await
     }
 
     /// Keeps the catalog's word on the bookie at `address` true. The others then repair around it as

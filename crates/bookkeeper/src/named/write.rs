@@ -215,7 +215,7 @@ impl NamedLedgers {
         Ok(())
     }
 
-    pub(super) fn too_few(&self, why: &str) -> Error {
+    fn too_few(&self, why: &str) -> Error {
         let copies = self.copies;
         Error::Unavailable(format!("{copies} bookies must each take a copy, but {why}"))
     }

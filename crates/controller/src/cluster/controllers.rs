@@ -18,6 +18,8 @@ const FOLLOWER_SILENCE_MAX: Duration = Duration::from_secs(1);
 const SLOW_TO_READ_PROGRAMS: usize = 10_000;
 /// A controller that nobody has counted on yet gets so long to read those, before it is a problem.
 const NEWCOMER_READS_WITHIN: Duration = Duration::from_secs(5);
+/// An executor dials a follower again within a few seconds.
+const UNREACHED_MAX: Duration = Duration::from_secs(10);
 const ASK_ABOUT_STORE_EVERY: Duration = Duration::from_secs(1);
 /// When an outage ends for all, the leader may lose the trial that is under way. It gets one more.
 const OUTDONE_AFTER: Duration = STORE_TRIAL_TIMEOUT.saturating_mul(2);
@@ -32,6 +34,8 @@ pub struct Controllers {
     alone_ticks: u32,
     /// For how many the leader could not have finished a failover.
     blocked_ticks: u32,
+    /// For how many some executor has not reached every follower.
+    unreached_ticks: u32,
     has_heard_executor: bool,
 }
 
@@ -93,8 +97,24 @@ impl Controllers {
         let unready = self.abilities.iter().filter(|(_, it)| it.unready_from.is_some_and(is_due));
         Names::from_iter(unready.map(|(name, _)| name).filter(|name| self.is_up(name, now))).are(
             "not ready to take over, so leave the leader up: if that lasts longer than reading the \
-             records does, check `--secrets-key-file` and the links to the metadata nodes",
+             records does, check `--secrets-key-file` and the links to the metadata and journal nodes",
         )
+    }
+
+    pub fn problem_of_reach(&self, fleet: &Fleet, now: Duration) -> Option<String> {
+        let is_due = TICK * self.unreached_ticks > UNREACHED_MAX;
+        Names::from_iter(self.cut_off(fleet, now).filter(|_| is_due).map(|it| &it.name))
+            .are("unable to reach some follower, so leave the leader up: check the network")
+    }
+
+    /// The executors that are connected to fewer followers than are up, though they were given as many.
+    fn cut_off<'a>(&self, fleet: &'a Fleet, now: Duration) -> impl Iterator<Item = &'a Executor> {
+        let up = self.heard_at.keys().filter(|name| self.is_up(name, now)).count();
+        fleet.executors().values().filter(move |it| {
+            let expected = up.min(it.vitals.controllers.saturating_sub(1));
+            it.presence.is_responsive()
+                && it.vitals.followers.is_some_and(|it| usize::from(it) < expected)
+        })
     }
 
     pub fn is_up(&self, follower: &str, now: Duration) -> bool {
@@ -109,6 +129,8 @@ impl Controllers {
     /// metadata store nor another controller may have been deposed, and be keeping the nodes from its successor.
     pub fn handle_tick(&mut self, standing: Standing, fleet: &Fleet, now: Duration) -> bool {
         self.alone_ticks = consecutive_ticks(self.alone_ticks, standing.hears_nobody);
+        let is_any_cut_off = self.cut_off(fleet, now).next().is_some();
+        self.unreached_ticks = consecutive_ticks(self.unreached_ticks, is_any_cut_off);
         let is_alone = TICK * self.alone_ticks > RESIGN_AFTER;
         let is_isolated = standing.metadata_outage > Some(RESIGN_AFTER)
             && !self.heard_at.keys().any(|name| self.is_up(name, now));

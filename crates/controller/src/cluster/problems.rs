@@ -29,6 +29,7 @@ impl Cluster {
             Kind::Restore.of(self.restore_problem()),
             absent_nodes(nodes),
             Kind::NodeDown.of(self.controllers.problem(self.fleet.names().len(), self.now)),
+            Kind::Network.of(self.controllers.problem_of_reach(&self.fleet, self.now)),
             Kind::Store.of(self.store_problem()),
             self.executor_problems(),
             self.journal_problems(),

@@ -41,6 +41,7 @@ pub struct Candidate {
     contact: Contact,
     metadata: Arc<dyn Metadata>,
     store: Store,
+    journal: driftwood_journal::Journal,
     network: Arc<dyn Network>,
     leadership: watch::Sender<Leadership>,
     /// Whether a lease in our own name is one that nobody uses: our last process's, or a claim
@@ -153,6 +154,7 @@ impl Candidate {
             contact,
             metadata: stores.metadata.clone(),
             store: stores.store.clone(),
+            journal: stores.journal.clone(),
             network,
             leadership,
             may_reclaim: true,
@@ -232,6 +234,7 @@ impl Candidate {
                     network: self.network.clone(),
                     metadata: self.metadata.clone(),
                     store: self.store.clone(),
+                    journal: self.journal.clone(),
                     cluster: self.cluster,
                     address: control_address,
                     name: self.contact.name.clone(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_checkpoint::Store;
+use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Greeting, Up};
@@ -21,9 +22,11 @@ use crate::metadata_writer::{CALL_TIMEOUT, within};
 use crate::mirror::Target;
 use crate::records::LEASE_KEY;
 
-/// For how long a read shows that the metadata store is in reach. The next may time out once.
+/// For how long a read shows that the metadata store and the journal are in reach. The next may time out once.
 const READ_COUNTS_FOR: Duration =
     LEASE_CONFIRM_EVERY.saturating_add(CALL_TIMEOUT).saturating_add(Duration::from_secs(2));
+
+const ASK_JOURNAL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// When the leader last said anything, and when it last said that all is well.
 #[derive(Clone, Copy, Default)]
@@ -36,6 +39,7 @@ pub struct LeaderWatcher {
     pub network: Arc<dyn Network>,
     pub metadata: Arc<dyn Metadata>,
     pub store: Store,
+    pub journal: Journal,
     pub cluster: ClusterId,
     /// The leader's.
     pub address: String,
@@ -67,14 +71,17 @@ impl LeaderWatcher {
         }
     }
 
-    /// In a quiet cluster nothing else would show that this controller has lost the metadata store.
+    /// In a quiet cluster nothing else would show that this controller has lost the metadata store or the journal.
     async fn keep_reading_lease(&self, read_at: &watch::Sender<Instant>) -> Infallible {
         loop {
-            sleep(LEASE_CONFIRM_EVERY).await;
+            let age = read_at.borrow().elapsed();
+            sleep(LEASE_CONFIRM_EVERY.saturating_sub(age).max(ASK_JOURNAL_AGAIN_AFTER)).await;
             while within(CALL_TIMEOUT, self.metadata.get(LEASE_KEY)).await.is_err() {
                 sleep(LEASE_POLL_EVERY).await;
             }
-            read_at.send_replace(Instant::now());
+            if self.journal.is_in_reach().await {
+                read_at.send_replace(Instant::now());
+            }
         }
     }
 

@@ -63,6 +63,7 @@ impl Clock {
 }
 
 /// The result of a task.
+#[allow(clippy::large_enum_variant, reason = "most are inputs")]
 enum Done {
     Nothing,
     Input(Input),

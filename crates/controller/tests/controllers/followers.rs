@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use driftwood_bookkeeper::simulated::Simulated;
 use driftwood_checkpoint::Store;
 use driftwood_controller::{Command, Config, Controller, Stores, Vault};
+use driftwood_journal::{BookKeeper, Journal};
 use driftwood_metadata::{Expect, Metadata, Op, Version};
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::control::{Down, Secret};
@@ -147,6 +149,21 @@ async fn a_follower_is_a_problem_while_it_lacks_the_metadata_store_or_the_key() 
     let _second = controller_with(&rig, "c1", b"another", &rig.store).await;
     sleep(Duration::from_secs(30)).await;
     assert!(is_named().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_a_problem_while_it_lacks_the_journal() {
+    let (rig, nodes) = (Rig::new(), Simulated::new(3, 0));
+    let first = rig.controller("c0", "").await;
+    let ledgers = std::sync::Arc::new(BookKeeper::new(nodes.client()));
+    let journal = Journal::new(ledgers, rig.stores().metadata, rig.store.keys().clone());
+    let second = Controller::bind(rig.config("c1", ""), Stores { journal, ..rig.stores() }).await;
+    let _second = Running::start(second.unwrap(), FaultyMetadata::new(rig.metadata.clone())).await;
+    for silent in [0, 1, 2, 3, 1] {
+        nodes.bookies().iter().enumerate().for_each(|(index, it)| it.set_paused(index < silent));
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(problems(&first).await.contains("c1 is not ready"), silent > 1, "{silent}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

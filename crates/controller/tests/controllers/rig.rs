@@ -115,6 +115,7 @@ impl Rig {
     ) -> (mpsc::UnboundedSender<Report>, mpsc::Receiver<UplinkEvent<Order>>, JoinSet<()>) {
         let name = format!("e{boot}");
         let uplink = Uplink {
+            followers: Arc::default(),
             network: self.network.clone(),
             controllers: vec!["c0:1".into(), "c1:1".into()],
             hello: Hello {

@@ -36,3 +36,26 @@ fn a_leader_reassures_no_follower_that_it_has_not_heard_or_while_it_cannot_commi
     world.pass(secs(1));
     assert!(!hear_and_ask(&mut world));
 }
+
+#[test]
+fn an_executor_that_could_not_follow_the_next_leader_is_a_problem() {
+    let mut world = World::new(2, 2);
+    for (given, reached, is_up, is_problem) in [
+        (2, Some(1), true, false),
+        (2, Some(0), true, true),
+        (2, Some(0), false, false),
+        (1, Some(0), true, false),
+        (3, Some(1), true, false),
+        (2, None, true, false),
+    ] {
+        let vitals = &mut world.node("e1").vitals;
+        (vitals.controllers, vitals.followers) = (given, reached);
+        for _ in 0..30 {
+            if is_up {
+                world.input(Input::Follower("other".into(), FormatRange::SUPPORTED));
+            }
+            world.pass(ms(500));
+        }
+        assert_eq!(world.has_problem("e1 is unable to reach some follower"), is_problem);
+    }
+}
