@@ -25,3 +25,6 @@ No thread was seen to wait for the store. `failover_during_a_store_outage_replay
 **Tests.** `after_a_background_job_has_been_starved_the_next_go_ahead_of_guests`, `a_guest_gets_no_more_of_the_cores_than_its_capture_once_that_is_slow`.
 
 **Cost.** On starved cores a guest that rewrites its heap gets less of them. A worker needs `RLIMIT_NICE` for its part, which the systemd unit grants.
+
+**After [the change to workers' priorities](workers-starved-behind-their-io-thread.md),** the case with four loops held in 20 runs of 20 on a heavily loaded machine, with failovers of 3 to 27 s. It is now a test, `drafts_keep_up_on_a_shared_core_during_a_store_outage`.
+With ten loops, two runs took 16 and 29 s. That is too few and too close to call it fixed.
