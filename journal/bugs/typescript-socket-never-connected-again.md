@@ -16,3 +16,4 @@ Now no body is ended by the close alone. For HTTP/1.0, `serve` holds it for up t
 Any other goes in chunks, as in 0.4.0. So a live stream begins a second later there, and a client that knows no chunks still finds their sizes in it.
 A reset would be the whole cure, but the host has no call for one. Passing on the declared length would not do: many answers have none, and it is stale once a handler has changed the body. Holding without a limit would stall live streams.
 The same test found that `clone()` lost the mark of a decoded body, which both copies now keep. The test above has cases for both.
+[The anchor has since taken this over](users-of-http-1-0-got-chunks.md).

@@ -62,7 +62,7 @@ pub fn resume(port: Port, wire: Wire, State { session, reading, writing }: State
 /// What is handed over of a [`Relay`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
-    session: Session,
+    pub session: Session,
     reading: bool,
     writing: Writing,
 }

@@ -5,15 +5,11 @@ import { decoded } from "./body.js";
 import { concat } from "./bytes.js";
 import { acceptUpgrade } from "./handshake.js";
 import { LAST_CHUNK, readBody, readRequestHead, writeChunk, writeHead } from "./http.js";
-import { cancelTask, scheduleTask } from "./lifetime.js";
 import { callBack, report } from "./report.js";
 import { answerAboutState, isAboutState } from "./state.js";
 import { ACCEPTED, WebSocket } from "./websocket.js";
 
 const MAX_BODY_BYTES = 64 << 20;
-/** An answer in HTTP/1.0 is held back for its length, but a live stream must begin. */
-const HOLD_MS = 1000;
-const MAX_HELD_PIECES = 1 << 14;
 
 /** See driftwood.d.ts. */
 export function serve(handlers) {
@@ -34,7 +30,7 @@ async function handle(connection, handlers) {
     return serverError();
   });
   if (outcome instanceof Response) {
-    await writeResponse(connection, request, outcome, head.line[2] === "HTTP/1.0").catch((error) => reportUnlessAborted(error, request));
+    await writeResponse(connection, request, outcome).catch((error) => reportUnlessAborted(error, request));
     if (connection.isBroken) departure.abort();
     return connection.close();
   }
@@ -85,8 +81,8 @@ async function readRequest(connection, { line: [method, target], headers }, sign
   return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body, signal });
 }
 
-/** Every body goes with its length or in chunks. If only the close ended it, a cut one would look whole. */
-async function writeResponse(connection, request, { status, statusText, headers, body }, wantsLength) {
+/** Every body goes in chunks, so that a cut one does not look whole. The anchor takes them apart for a user of HTTP/1.0. */
+async function writeResponse(connection, request, { status, statusText, headers, body }) {
   const untrue = ["connection", "content-length", "transfer-encoding", decoded.has(body) && "content-encoding"];
   const fields = [...headers].filter(([name]) => !untrue.includes(name));
   const begin = (...framing) => writeHead(connection, `HTTP/1.1 ${status} ${statusText}`, [...fields, ["connection", "close"], ...framing]);
@@ -104,40 +100,12 @@ async function writeResponse(connection, request, { status, statusText, headers,
     cancel();
     throw new TypeError("the stream of a Response must give Uint8Arrays");
   };
-  const refuse = async (error) => {
-    await writeResponse(connection, request, serverError(), wantsLength);
-    throw error;
-  };
-  const { held, isWhole, next } = wantsLength ? await hold(read).catch(refuse) : { held: new Uint8Array() };
-  if (isWhole) {
-    begin(["content-length", held.length]);
-    return connection.write(held);
-  }
   begin(["transfer-encoding", "chunked"]);
-  writeChunk(connection, held);
-  for (let piece = await (next ?? read()); piece; piece = await read()) {
+  for (let piece; (piece = await read()); ) {
     writeChunk(connection, piece);
     await connection.flushed();
     // Reads that never wait would keep the connection's end from being seen.
     if (connection.isBroken) return void cancel();
   }
   connection.write(LAST_CHUNK);
-}
-
-/** Returns the start of a body and, unless that is all of it, the read that is under way. */
-async function hold(read) {
-  const pieces = [];
-  let timer;
-  const late = new Promise((resolve) => (timer = scheduleTask(() => resolve(), HOLD_MS)));
-  try {
-    for (let room = MAX_BODY_BYTES; ; ) {
-      const next = read();
-      const piece = await Promise.race([next, late]);
-      if (piece === null) return { held: concat(pieces), isWhole: true };
-      if (!piece || (room -= piece.length) < 0 || pieces.length === MAX_HELD_PIECES) return { held: concat(pieces), next };
-      pieces.push(new Uint8Array(piece));
-    }
-  } finally {
-    cancelTask(timer);
-  }
 }

@@ -7,7 +7,8 @@
 //! └──────────────┴───────────────────────────────────┘
 //! ```
 //!
-//! From level 3 on, a `State` is followed by the version of its secrets and logins, and by those logins' keys.
+//! From level 3 on, a `State` is followed by the version of its secrets and logins, by those logins' keys,
+//! by how much each TLS key has been used, and by whether each session takes chunks apart.
 //!
 //! As with messages, these types are the format, with all that they contain, and the fixtures notice
 //! any change to them. It is written at the newest level that both processes know.
@@ -22,6 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::door::SavedKeySet;
+use crate::session::Session;
 use crate::switchboard::{SavedSwitchboard, Slot};
 use crate::{egress, relay};
 
@@ -30,6 +32,15 @@ pub struct State {
     pub settings: Option<AnchorSettings>,
     pub switchboard: SavedSwitchboard,
     pub connections: Vec<Connection>,
+}
+
+impl State {
+    fn sessions(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.connections.iter_mut().filter_map(|it| match &mut it.task {
+            Task::Relay(relay) => Some(&mut relay.session),
+            Task::Dial(_) | Task::Effect(_) => None,
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,23 +78,27 @@ pub struct Visitor {
 /// What follows a `State` from level 3 on.
 pub type Supplement = (CredentialsVersion, Vec<SavedKeySet>);
 
-pub fn encode_state(level: FormatLevel, state: &State, more: &Supplement) -> Vec<u8> {
+pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) -> Vec<u8> {
     let all = state.connections.iter().filter_map(|it| it.tls.as_ref());
     let uses = Vec::from_iter(all.map(|it| it.key_use()));
     if level >= FormatLevel::V3 {
-        encode(level, &(state, more, uses))
+        let unchunking = Vec::from_iter(state.sessions().map(|it| it.unchunks));
+        encode(level, &(state, more, uses, unchunking))
     } else {
+        state.sessions().for_each(Session::give_up_unchunking);
         encode(level, state)
     }
 }
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
-    let (mut state, more, uses): (State, _, Vec<u64>) = match is_from_level_3_on(bytes) {
-        true => decode(bytes)?,
-        false => (decode(bytes)?, Default::default(), Vec::new()),
-    };
+    let (mut state, more, uses, unchunking): (State, _, Vec<u64>, Vec<bool>) =
+        match is_from_level_3_on(bytes) {
+            true => decode(bytes)?,
+            false => (decode(bytes)?, Default::default(), Vec::new(), Vec::new()),
+        };
     let all = state.connections.iter_mut().filter_map(|it| it.tls.as_mut());
     all.enumerate().for_each(|(index, it)| it.set_key_use(uses.get(index).copied()));
+    state.sessions().zip(unchunking).for_each(|(it, unchunks)| it.unchunks = unchunks);
     Ok((state, more))
 }
 
@@ -126,7 +141,10 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 mod tests {
     use driftwood_protocol::fixtures::check_compact;
 
+    use driftwood_http::Body;
+
     use super::*;
+    use crate::session::Shutdown;
 
     #[test]
     fn what_is_handed_over_matches_its_fixtures() {
@@ -146,14 +164,33 @@ mod tests {
         let slot = postcard::from_bytes(&[0]).unwrap();
         let connections = vec![Connection { slot, has_socket: true, tls: Some(records), task }];
         let switchboard = crate::switchboard::Switchboard::default().save();
-        let state = State { settings: None, switchboard, connections };
+        let mut state = State { settings: None, switchboard, connections };
         for (level, blocks) in [(FormatLevel::V2, 5 << 10), (FormatLevel::V3, 77)] {
             let visitor = decode_visitor(&encode_visitor(level, &visitor)).unwrap();
             let (state, _) =
-                decode_state(&encode_state(level, &state, &Default::default())).unwrap();
+                decode_state(&encode_state(level, &mut state, &Default::default())).unwrap();
             for tls in [&visitor.tls, &state.connections[0].tls] {
                 assert_eq!(tls.as_ref().unwrap().key_use(), blocks);
             }
+        }
+    }
+
+    #[test]
+    fn an_answer_in_http_1_0_goes_on_without_chunks_or_else_is_reset() {
+        // A relay that is answering, with an empty outbox.
+        let relay = (2u8, Body::Sized(0), Body::chunked(), [0u8; 7]);
+        let relay = postcard::to_extend(&relay, Vec::new()).unwrap();
+        let mut relay: Box<relay::State> = postcard::from_bytes(&relay).unwrap();
+        relay.session.unchunks = true;
+        let (slot, task) = (postcard::from_bytes(&[0]).unwrap(), Task::Relay(relay));
+        let connections = vec![Connection { slot, has_socket: true, tls: None, task }];
+        let switchboard = crate::switchboard::Switchboard::default().save();
+        let mut state = State { settings: None, switchboard, connections };
+        for (level, end) in [(FormatLevel::V3, None), (FormatLevel::V2, Some(Shutdown::Reset))] {
+            let bytes = encode_state(level, &mut state, &Default::default());
+            let (mut state, _) = decode_state(&bytes).unwrap();
+            let session = state.sessions().next().unwrap();
+            assert_eq!((session.unchunks, session.shutdown()), (end.is_none(), end));
         }
     }
 

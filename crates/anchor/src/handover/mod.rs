@@ -123,10 +123,10 @@ impl Frozen {
         let settings = self.hub.current_settings().map(|settings| (*settings).clone());
         let switchboard = self.hub.switchboard().save();
         let connections = self.parked.iter().map(describe).collect();
-        let state = State { settings, switchboard, connections };
+        let mut state = State { settings, switchboard, connections };
         format::encode_state(
             level,
-            &state,
+            &mut state,
             &(self.hub.credentials_version(), self.hub.key_sets.save()),
         )
     }

@@ -87,12 +87,22 @@ pub struct Session {
     written: usize,
     pong_bytes: usize,
     shutdown: Option<Shutdown>,
+    /// Whether the answer's chunks are taken apart, for a user of HTTP/1.0. Only a reset then shows that it is cut.
+    #[serde(skip)]
+    pub unchunks: bool,
 }
 
 impl Session {
     pub fn raw() -> Self {
         let stage = Stage::Raw(Outgoing::default());
-        Self { stage, outbox: Vec::new(), written: 0, pong_bytes: 0, shutdown: None }
+        Self {
+            stage,
+            outbox: Vec::new(),
+            written: 0,
+            pong_bytes: 0,
+            shutdown: None,
+            unchunks: false,
+        }
     }
 
     pub fn tunnel(tunnel: Tunnel) -> Self {
@@ -111,7 +121,16 @@ impl Session {
         let early_frames = wants_websocket.then(Vec::new);
         let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Box::default());
         let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer, next };
-        Self { stage, ..Self::raw() }
+        Self { stage, unchunks: head.minor_version == 0, ..Self::raw() }
+    }
+
+    /// For a successor that cannot take chunks apart. It would put their sizes into the rest of the body.
+    pub fn give_up_unchunking(&mut self) {
+        if self.unchunks
+            && matches!(self.stage, Stage::Answering { answer, .. } if !answer.is_complete())
+        {
+            self.shutdown = Some(Shutdown::Reset);
+        }
     }
 
     /// Whether to read from the peer. Input that nobody wants is read and dropped.
@@ -300,6 +319,9 @@ impl Session {
     fn handle_output(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
         match &mut self.stage {
             Stage::Raw(outgoing) => outgoing.handle_output(bytes, &mut self.outbox),
+            Stage::Answering { answer, .. } if self.unchunks => {
+                answer.decode(bytes, usize::MAX, |it| self.outbox.extend_from_slice(it))?;
+            }
             Stage::Answering { answer, .. } => {
                 self.outbox.extend_from_slice(&bytes[..answer.advance(bytes)?]);
             }
@@ -339,8 +361,12 @@ impl Session {
                 200.. => {
                     let body = head.body(*asks_for_head)?;
                     site.sanitize_answer(&mut head);
-                    let may_reuse =
-                        request.is_complete() && reuse::is_unambiguous(&head, body, *asks_for_head);
+                    let is_plain = reuse::is_unambiguous(&head, body, *asks_for_head);
+                    self.unchunks &= is_plain && matches!(body, Body::Chunked(_));
+                    if self.unchunks {
+                        head.headers.remove("transfer-encoding");
+                    }
+                    let may_reuse = request.is_complete() && is_plain && !self.unchunks;
                     let next = next.take().filter(|_| may_reuse);
                     match next {
                         Some(_) => head.minor_version = 1,
@@ -374,6 +400,9 @@ impl Session {
             match &mut self.stage {
                 Stage::Asking { answer, .. } if !answer.rest().is_empty() => {
                     return self.refuse_answer(Malformed("its head is cut short"));
+                }
+                Stage::Answering { answer, .. } if self.unchunks && !answer.is_complete() => {
+                    return Shutdown::Reset;
                 }
                 Stage::WebSocket(_, framer) => framer.flush(&mut self.outbox),
                 _ => {}

@@ -67,6 +67,22 @@ async fn a_connection_is_closed_if_its_user_asks_or_the_end_of_either_message_is
 }
 
 #[tokio::test]
+async fn a_user_of_http_1_0_gets_no_chunks_and_a_reset_if_the_last_is_missing() {
+    let rig = Rig::on_sockets().await;
+    let mut executor = rig.executor().await;
+    for (last, end) in [("0\r\n\r\n", Ok(Vec::new())), ("", Err(ErrorKind::ConnectionReset))] {
+        let mut user = rig.user("GET /CREDENTIAL HTTP/1.0\r\n\r\n").await;
+        let serial = executor.accept().await;
+        executor.write(serial, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n");
+        assert!(!user.read_head().await.contains("chunked"));
+        assert_eq!(user.read(2).await, b"hi");
+        executor.write(serial, last);
+        executor.close(serial);
+        assert_eq!(user.read_to_end().await, end);
+    }
+}
+
+#[tokio::test]
 async fn no_header_reaches_a_program_as_a_trailer() {
     let rig = Rig::on_sockets().await;
     let mut executor = rig.executor().await;

@@ -114,19 +114,14 @@ fn pass_on_a_compressed_answer(url: &str, request: &str, at: &TcpListener) -> Re
 }
 
 fn show_an_old_client_that_an_answer_is_cut(url: &str) -> Result<()> {
-    let ask = |page| -> Result<TcpStream> {
-        let (mut user, path) = connect(url)?;
-        write!(user, "GET /{path}{page} HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
-        Ok(user)
-    };
-    let answer = std::io::read_to_string(ask("cut")?)?;
-    assert!(answer.starts_with("HTTP/1.1 500"), "{answer}");
-
-    let user = ask("cut?later")?;
+    let (mut user, path) = connect(url)?;
+    write!(user, "GET /{path}cut HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
     user.peek(&mut [0])?;
     get(&format!("{url}cut-now"))?;
-    let answer = std::io::read_to_string(user)?;
-    assert!(answer.contains("chunked") && answer.ends_with("\r\n4\r\nhalf\r\n"), "{answer}");
+    let mut answer = String::new();
+    let end = user.read_to_string(&mut answer).map_err(|error| error.kind());
+    assert!(!answer.contains("chunked") && answer.ends_with("\r\n\r\nhalf"), "{answer}");
+    assert_eq!(end, Err(std::io::ErrorKind::ConnectionReset));
     Ok(())
 }
 
@@ -168,7 +163,6 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     pass_on_a_compressed_answer(&url, "relay HTTP/1.1", &upstream)?;
     let old = pass_on_a_compressed_answer(&url, "clone HTTP/1.0", &upstream)?;
     assert!(old.ends_with("\r\n\r\nhello") && !old.contains("-encoding"), "{old}");
-    assert!(old.contains("content-length: 5\r\n"), "{old}");
 
     let server = thread::spawn(move || -> Result<bool> {
         let socket = upstream.accept()?.0;

@@ -84,8 +84,7 @@ start({
       }
       case "/cut": {
         const start = (output) => output.enqueue(new TextEncoder().encode("half"));
-        const cut = (output) => output.error(new Error("cut"));
-        const pull = request.url.endsWith("?later") ? (output) => void (cutNow = () => cut(output)) : cut;
+        const pull = (output) => void (cutNow = () => output.error(new Error("cut")));
         return new Response(new ReadableStream({ start, pull }));
       }
       case "/cut-now":
