@@ -9,6 +9,8 @@ use crate::host::{Inode, Kind};
 
 /// Our own flag for the calls that set times: the first time is a mode. A new import would keep a module from running at level 2.
 const SET_MODE: u32 = 16;
+/// Likewise, with a user and a group in place of the two times.
+const SET_OWNER: u32 = 32;
 
 pub(super) fn filetype(kind: Kind) -> u8 {
     match kind {
@@ -150,9 +152,12 @@ impl Call<'_> {
         let stat = self.host.fs.metadata(inode)?;
         // WASI has no permissions, so the mode goes in the padding after the type. sdk/go reads it there.
         let mode = if self.host.fs.keeps_details() { stat.kind.mode_bits() | stat.mode } else { 0 };
-        let kind = u64::from(filetype(stat.kind)) | u64::from(mode) << 16;
+        // So does the group, and the user goes in the upper half of the device.
+        let kind = u64::from(filetype(stat.kind))
+            | u64::from(mode) << 16
+            | u64::from(stat.owner.group) << 32;
         let fields = [
-            1,
+            1 | u64::from(stat.owner.user) << 32,
             stat.inode.0,
             kind,
             stat.links,
@@ -169,6 +174,9 @@ impl Call<'_> {
         let now = self.host.clock.wall();
         if which == SET_MODE && self.host.fs.keeps_details() {
             return Ok(self.host.fs.set_mode(inode, (accessed & 0o7777) as u16, now)?);
+        }
+        if which == SET_OWNER && self.host.fs.keeps_details() {
+            return Ok(self.host.fs.set_owner(inode, accessed, modified, now)?);
         }
         let choose = |bits, given| match bits {
             0 => Ok(None),

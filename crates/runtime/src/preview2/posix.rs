@@ -12,8 +12,9 @@ use crate::host::{AFTER_DOTS, Error, Inode, NameError, Open};
 pub(super) const INTERFACE: &str = "driftwood:host/posix@0.1.0";
 
 const READ_BYTES_MAX: usize = 1 << 20;
-/// Added to an inode, it asks for the times of birth and change. A new import would keep a module from running at level 2.
-const OTHER_TIMES: u64 = 1 << 63;
+/// Added to an inode, it makes a call one about the owner, and the times of birth and change. A new import would keep a
+/// module from running at level 2.
+const DETAILS: u64 = 1 << 63;
 /// The working directory.
 const HERE: Inode = Inode::OWN_ROOT;
 
@@ -35,9 +36,7 @@ functions! { call;
     "posix#write-at"(inode, offset, bytes) => call.write_whole(Inode(inode), offset, bytes).map_err(errno)?;
     "posix#resize"(inode, len) => call.host.fs.set_len(Inode(inode), len, call.now()).map_err(errno)?;
     "posix#set-mode"(inode, mode) => call.host.fs.set_mode(Inode(inode), mode, call.now()).map_err(errno)?;
-    "posix#set-times"(inode, accessed, modified) => {
-        call.host.fs.set_times(Inode(inode), Some(accessed), Some(modified), call.now()).map_err(errno)?
-    };
+    "posix#set-times"(inode, first, second) => call.set_pair(Inode(inode), first, second).map_err(errno)?;
     "posix#make-directory"(path) => call.host.fs.create_directory(HERE, path, call.now()).map_err(errno)?;
     "posix#remove-directory"(path) => call.host.fs.remove_directory(HERE, path, call.now()).map_err(errno)?;
     "posix#unlink"(path) => call.host.fs.remove_file(HERE, path, call.now()).map_err(errno)?;
@@ -50,11 +49,27 @@ functions! { call;
 }
 
 impl Call<'_> {
+    /// The inode itself, and whether its details are meant.
+    fn split(&self, inode: Inode) -> (Inode, bool) {
+        let asked = inode.0 & if self.host.fs.keeps_details() { DETAILS } else { 0 };
+        (Inode(inode.0 ^ asked), asked != 0)
+    }
+
     fn status(&self, inode: Inode) -> Result<Value<'static>, Error> {
-        let asked = inode.0 & if self.host.fs.keeps_details() { OTHER_TIMES } else { 0 };
-        let it = self.host.fs.metadata(Inode(inode.0 ^ asked))?;
-        let times = if asked == 0 { (it.accessed, it.modified) } else { (it.born, it.changed) };
-        Ok((it.kind.mode_bits() | it.mode, it.inode.0, it.links, it.size, times.0, times.1).into())
+        let (inode, is_for_details) = self.split(inode);
+        let it = self.host.fs.metadata(inode)?;
+        let [a, b, c, d] = match is_for_details {
+            true => [it.owner.user.into(), it.owner.group.into(), it.born, it.changed],
+            false => [it.links, it.size, it.accessed, it.modified],
+        };
+        Ok((it.kind.mode_bits() | it.mode, it.inode.0, a, b, c, d).into())
+    }
+
+    fn set_pair(&mut self, inode: Inode, first: u64, second: u64) -> Result<(), Error> {
+        match self.split(inode) {
+            (inode, true) => self.host.fs.set_owner(inode, first, second, self.now()),
+            (inode, false) => self.host.fs.set_times(inode, Some(first), Some(second), self.now()),
+        }
     }
 
     /// In the order of their names, as Node.js gives them.

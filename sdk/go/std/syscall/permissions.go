@@ -6,9 +6,12 @@ import "unsafe"
 
 // WASI has no permissions. From format level 3 on, the host puts them in the padding after a file's
 // type, and sets them when a call that sets times has one more flag. Before that it refuses the flag.
+// Owners go the same way, but that the user is the upper half of the device.
 const (
-	filestatSetMode = 16
-	modeOffset      = 2
+	filestatSetMode  = 16
+	filestatSetOwner = 32
+	modeOffset       = 2
+	groupOffset      = 4
 )
 
 // With this mask, a new file or directory has the permissions that the host gives it anyway.
@@ -25,6 +28,8 @@ func Umask(mask int) int {
 
 //driftwood:replace fs_wasip1.go
 func setDefaultMode(st *Stat_t) {
+	st.Dev, st.Uid = uint64(uint32(st.Dev)), uint32(st.Dev>>32)
+	st.Gid = *(*uint32)(unsafe.Add(unsafe.Pointer(&st.Filetype), groupOffset))
 	switch mode := *(*uint16)(unsafe.Add(unsafe.Pointer(&st.Filetype), modeOffset)); {
 	case mode != 0:
 		st.Mode = int(mode & 0o7777)
@@ -94,13 +99,38 @@ func Mkdir(path string, perm uint32) error {
 	return Mkdirat(from, path, perm)
 }
 
-// Files have no owners.
+func Fchownat(dirFd int, path string, uid, gid int, lookup uint32) error {
+	start, length := unsafe.StringData(path), size(len(path))
+	return modeSet(path_filestat_set_times(int32(dirFd), lookup, start, length, timestamp(uid), timestamp(gid), filestatSetOwner))
+}
 
 //driftwood:replace fs_wasip1.go
-func Chown(path string, uid, gid int) error { return Stat(path, new(Stat_t)) }
+func Chown(path string, uid, gid int) error {
+	from, path := at(path)
+	return Fchownat(from, path, uid, gid, LOOKUP_SYMLINK_FOLLOW)
+}
 
 //driftwood:replace fs_wasip1.go
-func Fchown(fd int, uid, gid int) error { return Fstat(fd, new(Stat_t)) }
+func Fchown(fd int, uid, gid int) error {
+	return modeSet(fd_filestat_set_times(int32(fd), timestamp(uid), timestamp(gid), filestatSetOwner))
+}
 
 //driftwood:replace fs_wasip1.go
-func Lchown(path string, uid, gid int) error { return Lstat(path, new(Stat_t)) }
+func Lchown(path string, uid, gid int) error {
+	from, path := at(path)
+	return Fchownat(from, path, uid, gid, 0)
+}
+
+// The program is root, whose its new files are. The stock functions say 1.
+
+//driftwood:replace syscall_wasip1.go
+func Getuid() int { return 0 }
+
+//driftwood:replace syscall_wasip1.go
+func Geteuid() int { return 0 }
+
+//driftwood:replace syscall_wasip1.go
+func Getgid() int { return 0 }
+
+//driftwood:replace syscall_wasip1.go
+func Getegid() int { return 0 }

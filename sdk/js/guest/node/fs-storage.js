@@ -10,7 +10,7 @@ import { enter, exists, host, realPath } from "./fs-paths.js";
 
 const [O_RDONLY, O_WRONLY, O_ACCMODE, O_CREAT, O_APPEND] = [0, 1, 3, 0o100, 0o2000];
 const [S_IFMT, S_IFDIR, S_IFLNK] = [0o170000, 0o40000, 0o120000];
-const [DEV_NULL, OTHER_TIMES] = [4n, 1n << 63n];
+const [DEV_NULL, DETAILS] = [4n, 1n << 63n];
 /** The package's kinds of change, for `watch`. */
 const [CREATED, DELETED, MODIFIED] = [0, 1, 2];
 const DESCRIPTORS_MAX = 65_536;
@@ -55,9 +55,9 @@ const dateOf = (ns) => new Date(Number(ns / 1_000_000n));
 
 /** What was known of a file at one moment. */
 class Node {
-  uid = 0;
-  gid = 0;
   rdev = 0;
+  /** @type {bigint[] | undefined} */
+  details = undefined;
 
   /** @param {[number, bigint?, bigint?, bigint?, bigint?, bigint?]} status A listing gives only the mode. */
   constructor([mode, inode, links, size, accessed, modified]) {
@@ -71,22 +71,31 @@ class Node {
     this.mtime = dateOf(modified);
   }
 
+  get uid() {
+    return Number(this.detail(2) ?? 0);
+  }
+
+  get gid() {
+    return Number(this.detail(3) ?? 0);
+  }
+
+  /** Reading sets no time, so a file's first is usually still there. */
   get btime() {
-    return this.otherTimes()[0];
+    return this.detail(4) === undefined ? this.atime : dateOf(this.detail(4));
   }
 
   get ctime() {
-    return this.otherTimes()[1];
+    return this.detail(5) === undefined ? this.mtime : dateOf(this.detail(5));
   }
 
-  /** @returns {Date[]} */
-  otherTimes() {
+  /** There is none until the cluster is at format level 3. @type {(index: number) => bigint | undefined} */
+  detail(index) {
     try {
-      return host.statusOf(this.inode | OTHER_TIMES).slice(4).map(dateOf);
+      this.details ??= host.statusOf(this.inode | DETAILS);
     } catch {
-      // The cluster is not at format level 3. Reading sets no time, so a file's first is usually still there.
-      return [this.atime, this.mtime];
+      this.details = [];
     }
+    return this.details[index];
   }
 
   isDirectory() {
@@ -215,6 +224,17 @@ function announce(type, path) {
 /** @type {(file: { inode?: bigint }, path: string, mode: number) => void} */
 function setMode({ inode }, path, mode) {
   attempt(() => host.setMode(inode, mode & 0o7777), "chmod", path);
+  announce(MODIFIED, path);
+}
+
+/** An id of -1 leaves that one as it is. @type {(file: { inode?: bigint }, path: string, ids: number[]) => void} */
+function setOwner({ inode }, path, ids) {
+  try {
+    host.setTimes(inode | DETAILS, ...ids.map((id) => BigInt(id >>> 0)));
+  } catch (/** @type {any} */ error) {
+    // The file is there, so the cluster is not at format level 3.
+    if (error.payload !== "ENOENT") raise(error.payload, "chown", path);
+  }
   announce(MODIFIED, path);
 }
 
@@ -435,11 +455,10 @@ export const storage = {
     return old;
   },
 
-  // Files have no owner.
-  /** @type {(path: string) => void} */
-  chown: (path) => void nodeAt(path, true, "chown"),
-  /** @type {(path: string) => void} */
-  lchown: (path) => void nodeAt(path, false, "lchown"),
-  /** @type {(fd: number) => void} */
-  fchown: (fd) => void fileOf(fd, "fchown"),
+  /** @type {(path: string, user: number, group: number) => void} */
+  chown: (path, user, group) => setOwner(nodeAt(path, true, "chown"), path, [user, group]),
+  /** @type {(path: string, user: number, group: number) => void} */
+  lchown: (path, user, group) => setOwner(nodeAt(path, false, "lchown"), path, [user, group]),
+  /** @type {(fd: number, user: number, group: number) => void} */
+  fchown: (fd, user, group) => setOwner(fileOf(fd, "fchown"), fileOf(fd, "fchown").path, [user, group]),
 };

@@ -1,6 +1,6 @@
-"""Gives `os` the permissions that the host keeps and WASI cannot tell of. Importing this module applies it.
+"""Gives `os` the permissions and owners that the host keeps and WASI cannot tell of. Importing this module applies it.
 
-A program is the only user, root, so they forbid nothing, and every file is its own.
+A program is root, so they forbid nothing.
 """
 
 import errno
@@ -19,10 +19,13 @@ from wit_world.imports import posix as host
 
 from . import builtin, hooks
 
-# Of C's `struct stat`, from the inode on: that, the links, the mode, the size, and the size and number of blocks.
-FIELDS, FIELDS_AT = struct.Struct("<QQI20xqi4xq"), 8
+# Of C's `struct stat`, from the inode on: that, the links, the mode, the user and group, the size, and the size and number of blocks.
+FIELDS, FIELDS_AT = struct.Struct("<QQIII12xqi4xq"), 8
 TIMES_AT, STAT_BYTES = (72, 88, 104), 144
 BLOCK_BYTES = 4096
+# Added to an inode, it makes a call one about the owner. That fails with ENOENT until the cluster is at format level 3.
+DETAILS = 1 << 63
+IDS = 1 << 32
 
 # The module's files, which cannot be changed, have the inodes below this. So have /tmp and /dev/null.
 FIRST_WRITABLE_INODE, OTHER_WRITABLE_INODES = 1 << 52, (2, 4)
@@ -53,19 +56,27 @@ def _is_writable(inode: int) -> bool:
     return inode >= FIRST_WRITABLE_INODE or inode in OTHER_WRITABLE_INODES
 
 
+def _mode_and_owner(inode: int) -> tuple[int, int, int]:
+    try:
+        mode, _, user, group, _, _ = host.status_of(inode | DETAILS)
+    except Err:
+        return host.status_of(inode)[0], 0, 0
+    return mode, user, group
+
+
 @hooks.hook(hooks.STAT)
 def _complete(address: int) -> int:
     raw = memory(address, STAT_BYTES)
-    inode, links, mode, size, _, _ = FIELDS.unpack_from(raw, FIELDS_AT)
+    inode, links, mode, user, group, size, _, _ = FIELDS.unpack_from(raw, FIELDS_AT)
     # Sockets and the standard streams have none.
     if inode:
         try:
-            mode = host.status_of(inode)[0]
+            mode, user, group = _mode_and_owner(inode)
         except Err:
             # `driftwood cp` has replaced the file this moment.
             mode |= 0o644
         blocks = -(-size // BLOCK_BYTES) * (BLOCK_BYTES // 512)
-        FIELDS.pack_into(raw, FIELDS_AT, inode, links, mode, size, BLOCK_BYTES, blocks)
+        FIELDS.pack_into(raw, FIELDS_AT, inode, links, mode, user, group, size, BLOCK_BYTES, blocks)
         if not _is_writable(inode):
             for at in TIMES_AT:
                 struct.pack_into("q", raw, at, MODULE_DATE_S)
@@ -77,8 +88,12 @@ def _set_mode(status: os.stat_result, mode: int, path: Any) -> None:
         try:
             host.set_mode(status.st_ino, mode & 0o7777)
         except Err as failure:
-            number = getattr(errno, failure.value)
-            raise OSError(number, os.strerror(number), path if isinstance(path, int) else os.fspath(path)) from None
+            raise _error(failure.value, path) from None
+
+
+def _error(name: str, path: Any) -> OSError:
+    number = getattr(errno, name)
+    return OSError(number, os.strerror(number), path if isinstance(path, int) else os.fspath(path))
 
 
 @hooks.hook(hooks.MADE)
@@ -122,10 +137,17 @@ def chmod(path: Any, mode: int, *, dir_fd: int | None = None, follow_symlinks: b
 
 
 def chown(path: Any, uid: int, gid: int, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> None:
-    """Files have no owners. If this failed, `tarfile` would silently leave out a file's permissions and times too."""
-    for owner in (uid, gid):
-        operator.index(owner)
-    _stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
+    ids = [operator.index(uid), operator.index(gid)]
+    if not all(-1 <= it < IDS for it in ids):
+        raise OverflowError("uid or gid is out of range")
+    status = _stat(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
+    if hooks.has_started():
+        try:
+            host.set_times(status.st_ino | DETAILS, *(it % IDS for it in ids))
+        except Err as failure:
+            # If this failed below level 3, `tarfile` would silently leave out a file's permissions and times too.
+            if failure.value != "ENOENT":
+                raise _error(failure.value, path) from None
 
 
 def access(

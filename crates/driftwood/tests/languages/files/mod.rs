@@ -26,6 +26,9 @@ const OPERATIONS: &str = "mkdir P M,mkdir Q M,mkdirs Q,write P N,write Q N,appen
     symlink T P,symlink T Q,link P P,rename P P,rename Q Q,unlink P,rmdir P,rmtree Q,chdir P,chdir Q,\
     chmod P M,umask N,utime P N,truncate P N,stat P,stat Q,lstat P,list P,readlink P,realpath P,same P P,\
     open P F M,open Q F M,fwrite N,fread N,pwrite N,pread N,seek N,ftruncate N,fstat";
+/// Only root can do these natively. `I` is an id, and `S` a mode with special bits.
+const AS_ROOT: &str = "mkdir Q 777,write Q N,symlink T Q,link Q Q,rename Q Q,unlink Q,chmod Q S,open Q F M,\
+    chown Q I I,lchown Q I I,fchown I I,stat Q,lstat Q,fstat";
 
 fn argument(kind: &str, random: &mut StdRng) -> String {
     let mut one_of = |choices: &str| choices.split(' ').choose(random).unwrap().to_owned();
@@ -34,6 +37,8 @@ fn argument(kind: &str, random: &mut StdRng) -> String {
         "Q" => one_of("x x x x/x"),
         "T" => one_of("x x x/x x/ ../x . .. "),
         "M" => one_of("700 750 755 777 744"),
+        "S" => one_of("755 2755 2744 6755"),
+        "I" => one_of("-1 0 7 1000"),
         "F" => one_of("r r+ w w+ a a+ wx"),
         "N" => one_of("0 1 2 7 18 63"),
         name => return name.into(),
@@ -44,12 +49,12 @@ fn argument(kind: &str, random: &mut StdRng) -> String {
         .collect()
 }
 
-fn script(seed: u64) -> String {
+fn script(seed: u64, operations: &str) -> String {
     let (mut random, mut script) = (StdRng::seed_from_u64(seed), String::new());
     for round in 0..ROUNDS {
         _ = writeln!(script, "begin {round}{}", "/p".repeat(DEPTH));
         for step in 0..STEPS {
-            let words = OPERATIONS.split(',').choose(&mut random).unwrap().split(' ');
+            let words = operations.split(',').choose(&mut random).unwrap().split(' ');
             script += &Vec::from_iter(words.map(|kind| argument(kind, &mut random))).join(" ");
             script += if (round % 8, step) == (0, STEPS / 2) { "\npause\n" } else { "\n" };
         }
@@ -79,8 +84,12 @@ fn compare(language: &str, main: &str, source: &str, native: &[&str]) -> Result<
     let project = Project::bare(language, main, source)?;
     let code = compile(&project)?;
     let mut differences = Vec::new();
-    for seed in 0..std::env::var("DRIFTWOOD_FILE_SEEDS").map_or(Ok(4), |it| it.parse())? {
-        let (script, top) = (script(seed), tempfile::tempdir()?);
+    let seeds = 0..std::env::var("DRIFTWOOD_FILE_SEEDS").map_or(Ok(4), |it| it.parse())?;
+    let is_root = std::os::unix::fs::chown(tempfile::tempdir()?, Some(1000), Some(1000)).is_ok();
+    for (seed, operations) in
+        seeds.map(|it| (it, OPERATIONS)).chain(is_root.then_some((0, AS_ROOT)))
+    {
+        let (script, top) = (script(seed, operations), tempfile::tempdir()?);
         let mut command = Command::new(native[0]);
         command.args(&native[1..]).current_dir(project.path(""));
         let expected =

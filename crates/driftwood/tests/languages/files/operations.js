@@ -22,7 +22,7 @@ function read(size, at) {
   return room.toString("latin1", 0, fs.readSync(fd, room, 0, size, at));
 }
 
-const describe = (it) => [it.mode.toString(8), it.isDirectory() || [it.size, it.nlink], Math.min(it.mtimeMs, 1e6), it.ctimeMs > 1e6];
+const describe = (it) => [it.mode.toString(8), it.uid - process.getuid(), it.gid - process.getgid(), it.isDirectory() || [it.size, it.nlink], Math.min(it.mtimeMs, 1e6), it.ctimeMs > 1e6];
 
 const OPERATIONS = {
   begin,
@@ -41,6 +41,9 @@ const OPERATIONS = {
   rmtree: (path) => fs.rmSync(fs.realpathSync.native(path), { recursive: true }),
   chdir: (path) => (process.chdir(path), process.cwd()),
   chmod: fs.chmodSync,
+  chown: (path, ...ids) => fs.chownSync(path, ...ids.map(Number)),
+  lchown: (path, ...ids) => fs.promises.lchown(path, ...ids.map(Number)),
+  fchown: (...ids) => fs.fchownSync(fd, ...ids.map(Number)),
   umask: (mask) => process.umask(Number(mask)),
   utime: (path, at) => fs.utimesSync(path, at, at),
   truncate: (path, size) => fs.truncateSync(path, Number(size)),

@@ -41,7 +41,7 @@ def use(path, mode, work):
 
 def describe(it):
     sizes = None if stat.S_ISDIR(it.st_mode) else (it.st_size, it.st_nlink)
-    return oct(it.st_mode), sizes, min(it.st_mtime, 1000), it.st_ctime > 1000
+    return oct(it.st_mode), it.st_uid - os.getuid(), it.st_gid - os.getgid(), sizes, min(it.st_mtime, 1000), it.st_ctime > 1000
 
 
 OPERATIONS = {
@@ -61,6 +61,9 @@ OPERATIONS = {
     "rmtree": lambda path: os.path.isdir(path) and not os.path.islink(path) and shutil.rmtree(os.path.realpath(path)),
     "chdir": lambda path: os.chdir(path) or os.getcwd(),
     "chmod": lambda path, mode: os.chmod(path, int(mode, 8)),
+    "chown": lambda path, *ids: os.chown(path, *map(int, ids)),
+    "lchown": lambda path, *ids: os.lchown(path, *map(int, ids)),
+    "fchown": lambda *ids: os.fchown(fd, *map(int, ids)),
     "umask": lambda mask: os.umask(int(mask)),
     "utime": lambda path, at: os.utime(path, (int(at), int(at))),
     "truncate": lambda path, size: os.truncate(path, int(size)),

@@ -111,6 +111,8 @@ operations! {
     fn set_len(&mut, inode: Inode, len: u64, now: u64) -> Result<(), Error>;
     fn set_times(&mut, inode: Inode, accessed: Option<u64>, modified: Option<u64>, now: u64) -> Result<(), Error>;
     fn set_mode(&mut, inode: Inode, mode: u16, now: u64) -> Result<(), Error>;
+    /// Only with [details](FileSystem::keeps_details). An id of 2³² − 1 or more leaves that one as it is.
+    fn set_owner(&mut, inode: Inode, user: u64, group: u64, now: u64) -> Result<(), Error>;
 
     /// Returns a handle, to be given to [`Self::close`].
     fn open(&mut, from: Inode, path: &str, how: Open, now: u64) -> Result<Inode, Error>;

@@ -63,6 +63,14 @@ pub(crate) struct Metadata {
     /// When anything about it last changed, and when it was made. Without details, these are the two above.
     pub changed: u64,
     pub born: u64,
+    pub owner: Owner,
+}
+
+/// Whose a node is. Like permissions, it forbids nothing. Without details, all are root's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Owner {
+    pub user: u32,
+    pub group: u32,
 }
 
 pub(super) struct Node {
@@ -121,6 +129,7 @@ impl Node {
             modified: *modified,
             changed: *modified,
             born: *accessed,
+            owner: Owner::default(),
         }
     }
 

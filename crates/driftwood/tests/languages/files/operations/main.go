@@ -42,9 +42,10 @@ func describe(it fs.FileInfo, err error) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	facts := []any{it.Mode(), min(it.ModTime().Unix(), 1000)}
+	status := it.Sys().(*syscall.Stat_t)
+	facts := []any{it.Mode(), int(status.Uid) - os.Getuid(), int(status.Gid) - os.Getgid(), min(it.ModTime().Unix(), 1000)}
 	if !it.IsDir() {
-		facts = append(facts, it.Size(), it.Sys().(*syscall.Stat_t).Nlink)
+		facts = append(facts, it.Size(), status.Nlink)
 	}
 	return facts, nil
 }
@@ -97,7 +98,14 @@ func run(name, a, b, c string) (any, error) {
 		}
 		return os.Getwd()
 	case "chmod":
-		return nil, os.Chmod(a, fs.FileMode(number(b, 8)))
+		mode := fs.FileMode(number(b, 8))
+		return nil, os.Chmod(a, mode|mode>>11&1*fs.ModeSetuid|mode>>10&1*fs.ModeSetgid)
+	case "chown":
+		return nil, os.Chown(a, int(number(b, 10)), int(number(c, 10)))
+	case "lchown":
+		return nil, os.Lchown(a, int(number(b, 10)), int(number(c, 10)))
+	case "fchown":
+		return nil, file.Chown(int(number(a, 10)), int(number(b, 10)))
 	case "umask":
 		return syscall.Umask(int(number(a, 10))), nil
 	case "utime":

@@ -197,6 +197,10 @@ impl Operations for FileSystem {
         Err(Error::Forbidden)
     }
 
+    fn set_owner(&mut self, _: Inode, _: u64, _: u64, _: u64) -> Result<(), Error> {
+        Err(Error::Forbidden)
+    }
+
     fn import(&mut self, piece: &[u8], more: bool) -> Result<(), Malformed> {
         self.import_piece(piece, more)
     }

@@ -26,6 +26,9 @@ use crate::format::{Malformed, convert, require, stored};
 
 const MOUNTS: [(&str, Inode); 3] =
     [("tmp", Inode::TMP), ("dev", Inode::DEV), ("workspace", Inode::WORKSPACE)];
+const SET_USER: u16 = 0o4000;
+const SET_GROUP: u16 = 0o2000;
+const GROUP_MAY_RUN: u16 = 0o10;
 const NAME_CHARGE: u64 = ENTRY_BYTES as u64;
 
 pub(crate) struct Paged {
@@ -243,6 +246,18 @@ impl Operations for Paged {
     fn set_mode(&mut self, inode: Inode, mode: u16, now: u64) -> Result<(), Error> {
         let mut node = self.writable(inode)?;
         node.mode = mode & 0o7777;
+        self.volume.save_changed(node, now);
+        Ok(())
+    }
+
+    fn set_owner(&mut self, inode: Inode, user: u64, group: u64, now: u64) -> Result<(), Error> {
+        let mut node = self.writable(inode)?;
+        let given = |id| u32::try_from(id).ok().filter(|id| *id != u32::MAX);
+        node.owner.user = given(user).unwrap_or(node.owner.user);
+        node.owner.group = given(group).unwrap_or(node.owner.group);
+        if node.kind != Kind::Directory {
+            node.mode &= !(SET_USER | if node.mode & GROUP_MAY_RUN == 0 { 0 } else { SET_GROUP });
+        }
         self.volume.save_changed(node, now);
         Ok(())
     }

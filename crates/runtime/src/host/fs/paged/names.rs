@@ -59,7 +59,12 @@ impl Paged {
         now: u64,
     ) -> Result<Node, Error> {
         self.charge(dir.area, NAME_CHARGE + dir.area.charge_for(contents.len() as u64))?;
-        let node = self.volume.make_node(kind, &dir, now);
+        let mut node = self.volume.make_node(kind, &dir, now);
+        if self.keeps_details() && dir.mode & super::SET_GROUP != 0 {
+            node.owner.group = dir.owner.group;
+            node.mode |= if kind == Kind::Directory { super::SET_GROUP } else { 0 };
+            self.volume.save(&node);
+        }
         if !contents.is_empty() {
             self.volume.write(node, 0, contents, now);
         }

@@ -2,13 +2,14 @@
 //!
 //! ```text
 //!   node    kind u8 · area u8 · mode u16 · generation u32 · links u32 · version u32 · size u64 ·
-//!           accessed u64 · modified u64 · parent u64 · first entry u32 · map 18 × u32 · has times u8
+//!           accessed u64 · modified u64 · parent u64 · first entry u32 · map 18 × u32 · has times u8 · has owner u8
 //!   times   changed u64 · born u64
+//!   owner   user u32 · group u32
 //!   inode   1 << 52 │ generation << 24 │ number in the table
 //! ```
 //!
 //! Most nodes last changed when they were modified, and were born when they were accessed, as reading sets no time.
-//! From level 3 on, the others have times, which follow the last possible node in the table.
+//! From level 3 on, the others have times, which follow the last possible node in the table. Owners other than root follow those.
 //!
 //! A free node keeps only its next generation, and has the next free one in place of a first entry. So the
 //! inode of a deleted file leads nowhere, though its number is in use again. An inode fits a JavaScript number.
@@ -17,11 +18,13 @@ use bytes::{Buf, BufMut};
 
 use super::map::Map;
 use super::{Area, BLOCK_BYTES, Volume};
+use crate::host::fs::node::Owner;
 use crate::host::fs::{Inode, Kind, Metadata};
 
 const NODE_BYTES: usize = 128;
 const NUMBER_BITS: u32 = 24;
 const TIMES_BYTES: usize = 16;
+const OWNER_BYTES: usize = 8;
 const GENERATION_BITS: u32 = 28;
 /// The bundle counts its inodes from 1.
 const PAGED: u64 = 1 << (NUMBER_BITS + GENERATION_BITS);
@@ -51,6 +54,7 @@ pub(in crate::host::fs) struct Node {
     pub modified: u64,
     pub changed: u64,
     pub born: u64,
+    pub owner: Owner,
     /// A directory's `..`.
     pub parent: Inode,
     pub(super) first_entry: u32,
@@ -63,8 +67,21 @@ impl Node {
     }
 
     pub fn metadata(&self) -> Metadata {
-        let Self { inode, kind, mode, links, size, accessed, modified, changed, born, .. } = *self;
-        Metadata { inode, kind, mode, links: links.into(), size, accessed, modified, changed, born }
+        let Self {
+            inode, kind, mode, links, size, accessed, modified, changed, born, owner, ..
+        } = *self;
+        Metadata {
+            inode,
+            kind,
+            mode,
+            links: links.into(),
+            size,
+            accessed,
+            modified,
+            changed,
+            born,
+            owner,
+        }
     }
 
     fn new(inode: Inode, kind: Kind, area: Area, parent: Inode, now: u64) -> Self {
@@ -82,6 +99,7 @@ impl Node {
             modified,
             changed: now,
             born: now,
+            owner: Owner::default(),
             parent,
             first_entry,
             map,
@@ -104,7 +122,7 @@ impl Volume {
         };
         let area = if bytes.get_u8() == 0 { Area::Tmp } else { Area::Workspace };
         let mode = bytes.get_u16_le();
-        let node = (bytes.get_u32_le() == generation).then(|| Node {
+        let mut node = (bytes.get_u32_le() == generation).then(|| Node {
             inode,
             kind,
             area,
@@ -116,11 +134,19 @@ impl Volume {
             modified: bytes.get_u64_le(),
             changed: 0,
             born: 0,
+            owner: Owner::default(),
             parent: Inode(bytes.get_u64_le()),
             first_entry: bytes.get_u32_le(),
             map: std::array::from_fn(|_| bytes.get_u32_le()),
         })?;
-        if bytes.get_u8() == 0 {
+        let (has_times, has_owner) = (bytes.get_u8() != 0, bytes.get_u8() != 0);
+        if has_owner {
+            let mut owner = [0; OWNER_BYTES];
+            self.read_mapped(&self.table, owner_at(number), &mut owner);
+            let mut owner = &owner[..];
+            node.owner = Owner { user: owner.get_u32_le(), group: owner.get_u32_le() };
+        }
+        if !has_times {
             return Some(Node { changed: node.modified, born: node.accessed, ..node });
         }
         let mut times = [0; TIMES_BYTES];
@@ -155,8 +181,15 @@ impl Volume {
         for word in [node.first_entry].into_iter().chain(node.map) {
             rest.put_u32_le(word);
         }
-        if self.keeps_details && (node.changed, node.born) != (node.modified, node.accessed) {
-            rest.put_u8(1);
+        let has_times =
+            self.keeps_details && (node.changed, node.born) != (node.modified, node.accessed);
+        let has_owner = node.owner != Owner::default();
+        rest.put_slice(&[has_times.into(), has_owner.into()]);
+        if has_owner {
+            let Owner { user, group } = node.owner;
+            self.write_table(owner_at(number), [user, group].map(u32::to_le_bytes).as_flattened());
+        }
+        if has_times {
             self.write_table(
                 times_at(number),
                 [node.changed, node.born].map(u64::to_le_bytes).as_flattened(),
@@ -243,6 +276,10 @@ const FIRST_ENTRY_AT: usize = 48;
 
 fn times_at(number: u32) -> u64 {
     ((NODE_BYTES << NUMBER_BITS) + number as usize * TIMES_BYTES) as u64
+}
+
+fn owner_at(number: u32) -> u64 {
+    times_at(1 << NUMBER_BITS) + u64::from(number) * OWNER_BYTES as u64
 }
 
 fn join(number: u32, generation: u32) -> Inode {

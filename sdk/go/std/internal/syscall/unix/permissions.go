@@ -28,5 +28,5 @@ func Fchmodat(dirfd int, path string, mode uint32, flags int) error {
 
 //driftwood:replace at_wasip1.go
 func Fchownat(dirfd int, path string, uid, gid int, flags int) error {
-	return Fstatat(dirfd, path, new(syscall.Stat_t), flags)
+	return syscall.Fchownat(dirfd, path, uid, gid, lookup(flags))
 }
