@@ -121,6 +121,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                     Stored::OvertakenCall { anchor, serial, key }
                 }
                 Arrival::RefuseContent(hash) => Stored::RefuseContent { hash },
+                Arrival::Dialled(Key(stream)) => Stored::Dialled { stream },
                 Arrival::KeepName(name) => Stored::KeepName { name },
                 Arrival::MoveAnswer(Key(stream)) => Stored::MoveAnswer { stream },
                 Arrival::CondenseNames => Stored::CondenseNames,
@@ -193,6 +194,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 Arrival::OvertakenCall { anchor: Boot(anchor), serial, key }
             }
             Stored::RefuseContent { hash } => Arrival::RefuseContent(hash),
+            Stored::Dialled { stream } => Arrival::Dialled(Key(stream)),
             Stored::KeepName { name } => Arrival::KeepName(name),
             Stored::MoveAnswer { stream } => Arrival::MoveAnswer(Key(stream)),
             Stored::CondenseNames => Arrival::CondenseNames,

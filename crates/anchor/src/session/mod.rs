@@ -234,7 +234,10 @@ impl Session {
         let mut gathered_bytes = 0;
         let framer = match &mut self.stage {
             Stage::WebSocket(_, framer) => Some(framer),
-            Stage::Raw(outgoing) => outgoing.framer(),
+            Stage::Raw(outgoing) => {
+                stream.handle_dialled();
+                outgoing.framer()
+            }
             Stage::Tunnel(tunnel) => {
                 gathered_bytes = tunnel.held_bytes();
                 None

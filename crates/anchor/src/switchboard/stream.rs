@@ -10,7 +10,7 @@ use driftwood_protocol::stream::{
     ACK_BYTES, Ending, Failure, LAST_WINDOW_BYTES, Opening, Progress, Receiver, Sender, Violation,
     WINDOW_BYTES, WINDOW_BYTES_MIN,
 };
-use driftwood_protocol::{Frame, ProgramId, Serial};
+use driftwood_protocol::{Frame, Offset, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -83,6 +83,9 @@ pub struct Stream {
     output: Receiver,
     /// The latest `Ack` or `Stop`, which makes earlier ones pointless.
     receipt: Option<Frame>,
+    /// Whether it is a program's raw connection, and has been made.
+    #[serde(skip)]
+    is_dialled: bool,
     cut: Option<Failure>,
     pub(super) came_by_url: bool,
     is_url_revoked: bool,
@@ -145,6 +148,12 @@ impl Stream {
     /// Whether a buffer of `bytes` may grow. It must leave as much for the program's other streams.
     pub fn may_hold(&self, bytes: usize) -> bool {
         bytes < WINDOW_BYTES_MIN || self.room_bytes.is_none_or(|room| bytes < room)
+    }
+
+    pub fn handle_dialled(&mut self) {
+        if !std::mem::replace(&mut self.is_dialled, true) {
+            self.confirm_dial();
+        }
     }
 
     pub fn set_unwritten_bytes(&mut self, bytes: usize) {
@@ -337,6 +346,7 @@ impl Stream {
             gathering: Gathering::new(period),
             output: Receiver::default(),
             receipt: None,
+            is_dialled: false,
             cut: None,
             came_by_url: false,
             is_url_revoked: false,
@@ -426,6 +436,7 @@ impl Stream {
         self.hurry_input();
         self.output.repeat();
         self.note_receipt();
+        self.confirm_dial();
         (self.link, self.queued, self.awaits_tick) = (Some(link), false, false);
         self.wake();
         Ok(())
@@ -510,6 +521,13 @@ impl Stream {
     fn hurry_input(&mut self) {
         self.input_changed = true;
         self.gathering.hurry();
+    }
+
+    /// An acknowledgement of nothing says that the connection is made. A program that does not wait for that ignores it.
+    fn confirm_dial(&mut self) {
+        if self.is_dialled && self.progress().offset == Offset(0) {
+            self.receipt.get_or_insert(Frame::Ack(Offset(0)));
+        }
     }
 
     fn note_receipt(&mut self) {

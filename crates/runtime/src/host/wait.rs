@@ -16,6 +16,7 @@ pub(crate) enum Interest {
     /// More than this many bytes to read, or the end of what is being read.
     More(SocketId, usize),
     Write(SocketId),
+    Dial(SocketId),
     Accept,
     Stdin,
 }
@@ -117,6 +118,7 @@ impl Host {
                 self.net.unread(socket) > seen || self.net.is_ending(socket)
             }
             Interest::Write(socket) => self.net.room(socket) != Err(Error::WouldBlock),
+            Interest::Dial(socket) => self.net.dial_outcome(socket) != Err(Error::WouldBlock),
             Interest::Accept => self.net.has_connection(),
             Interest::Stdin => !self.console.stdin.is_empty() || !self.console.stdin_open,
         }

@@ -66,6 +66,10 @@ impl Call<'_> {
                 _ => Interest::Read(*socket),
             },
             Some(Resource::Tcp(tcp)) if tcp.is_listening() => Interest::Accept,
+            Some(Resource::Tcp(tcp)) => match tcp.socket() {
+                Some(socket) => Interest::Dial(socket),
+                None => return true,
+            },
             Some(
                 Resource::Input(Input::Body(exchange))
                 | Resource::Future(Future::Response(exchange)),

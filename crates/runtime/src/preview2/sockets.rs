@@ -2,6 +2,7 @@
 //!
 //! No network is behind it. Binding always succeeds, whichever socket listens gets the program's
 //! users, and connecting finishes at once, with any failure left for the first read or write.
+//! From level 3 on a guest can ask to wait for the outcome.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -16,6 +17,9 @@ use crate::host::{Error, SocketId};
 /// Requests for `/.driftwood/state` come from here, so that an SDK can answer them in front of a server
 /// without reading anything from its users.
 const STATE_CALL_PORT: u16 = 1;
+/// A socket with this number of keep-alive probes, which Linux would refuse, waits to be connected. Older modules
+/// are not ready for that, and a new import would keep a module from running at level 2.
+const AWAITS_DIAL: u64 = 0x7fff_ffff;
 /// Stands in for whichever port a kernel would have chosen.
 const EPHEMERAL_PORT: u16 = 49152;
 
@@ -164,6 +168,11 @@ impl Call<'_> {
             tcp.check(&[Stage::Fresh, Stage::Bound], address)?;
             let authority = names::authority_of(&self.host.grants, address);
             let socket = self.host.connect(&authority)?;
+            // The journal shows level 3 by the files' details.
+            if tcp.settings[Setting::Count as usize] == AWAITS_DIAL && self.host.fs.keeps_details()
+            {
+                self.host.net.await_dial(socket);
+            }
             (tcp.stage, tcp.remote) = (Stage::Connecting(socket), address);
             Ok(())
         })
@@ -171,6 +180,7 @@ impl Call<'_> {
 
     fn finish_connect(&mut self, handle: Handle) -> Outcome<(Handle, Handle)> {
         let socket = self.tcp(handle)?.socket().ok_or_else(|| Stop::code("not-in-progress"))?;
+        self.host.net.dial_outcome(socket).map_err(|error| Stop::code(error_code(error)))?;
         self.step(handle, Stage::Connecting(socket), Stage::Connected(socket), "not-in-progress")?;
         self.streams(socket)
     }

@@ -12,6 +12,8 @@ import time
 from . import builtin, scheduler
 
 POLL_MAX_MS = scheduler.POLL_MAX_S * 1000
+# As a number of keep-alive probes, it has the host say whether a connection could be made. Otherwise that says yes at once.
+AWAITS_DIAL, TCP_KEEPCNT = 0x7FFF_FFFF, 6
 
 
 def _sleep(seconds, /):
@@ -139,6 +141,29 @@ def _sendall(sock, data, flags=0):
         rest = rest[sock.send(rest, flags) :]
 
 
+def _connect_ex(sock: socket.socket, address: object, /) -> int:
+    timeout, probes = sock.gettimeout(), (socket.IPPROTO_TCP, TCP_KEEPCNT)
+    count = socket.SocketType.getsockopt(sock, *probes)
+    try:
+        socket.SocketType.setsockopt(sock, *probes, AWAITS_DIAL)
+        sock.settimeout(0)
+        code = socket.SocketType.connect_ex(sock, address)
+    finally:
+        sock.settimeout(timeout)
+        socket.SocketType.setsockopt(sock, *probes, count)
+    if code != errno.EINPROGRESS or timeout == 0:
+        return code
+    if not scheduler.wait(scheduler.deadline_after(timeout), {sock.fileno(): select.POLLOUT}):
+        return errno.EAGAIN
+    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+
+def _connect(sock: socket.socket, address: object, /) -> None:
+    if code := _connect_ex(sock, address):
+        raise TimeoutError("timed out") if code == errno.EAGAIN else OSError(code, os.strerror(code))
+
+
+socket.socket.connect, socket.socket.connect_ex = _connect, _connect_ex
 for name, flags_at in {"_accept": 0, "recv_into": 2}.items():
     setattr(socket.socket, name, _taking_turns(getattr(socket.SocketType, name), select.POLLIN, flags_at))
 socket.socket.recv, socket.socket.send, socket.socket.sendall = _recv, _send, _sendall

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
 use std::{fs, thread};
@@ -81,12 +81,20 @@ static OUTCOMES: LazyLock<Result<Outcomes>> =
 fn outcomes() -> Result<Outcomes> {
     let project = Project::copy_of("crates/driftwood/tests/languages/python/differential")?;
     let (port, tls_port) = (echo_server()?.to_string(), secure_echo_server()?.to_string());
-    let variables = [("PORT", &*port), ("TLS_PORT", &tls_port), ("TZ", "America/New_York")];
+    // Nothing can listen on the port of a client that stays connected.
+    let client = TcpStream::connect(format!("127.0.0.1:{port}"))?;
+    let closed_port = client.local_addr()?.port().to_string();
+    let variables = [
+        ("PORT", &*port),
+        ("CLOSED_PORT", &closed_port),
+        ("TLS_PORT", &tls_port),
+        ("TZ", "America/New_York"),
+    ];
     let authority = project.path(".authority.pem");
     fs::write(&authority, &CERTIFICATE.pem)?;
     let manifest = fs::read_to_string(project.path("driftwood.toml"))?;
     let network = format!(
-        "egress = [{{ to = 'tcp://127.0.0.1:{port}' }}, {{ to = 'tls://localhost:{tls_port}' }}]\n[env]\n{}",
+        "egress = [{{ to = 'tcp://127.0.0.1:{port}' }}, {{ to = 'tcp://127.0.0.1:{closed_port}' }}, {{ to = 'tls://localhost:{tls_port}' }}]\n[env]\n{}",
         variables.map(|(name, value)| format!("{name} = '{value}'\n")).concat()
     );
     project.write("driftwood.toml", &(manifest + &network))?;

@@ -163,4 +163,8 @@ pub(crate) enum Record<'a> {
     OutgoingApart,
     /// From level 3 on.
     LeaveChildrensAnchor,
+    /// From level 3 on.
+    Dialled {
+        stream: u64,
+    },
 }

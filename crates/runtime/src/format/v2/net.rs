@@ -33,6 +33,8 @@ impl From<v1::Net> for Net {
 pub(crate) enum Socket {
     Stream(u64),
     Http(HttpConnection),
+    /// From level 3 on: a stream whose guest waits to hear that it is connected.
+    Dialling(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -23,7 +23,7 @@ pub(crate) use self::streams::{
     ALL_ABSENT_BYTES, Arrival, Carried, InvalidArrival, Key, RestingStreams, Streams,
 };
 use super::{Error, Grants, MAX_WRITE_BYTES};
-use crate::format::{Malformed, convert, require, stored};
+use crate::format::{Convert, Malformed, convert, require, stored};
 
 /// Where a guest gives out its state, and takes in that of its predecessor.
 pub(crate) const STATE_PATH: &str = "/.driftwood/state";
@@ -82,6 +82,20 @@ impl Net {
         })?;
         self.to_own_host.extend(rule.to.is_own_host().then_some(socket));
         Ok(socket)
+    }
+
+    /// Has [`Self::dial_outcome`] wait for the anchor's word on a new socket. Only from level 3 on.
+    pub fn await_dial(&mut self, socket: SocketId) {
+        if let Some(Socket::Stream(key)) = self.sockets.get(&socket) {
+            self.streams.await_dial(*key);
+        }
+    }
+
+    pub fn dial_outcome(&self, socket: SocketId) -> Result<(), Error> {
+        match self.sockets.get(&socket) {
+            Some(Socket::Stream(key)) => self.streams.dial_outcome(*key),
+            Some(Socket::Http(_)) | None => Ok(()),
+        }
     }
 
     pub(super) fn accept(&mut self) -> Result<SocketId, Error> {
@@ -382,10 +396,44 @@ impl Net {
 }
 
 convert!(struct SocketId(u64));
-convert!(enum Socket as stored::Socket { Stream(key), Http(connection) });
-convert!(struct Net as stored::Net { streams, sockets, last_socket, keys } without {
-    to_own_host
-} then Self::checked);
+
+impl Convert<stored::Net> for Net {
+    fn store(&self) -> stored::Net {
+        let Self { streams, sockets, last_socket, keys, to_own_host: _ } = self;
+        let store = |socket: &Socket| match socket {
+            Socket::Stream(key) if streams.get(*key).is_dialling => {
+                stored::Socket::Dialling(key.store())
+            }
+            Socket::Stream(key) => stored::Socket::Stream(key.store()),
+            Socket::Http(connection) => stored::Socket::Http(connection.store()),
+        };
+        let sockets = sockets.iter().map(|(id, socket)| (id.store(), store(socket))).collect();
+        stored::Net {
+            streams: streams.store(),
+            sockets,
+            last_socket: last_socket.store(),
+            keys: keys.store(),
+        }
+    }
+
+    fn load(
+        stored::Net { streams, sockets, last_socket, keys }: stored::Net,
+    ) -> Result<Self, Malformed> {
+        let mut streams = Streams::load(streams)?;
+        let mut load = |socket| match socket {
+            stored::Socket::Stream(key) => Ok(Socket::Stream(Key(key))),
+            stored::Socket::Http(connection) => Convert::load(connection).map(Socket::Http),
+            stored::Socket::Dialling(key) => {
+                streams.await_dial(Key(key));
+                Ok(Socket::Stream(Key(key)))
+            }
+        };
+        let sockets = sockets.into_iter().map(|(id, socket)| Ok((SocketId(id), load(socket)?)));
+        let sockets = sockets.collect::<Result<_, Malformed>>()?;
+        let (last_socket, keys) = (SocketId(last_socket), Convert::load(keys)?);
+        Self { streams, sockets, to_own_host: BTreeSet::new(), last_socket, keys }.checked()
+    }
+}
 
 impl Net {
     fn checked(mut self) -> Result<Self, Malformed> {

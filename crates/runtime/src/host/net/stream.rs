@@ -32,6 +32,8 @@ pub(super) struct Stream {
     pub closed: bool,
     /// Whether `Open` has been sent on the current link.
     pub announced: bool,
+    /// Whether the guest waits to hear that the connection is made. It is stored with the socket.
+    pub is_dialling: bool,
     /// Only a user's connection has one.
     pub dialogue: Option<Box<Dialogue>>,
 }
@@ -61,7 +63,16 @@ pub(super) enum Place {
 impl Stream {
     pub fn new(place: Place, opening: Option<Box<Opening>>) -> Self {
         let (sender, receiver) = Default::default();
-        Self { place, opening, sender, receiver, closed: false, announced: false, dialogue: None }
+        Self {
+            place,
+            opening,
+            sender,
+            receiver,
+            closed: false,
+            announced: false,
+            is_dialling: false,
+            dialogue: None,
+        }
     }
 
     /// How reading ends once the unread bytes are gone, if that is known.
@@ -196,7 +207,7 @@ fn error_of(failure: Failure) -> Error {
 
 convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
-} without { announced });
+} without { announced, is_dialling });
 convert!(enum Place as stored::Place {
     Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent, Alarm,
 });

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 pub(crate) use self::alarm_routes::ALARMS_BYTES_MAX;
 pub(super) use self::ringing::Trial;
 use super::Recorder;
+use crate::host::{Arrival, Key};
 use crate::record::Record;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -55,12 +56,21 @@ impl Recorder {
     /// Whether [`Self::serve_own_host`] has anything to do, apart from alarms that come due.
     pub fn has_own_work(&self) -> bool {
         self.is_inheriting_alarms()
+            || self.dial_on_trial().is_some()
             || self.state.host.net.own_request().is_some() && !self.awaits_old_alarms()
+    }
+
+    /// New code on trial has no anchor, so it is told at once that it is connected.
+    fn dial_on_trial(&self) -> Option<Key> {
+        self.trial().and_then(|_| self.state.host.net.streams.first_dialling())
     }
 
     /// Answers requests and fires alarms, as many as one chunk should hold.
     pub(super) fn serve_own_host(&mut self) {
         self.admit_old_alarms();
+        while let Some(stream) = self.dial_on_trial() {
+            self.admit_own(Record::Network(Arrival::Dialled(stream)));
+        }
         while let Some((socket, request)) = self.state.host.net.own_request()
             && !self.awaits_old_alarms()
             && self.has_room()

@@ -110,7 +110,7 @@ impl Recorder {
         }
     }
 
-    fn trial(&self) -> Option<&Trial> {
+    pub(super) fn trial(&self) -> Option<&Trial> {
         if let Mode::Live(live) = &self.mode { live.trial.as_ref() } else { None }
     }
 

@@ -2,6 +2,7 @@
 
 import _thread
 import asyncio
+import errno
 import os
 import select
 import socket
@@ -39,6 +40,23 @@ def case_a_reset_is_a_connection_error():
             return type(error).__name__
 
     return alone_and_not(use)
+
+
+def case_connect_says_whether_a_port_is_open():
+    def check(address, timeout):
+        with socket.socket() as connection:
+            connection.settimeout(timeout)
+            return errno.errorcode.get(connection.connect_ex(address))
+
+    async def in_a_loop(address):
+        _, writer = await asyncio.open_connection(*address)
+        writer.close()
+
+    def every_way(address):
+        plainly = outcome(lambda: socket.create_connection(address).close())
+        return check(address, None), check(address, 600), plainly, outcome(asyncio.run, in_a_loop(address))
+
+    return [every_way(("127.0.0.1", int(os.environ[port]))) for port in ("PORT", "CLOSED_PORT")]
 
 
 def case_a_read_that_is_not_to_wait():

@@ -48,7 +48,7 @@ impl Streams {
                 _ => None,
             });
         };
-        let Stream { sender, receiver, .. } = self.get(key);
+        let Stream { sender, receiver, is_dialling, .. } = self.get(key);
         Ok(match *frame {
             Frame::Data { offset, ref bytes } => {
                 let unseen = receiver.unseen(offset, bytes).map_err(|_| InvalidArrival)?;
@@ -59,6 +59,7 @@ impl Streams {
                 return Err(InvalidArrival);
             }
             Frame::End { ending, .. } => Some(Arrival::End(key, ending)),
+            Frame::Ack(_) if *is_dialling => Some(Arrival::Dialled(key)),
             Frame::Ack(_) | Frame::Stop if sender.is_stopped() => None,
             Frame::Ack(offset) => {
                 (offset > sender.acknowledged()).then_some(Arrival::Ack(key, offset))
@@ -211,6 +212,7 @@ impl Streams {
             }
             Arrival::RefuseContent(_) | Arrival::MoveAnswer(_) => {}
             Arrival::CondenseNames => self.resumables.condense().ok_or(InvalidArrival)?,
+            Arrival::Dialled(key) => self.touch_existing(key)?.is_dialling = false,
             Arrival::KeepName(name) => self.resumables.keep(name),
             Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),

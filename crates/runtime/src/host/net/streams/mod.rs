@@ -9,6 +9,7 @@ mod arrivals;
 mod cancels;
 mod condensed_names;
 mod departures;
+mod dials;
 mod handover;
 mod holding;
 mod outgoing;
@@ -94,6 +95,8 @@ pub(crate) enum Arrival<'a> {
     CondenseNames,
     /// The answer on this stream is asked for on another, and this one stays as its fallback.
     MoveAnswer(Key),
+    /// The connection that the guest waits for has been made.
+    Dialled(Key),
     /// This cancellation of an answer is about to lose its anchor, and goes to another.
     ResendCancel(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.

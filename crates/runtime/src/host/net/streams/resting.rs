@@ -22,6 +22,7 @@ struct Resting {
     /// All that it has written, unless the anchor has said that it reads no more.
     sent: Option<Progress>,
     acknowledged: Offset,
+    is_dialling: bool,
     /// The `Ack` or `Stop` that it would say on a new link.
     reminder: Option<Frame>,
 }
@@ -38,6 +39,7 @@ impl Streams {
                 received: stream.receiver.progress(),
                 sent: stream.sender.progress(),
                 acknowledged: stream.sender.acknowledged(),
+                is_dialling: stream.is_dialling,
                 reminder: stream.receiver.poll_frame(),
             };
             Some((*id, resting))
@@ -79,7 +81,9 @@ impl RestingStreams {
             (None, ..) | (Some(Resting { sent: None, .. }), Frame::Ack(_) | Frame::Stop, _) => {
                 false
             }
-            (Some(stream), Frame::Ack(offset), _) => *offset > stream.acknowledged,
+            (Some(stream), Frame::Ack(offset), _) => {
+                stream.is_dialling || *offset > stream.acknowledged
+            }
             (Some(_), ..) => true,
         }
     }

@@ -1,0 +1,22 @@
+# Python connected to a closed port
+
+2027-01-09. Found by an independent review of the guests, made by a model.
+
+**How it showed.** `connect` succeeded whether or not anything listened, so a check of a port always said yes. The first read then raised `ConnectionResetError`.
+
+**Cause.** No anchor said when a connection was made, so the host answered at once.
+
+**Fix.** An anchor now acknowledges offset 0 once it has connected, and again on each new link until the program has written. Older hosts ignore that.
+From format level 3 on, a host whose guest waits journals it as `Dialled`. Python's `connect` asks for the wait, and lets other threads run meanwhile.
+
+| It does not wait | Because |
+|---|---|
+| In a module that was built before | Its `connect` would hold up all its threads. |
+| In new code on trial | That has no anchor, so code that connects as it starts could never be upgraded to. |
+| Under a `tls://` rule | The anchor's handshake may depend on the program's first bytes. |
+| Under an `http://` or `https://` rule | There is no connection until there is a request. |
+| In Go and JavaScript | Their manual says that a failure shows later, and they were not changed. |
+
+**Tests.** `connect_waits_through_a_failover_but_not_on_trial_or_at_level_2`, and a case of `differential/connections.py`, which compares four ways to connect with CPython.
+
+**Cost.** A `connect` under a `tcp://` rule takes a round trip to the server and one more record. Every raw connection has one more frame. A program needs a new build.
