@@ -11,7 +11,26 @@
 | Python's `errno` for a descriptor of the wrong kind | Fixed earlier, for files and directories | A standard stream as `dir_fd` still gives `EINVAL` for `ENOTDIR`. |
 | A module that an older release built keeps its libraries' bugs | No fix is possible | The libraries are part of the module, and its journal must replay through them. Build it again, and `upgrade`. |
 | A Python build follows links out of the project | Fixed | [The bug](../bugs/python-build-followed-links-out.md) |
-| A tick comes after a promise, outside timers | Open | The engine does not say when its microtasks have ended. |
-| `chown` succeeds and changes nothing | Open after an attempt | [Refusing](../bugs/files-had-no-permissions-or-time-of-change.md) made `tarfile` drop permissions and times in silence. The host would have to keep owners. |
-| A refused connection shows only at the first read or write | No fix is possible in a guest | The host tells it at once that the connection is made. |
-| `serve` sends a slow answer in chunks to a client of HTTP/1.0 | Open after an attempt | [Ending it by the close](../bugs/typescript-socket-never-connected-again.md) made a cut answer look whole. The host would need a call that resets. |
+| A tick comes after a promise, outside timers | Fixed | [The bug](../bugs/ticks-ran-among-promises.md) |
+| `chown` succeeds and changes nothing | Fixed, from format level 3 on | [The bug](../bugs/chown-changed-nothing.md) |
+| A refused connection shows only at the first read or write | Fixed for Python under a `tcp://` rule, from format level 3 on | [The bug](../bugs/python-connected-to-a-closed-port.md) says where it is still so, as in Go and JavaScript. |
+| `serve` sends a slow answer in chunks to a client of HTTP/1.0 | Fixed | [The bug](../bugs/users-of-http-1-0-got-chunks.md) |
+| A function in a pipeline takes a cut input for a whole one, and `digest` throws after a `pipeline` | Fixed | [The bug](../bugs/a-cut-input-of-a-stream-looked-whole.md) |
+| Dropped answers reach 256 streams, and requests get 503s | Fixed | [The bug](../bugs/dropped-answers-used-up-the-streams.md) |
+| JavaScript keeps 428 bytes for each unhandled rejection | Fixed earlier | The same file has the test that shows it. |
+| `iconv-lite` gives a `Uint8Array`, and Stripe gets its build for Workers | Fixed, for those two packages | [The bug](../bugs/packages-got-builds-with-other-results.md) |
+| The coding example's `mv`, `cp -r` and `sed -i` | Fixed. `sed -i` now fails on a file that is not UTF-8. | [The bug](../bugs/coding-example-damaged-files.md) |
+| `cp` turns mode 700 into 755 | Fixed earlier | [The bug](../bugs/files-had-no-permissions-or-time-of-change.md) |
+| `process.chdir`, `process.umask` and `FileHandle.readLines` are missing | Fixed earlier | Each was tried again beside Node.js. |
+| SQLite's `mode=memory&cache=shared` gives separate databases | Fixed earlier | `differential/files.py` compares it with CPython. |
+| A recursive `mkdir` gives `EEXIST` for `ENOENT` | Fixed earlier | `platform/completions.js` now compares 42 paths through files and links with Node.js. |
+| Pydantic's `Model.register` has no effect | Fixed earlier, by reading | The patch that caused it went with Pydantic 1. |
+| Modules pile up on executors | Fixed earlier, by reading | An executor deletes those that the leader no longer lists (`only_modules_that_the_leaders_whole_list_lacks_are_deleted`). Those of an app's last ten revisions stay. |
+| A URL's host may have a bad `xn--` label | Not a bug | Node.js 20 refuses it, but [the web's tests now require it](https://github.com/web-platform-tests/wpt/pull/60476). No other of 30 odd hosts differed. |
+| `TextDecoder` reads broken GBK and ISO-2022-JP otherwise than Node.js | Not a bug | The decoders are Firefox's. In 12 odd sequences, they differ from Node's in how many bytes one U+FFFD stands for, in GBK's byte 0xFF, and in knowing its four-byte codes. Nothing broken passes unmarked. |
+| Five of the web's tests of streams see another order or prototype | Not looked into again | [Which five](../bugs/typescript-differs-in-small-ways.md) was not recorded. |
+| Go's `signal.Notify` starves the network | Fixed | [The bug](../bugs/go-signal-notify-starved-the-network.md) |
+| A Python thread that spins on a flag spins for ever | Open after an attempt | [The bug](../bugs/python-thread-that-spins.md) |
+| An error inside C++'s own library, as of `std::stoi`, ends a Python program | Open, with no attempt | That library comes [compiled without exceptions](../exceptions.md), so the SDK would have to build its own. The manual says so. |
+| A plain `go build` is never preempted | Not a bug | Preemption [needs code in Go's runtime](../preempting-goroutines.md), which `driftwood build` adds, as it does the network. The manual says so. |
+| TypeScript traps at 2 GiB if a higher limit was set through the API | No fix is possible | [The engine cannot address more](../bugs/typescript-dies-past-2-gib.md). Every command refuses such a limit, though the API itself does not. |
