@@ -24,7 +24,7 @@ The anchor that started a child also knows it. So in the case above neither call
 - A fence at the child keeps the order only by dropping the earlier call.
 - Keeping all of a parent's effects at one anchor needs no new format either, but makes its models' answers depend on a second anchor.
 
-**Test.** `calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait`.
+**Tests.** `calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait`, `calls_stay_with_the_anchor_that_knows_the_child_though_the_user_and_the_code_change`.
 
 **Cost, and what is left.** A turn that calls a child may depend on two anchors, its user's and this one. The fix waits for `raise-format`.
 A closed call that still waits at an anchor which has been left can come late, [as one to a server can](cancelled-request-waited-in-a-stalled-anchor.md).
