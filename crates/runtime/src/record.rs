@@ -49,6 +49,7 @@ pub(crate) enum Record<'a> {
     /// The first incarnation at level 3 makes one.
     FileDetails,
     /// The streams that the program opens have room of their own from now on, and calls to children keep to one anchor.
+    /// An answer is not shown before its head is whole.
     OutgoingApart,
     /// The next call to a child chooses that anchor anew.
     LeaveChildrensAnchor,

@@ -1,5 +1,6 @@
 //! HTTP requests as effects.
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Frame, Retry, Serial, Spec, StreamId};
 use driftwood_runtime::Input;
@@ -294,6 +295,51 @@ fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
             assert!(guest.peers.is_empty(), "it was sent again");
         });
     }
+}
+
+#[test]
+fn a_document_whose_head_takes_two_frames_is_held_back_from_level_3_on() {
+    let begun =
+        format!("HTTP/1.1 200 OK\r\nA: {}\r\nContent-Length: 2\r\n\r\no", "a".repeat(40_000));
+    for level in [FormatLevel::V2, FormatLevel::V3] {
+        under_every_disruption(|guest| {
+            guest.world.set_format_level(level);
+            let fd = guest.connect("model:80").unwrap();
+            guest.write(fd, SDK_CALL).unwrap();
+            guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+            assert_eq!(guest.read(fd).is_ok(), level == FormatLevel::V2);
+            if level == FormatLevel::V3 {
+                guest.lose_anchor(ANCHOR);
+                assert_error(guest.read(fd), "424");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_stream_whose_head_takes_two_frames_is_not_held_back() {
+    let begun = chunked(&format!("text/event-stream\r\nA: {}", "a".repeat(40_000)));
+    under_every_disruption(|guest| {
+        guest.world.set_format_level(FormatLevel::V3);
+        let fd = guest.connect("model:80").unwrap();
+        guest.write(fd, SDK_CALL).unwrap();
+        guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+        assert!(guest.read(fd).is_ok_and(|it| it.starts_with("HTTP/1.1 200")));
+    });
+}
+
+/// No safe fix exists: see `journal/bugs/a-closed-request-dies-with-its-anchor.md`.
+#[test]
+#[should_panic(expected = "it was never sent")]
+fn a_closed_request_outlives_an_anchor_that_never_got_it() {
+    let guest = &mut ScriptedGuest::new();
+    let fd = guest.connect("model:80").unwrap();
+    guest.write(fd, REQUEST).unwrap();
+    guest.close(fd);
+    guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+    guest.lose_anchor(ANCHOR);
+    guest.run_until_idle();
+    assert!(guest.peers.contains_key(&egress(OTHER_ANCHOR, 1)), "it was never sent");
 }
 
 #[test]

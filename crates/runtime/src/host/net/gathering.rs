@@ -5,7 +5,7 @@
 
 use driftwood_http::{Body, Headers, Request, Response};
 use driftwood_protocol::FormatLevel;
-use driftwood_protocol::stream::{ACK_BYTES, WINDOW_BYTES, WINDOW_BYTES_MIN};
+use driftwood_protocol::stream::{ACK_BYTES, FRAME_BYTES, WINDOW_BYTES, WINDOW_BYTES_MIN};
 
 /// All that one program has held back beyond its streams' windows. More is shown as it comes.
 pub(super) const BUDGET_BYTES: usize = 64 << 20;
@@ -39,6 +39,12 @@ pub(super) fn is_held_back(request: &[u8], received: &[u8], interface: FormatLev
         Ok(Body::Sized(bytes)) => bytes <= BUDGET_BYTES as u64,
         _ => has_type(JSON) && is_from_model_sdk(&request.headers, interface),
     }
+}
+
+/// A long head comes in two frames.
+pub(super) fn lacks_rest_of_head(received: &[u8]) -> bool {
+    (FRAME_BYTES..WINDOW_BYTES_MIN).contains(&received.len())
+        && matches!(Response::parse(received), Ok(None))
 }
 
 fn is_from_model_sdk(headers: &Headers, interface: FormatLevel) -> bool {
