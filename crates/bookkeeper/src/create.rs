@@ -8,9 +8,9 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::connection::Connection;
+use crate::proto::acks_of;
 use crate::proto::ensemble::Survey;
 use crate::proto::ledger::{CopyState, Ledger};
-use crate::proto::{acks_of, placement};
 use crate::{Address, BookieState, Client, Error, LedgerId, Version, Writer};
 
 /// Once enough bookies have answered to go on, how long the better ones may still take.
@@ -58,11 +58,10 @@ impl Client {
     pub(crate) async fn assemble(&self, id: LedgerId) -> Result<Ensemble, Error> {
         let bookie_list = self.bookie_list().await?;
         let (most, fewest) = (self.most_copies(&bookie_list), self.fewest_copies());
-        // Twice as many are probed, so that a dead one needs no second round.
-        let candidates: Vec<_> = placement::rank(id, &[], &*bookie_list).take(2 * most).collect();
+        let Survey { candidates, present: listed, .. } = Survey::by_list(id, &bookie_list, most);
         let willing = candidates.iter().filter(|bookie| bookie.state != BookieState::ReadOnly);
         // Bookies that were retired stay on the list, and must not cost every ledger the grace.
-        let awaited = candidates.iter().filter(|it| it.is_writable()).count().clamp(fewest, most);
+        let awaited = listed.len().clamp(fewest, most);
         let mut answered = self.probe(id, willing.map(|it| &it.address).collect(), awaited).await;
         let present = candidates.iter().copied().filter(|b| answered.contains_key(&b.address));
         let survey =

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{Stream, StreamExt, stream};
 use tracing::warn;
 
+use crate::proto::ensemble::Survey;
 use crate::proto::ledger::{CopyState, Ledger};
 use crate::proto::placement;
 use crate::proto::recovery::ReadOutcome;
@@ -102,6 +103,13 @@ impl Client {
         let mut missed = Vec::from_iter(doubted.chain(crowded.iter().map(|(_, to)| &to.address)));
         if self.has_enough_copies(id, ledger, bookie_list) {
             missed.retain(|&at| bookie_list.iter().any(|it| it.address == *at && it.is_writable()));
+        }
+        // It may have got three copies only because a bookie was down, and its seal would bear one fault less.
+        let most = self.most_copies(bookie_list);
+        if self.copies.is_none() && ledger.closed_at().is_none() && members.len() < most {
+            let now = Survey::by_list(id, bookie_list, most).choose_safest();
+            let more = now.filter(|it| it.len() == most).into_iter().flatten();
+            missed.extend(more.map(|it| &it.address).filter(|it| !members.contains(it)));
         }
         missed
     }

@@ -184,3 +184,27 @@ async fn writers_settle_on_their_ledgers_while_bookies_stay_slow_or_down() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn once_nothing_is_missed_after_a_restart_any_two_of_five_may_be_down() {
+    for (seed, down) in (0..).zip([[0, 1], [1, 2], [2, 3], [3, 4], [1, 4]]) {
+        let rig = Rig::new("aabbc", None, seed);
+        rig.kill([0]);
+        let mut writer = rig.write().await;
+        let until_green = async {
+            sleep(Duration::from_secs(5)).await;
+            rig.cluster.bookies()[0].start();
+            while !rig.journal.missing_copies().await.is_ok_and(|it| it.is_empty()) {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let writing = async { while writer.committed().await.is_ok() {} };
+        tokio::select! {
+            () = writing => panic!("the log was sealed"),
+            green = tokio::time::timeout(Duration::from_mins(1), until_green) => green.unwrap(),
+        }
+        drop(writer);
+        rig.kill(down);
+        assert!(rig.seals_at(10).await, "in seed {seed}");
+    }
+}

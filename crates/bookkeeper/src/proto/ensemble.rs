@@ -14,6 +14,14 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
+    /// For a ledger of `most` copies or fewer, if all bookies that are listed as taking writes do.
+    pub fn by_list(ledger: LedgerId, bookies: &'a [Bookie], most: usize) -> Self {
+        // Twice as many are considered, so that a dead one needs no second round.
+        let candidates = Vec::from_iter(placement::rank(ledger, &[], bookies).take(2 * most));
+        let present = candidates.iter().copied().filter(|it| it.is_writable()).collect();
+        Self { ledger, bookies, candidates, present }
+    }
+
     /// The members, if enough are present to confirm an entry.
     pub fn choose(&self, copies: Copies) -> Option<Vec<&'a Bookie>> {
         let (id, copies, acks) = (self.ledger, copies.count(), acks_of(copies.count()));
