@@ -396,7 +396,7 @@ impl Connection {
         if let Answer::Awaited(Effect { stream, .. }) = self.answer {
             match streams.get(stream).receiver.unread().len() {
                 ..gathering::TAKE_AT_BYTES => {}
-                _ if awaits_rest_of_head(stream, streams) => {}
+                _ if streams.awaits_rest_of_head(stream) => {}
                 unread_bytes if unread_bytes <= room => self.take_unread(stream, streams),
                 _ => self.answer = Answer::Streaming(stream),
             }
@@ -523,7 +523,7 @@ impl Connection {
                 return false;
             };
             !self.gathered.is_empty()
-                || awaits_rest_of_head(effect.stream, streams)
+                || streams.awaits_rest_of_head(effect.stream)
                 || gathering::is_held_back(
                     &effect.request.bytes,
                     stream.receiver.unread(),
@@ -710,10 +710,4 @@ impl Connection {
         self.waiting_bytes = self.waiting.iter().map(cost).sum();
         Ok(self)
     }
-}
-
-/// Journals from before the record `OutgoingApart` were shown half a head.
-fn awaits_rest_of_head(stream: Key, streams: &Streams) -> bool {
-    streams.are_outgoing_apart()
-        && gathering::lacks_rest_of_head(streams.get(stream).receiver.unread())
 }

@@ -117,10 +117,21 @@ impl Streams {
         self.outgoing.route.is_some_and(|route| route != anchor)
     }
 
+    /// Journals from before the record `OutgoingApart` were shown half of an answer's head.
+    pub fn awaits_rest_of_head(&self, key: Key) -> bool {
+        let stream = self.get(key);
+        self.are_outgoing_apart()
+            && stream.opening.is_some()
+            && crate::host::net::gathering::lacks_rest_of_head(stream.receiver.unread())
+    }
+
     /// Whether an arrival neither begins nor ends anything.
     pub fn is_mid_stream(&self, arrival: Arrival<'_>) -> bool {
         match arrival {
-            Arrival::Data(key, _) => self.all.get(&key).is_some_and(Stream::has_received),
+            Arrival::Data(key, _) => {
+                self.all.get(&key).is_some_and(Stream::has_received)
+                    && !self.awaits_rest_of_head(key)
+            }
             Arrival::Ack(..) => true,
             _ => false,
         }
