@@ -55,3 +55,6 @@ Six builds of one Python project gave two different modules. A correction to the
 One more message from each anchor changed the course of every seed, and seed 99 of `a_journal_that_is_slow_for_all_but_unevenly_evicts_nobody` then evicted an executor.
 The trial slows a request by up to 3 s. But the simulated bookie took that delay for each piece that it read, and an entry of 4 KB came in three. One log had two such bookies, and waited 5.8 s while the others committed.
 That is evicted by design. In this trial a request is now slowed once. The crawling journal and the random faults are as they were, so they still have waits of over 5 s.
+
+That left no trial with uneven waits of over 5 s, so the old fault is back as `a_stuttering_journal_evicts_only_an_executor_whose_log_lagged_alone_for_over_5_s`. It samples every log's wait by itself.
+Such a lag is rare: 400 seeds had no eviction. With the detector's limit halved, two of its 130 seeds evicted, after 2.7 and 3.5 s, which fails it.

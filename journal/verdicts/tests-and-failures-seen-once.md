@@ -9,7 +9,7 @@
 | Scripts repeat `migrate` until it passes | Fixed | They repeat it only if an executor's boot has changed meanwhile, or the destination was starved. They still wait while a program is between executors, as it is in every move |
 | Checks of green ignore overloaded and suspect nodes | Fixed | They go on to wait for true green. A test of its own has `up` wait for a silent node, and name it |
 | No test has all executors die under a leader that is held up | Fixed | One does. `status` names them all, and any one that returns takes over. `ps` may name the old owner until then, since nothing shows that it is dead |
-| The test of a bad page passes if no live worker meets one | Open after an attempt | "Demand that a live worker meets the bad page" kept the program awake. In 4 runs of 16 under load its restore still met the damage, probably in replaying the rest of the heap's making, and rightly fell back. So that was undone. The test as it is did reach a live worker in 3 runs of 3. To be sure of that, it must store the whole heap in a sleep, and wake the program before the kill |
+| The test of a bad page passes if no live worker meets one | Fixed | "Demand that a live worker meets the bad page" kept the Go harness awake. In 4 runs of 16 under load its restore still met the damage, probably in replaying the rest of the heap's making, and rightly fell back. So that was undone. The test now has a guest of a few lines, which makes its heap before any checkpoint can be taken, and reads it only for a user. It must grow that heap, since initial memory is loaded at once. A live worker met the page in 24 runs of 24 under load. The old test stays, for sleepers |
 | The test of a long sleeper's key restarts all executors | Fixed | The checkpoint must leave the old key first. Idle logs take six minutes, so the simulation checks those |
 | An executor has up to 18 first standbys, and had 12 | Not a bug | What bounds a failover is each heir's share, which the test still holds to 3 of 36. The 12 is how far the placer searches |
 | A hung disk has four checks under way, and had two | Not a bug | No promise names a number. Four is `CHECKS_PER_EXECUTOR_MAX`, and the test allows no more |

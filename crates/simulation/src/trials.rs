@@ -1,13 +1,15 @@
 //! Trials of the failure detector. Each tallies its `evictions`, and for an executor that does fail,
 //! the `ms until eviction`. Virtual time makes these exact, whatever else the machine is doing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_controller::view::{NodeRole, NodeState};
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::millis;
+use driftwood_protocol::timeouts::LOG_SLOW_AFTER;
 
+use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::history::Impairment;
 use crate::nemesis::Nemesis;
@@ -18,6 +20,7 @@ use crate::world::{self, Host, chance, datagrams, net, now, sleep, tally_many};
 const SETTLED_AFTER: Duration = Duration::from_secs(6);
 const TROUBLE_LASTS: Duration = Duration::from_secs(12);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+const SAMPLE_LOGS_EVERY: Duration = Duration::from_millis(20);
 const LOSS_LASTS: Duration = Duration::from_mins(30);
 
 /// What is done to the cluster.
@@ -34,6 +37,9 @@ pub enum Trial {
     PausedLeader,
     /// Every bookie's disk is slow, each to a degree of its own, by up to 3 s for each request.
     SlowJournal,
+    /// The same for each piece of a request, so that one log may lag alone for long enough to be evicted. It tallies
+    /// the least `ms lagged alone` of those that are.
+    StutteringJournal,
     /// Every bookie's disk takes from 0.4 to 3 s for each request.
     CrawlingJournal,
     /// Every bookie is paused.
@@ -57,6 +63,10 @@ impl Trial {
         let mut seen = living_executors(operator).await;
         let began = operator.cluster.wall(operator.cluster.leaders()[0].0);
         let until = self.begin(operator);
+        let lags = match self {
+            Self::StutteringJournal => Some(longest_lags(&operator.cluster, until).await),
+            _ => None,
+        };
         loop {
             let living = living_executors(operator).await;
             seen.extend(&living);
@@ -70,6 +80,10 @@ impl Trial {
         let events = operator.retry("list events", async |leader| leader.events(0).await).await;
         if let Some(eviction) = events.iter().find(|event| event.failover.is_some()) {
             tally_many("ms until eviction", eviction.at_ms.saturating_sub(millis(began)));
+        }
+        let evicted = events.iter().filter(|event| event.failover.is_some());
+        if let Some(least) = lags.and_then(|lags| evicted.map(|it| lags[&it.subject]).min()) {
+            tally_many("ms lagged alone", millis(least));
         }
     }
 
@@ -91,11 +105,12 @@ impl Trial {
             Self::PausedLeader => {
                 nemesis.inject(Fault::Pause, cluster.leaders()[0].0, chance::millis(200..1_200));
             }
-            Self::SlowJournal | Self::CrawlingJournal => {
+            Self::SlowJournal | Self::StutteringJournal | Self::CrawlingJournal => {
                 for bookie in bookies {
                     cluster.history().impairments.add(bookie, Impairment::Unreliable, until);
                     match self {
                         Self::SlowJournal => cluster.disk(bookie).slow_each_request(until),
+                        Self::StutteringJournal => cluster.disk(bookie).slowness.begin(until),
                         _ => cluster.disk(bookie).slowness.begin_with(400..3_000, until),
                     }
                 }
@@ -119,4 +134,22 @@ async fn living_executors(operator: &Operator) -> BTreeSet<Boot> {
     let living =
         nodes.iter().filter(|it| it.role == NodeRole::Executor && it.state != NodeState::Down);
     living.filter_map(|it| it.boot).collect()
+}
+
+/// The longest that each executor's log waits for one commit from now on. Once it is late, a moment counts by
+/// the share of the other logs that are not.
+async fn longest_lags(cluster: &Cluster, until: Duration) -> BTreeMap<String, Duration> {
+    let hosts = cluster.all(Host::Executor);
+    let mut lags = vec![(Duration::ZERO, Duration::ZERO); hosts.len()];
+    while now() < until + LOOK_EVERY {
+        sleep(SAMPLE_LOGS_EVERY).await;
+        let waits = Vec::from_iter(hosts.iter().map(|&host| cluster.log_wait(host)));
+        let timely = waits.iter().filter(|&&wait| wait <= LOG_SLOW_AFTER).count();
+        let blame = SAMPLE_LOGS_EVERY.mul_f64(timely as f64 / (hosts.len() - 1) as f64);
+        for ((lag, longest), wait) in lags.iter_mut().zip(waits) {
+            *lag = wait.min(LOG_SLOW_AFTER.max(*lag) + blame);
+            *longest = (*longest).max(*lag);
+        }
+    }
+    hosts.iter().zip(lags).map(|(host, (_, longest))| (host.to_string(), longest)).collect()
 }

@@ -362,6 +362,19 @@ fn a_journal_that_is_slow_for_all_but_unevenly_evicts_nobody() {
 }
 
 #[test]
+fn a_stuttering_journal_evicts_only_an_executor_whose_log_lagged_alone_for_over_5_s() {
+    let trial = |seed| simulate_scenario(Scenario::Trial(Trial::StutteringJournal), seed);
+    for (seed, Report { violation, tally, .. }) in play(0..130, trial, |_| false) {
+        assert_eq!(violation, None, "in seed {seed}");
+        if tally["evictions"] > 0 {
+            let lag_ms = tally["ms lagged alone"];
+            // The trial and the leader each sample the logs, at different moments.
+            assert!(lag_ms > 5_000 - 200, "seed {seed} evicts after {lag_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_journal_that_is_very_slow_for_all_evicts_nobody() {
     assert_eq!(evictions(Trial::CrawlingJournal, 0..130).0, [0; 130]);
 }

@@ -254,6 +254,12 @@ impl Cluster {
         });
     }
 
+    /// How long the log of the executor on `host` has waited for a commit.
+    pub fn log_wait(&self, host: Host) -> Duration {
+        let vitals = self.on(host, |computer| computer.executor.clone()).and_then(|it| it.vitals());
+        Duration::from_millis(vitals.map_or(0, |it| it.stalled_ms))
+    }
+
     fn on<T>(&self, host: Host, act: impl FnOnce(&mut Computer) -> T) -> T {
         act(self.machines.lock().get_mut(&host).expect("the machine is in the cluster"))
     }
