@@ -12,7 +12,7 @@ of each step, and the old code goes on. The same order, stated again, puts it ba
 **What was rejected.** Calling the upgrade off in the middle of a step. The worker's answer to the old question could then pass for its answer to the next upgrade's. And a report for each `Abandon`
 would make a leader that has just ordered another try abandon that too, without end.
 
-**Tests.** `the_old_code_goes_on_if_the_upgrade_was_withdrawn_and_has_not_been_ordered_again` and `an_upgrade_that_waits_for_its_turn_is_withdrawn_in_an_outage`.
+**Tests.** `an_upgrade_that_still_waits_when_its_leader_is_lost_is_called_off`, `the_old_code_goes_on_if_the_upgrade_was_withdrawn_and_has_not_been_ordered_again` and `an_upgrade_that_waits_for_its_turn_is_withdrawn_in_an_outage`.
 
 **Cost.** The leader commits four times a second while an upgrade waits. The old code still gives its state once, for nothing.
 

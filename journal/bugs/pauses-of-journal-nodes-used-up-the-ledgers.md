@@ -10,6 +10,6 @@
 
 **What was rejected.** Taking a node back. Each holds a prefix of the ledger, and seals rest on that, so it would have to be sent all that it had missed. More spares would only allow more pauses.
 
-**Test.** `a_patient_writer_outlasts_any_number_of_pauses_and_gives_up_once_it_has_a_choice`.
+**Tests.** `a_patient_writer_outlasts_any_number_of_pauses_and_gives_up_once_it_has_a_choice` and `pauses_of_single_bookies_do_not_add_up_while_the_metadata_is_down`.
 
 **What is left.** A connection that is reset, or falls 32 MiB behind, still costs its node. Four of those in one outage of the metadata stop an executor's programs until it ends.

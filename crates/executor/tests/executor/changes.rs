@@ -8,14 +8,23 @@ use driftwood_protocol::control::{Order, Report};
 use driftwood_protocol::upgrade::NotUpgraded;
 
 use crate::audit::{corrupt, layers};
+use crate::machine::JOB_TIME;
 use crate::rig::Rig;
 
-/// The guest has no handler for its state.
-async fn why_not_upgraded(rig: &mut Rig) -> NotUpgraded {
+fn order_upgrade(rig: &Rig) {
     let old = Spec::clone(&rig.program.spec);
     let spec = Arc::new(Spec { uid: "new".into(), predecessor: Some(old.uid.clone()), ..old });
     let incarnation = rig.program.incarnation();
     rig.order(Order::Upgrade { incarnation, spec, wait_ms: 1_000, drop_files: false });
+}
+
+/// The guest has no handler for its state.
+async fn why_not_upgraded(rig: &mut Rig) -> NotUpgraded {
+    order_upgrade(rig);
+    refusal(rig).await
+}
+
+async fn refusal(rig: &mut Rig) -> NotUpgraded {
     let report = rig.until(|it| matches!(it, Report::NotUpgraded(..))).await;
     let Report::NotUpgraded(.., why) = report else { unreachable!() };
     why
@@ -58,4 +67,26 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
     let report = rig.until(|it| matches!(it, Report::Rescued(..))).await;
     assert!(matches!(report, Report::Rescued(1, Ok(_))), "{report:?}");
     assert!(!rig.workers.fails_to_start.load(Ordering::Relaxed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_that_still_waits_when_its_leader_is_lost_is_called_off() {
+    for is_lost in [false, true] {
+        let (mut rig, mut user) = Rig::with_user().await;
+        user.ask(b'a').await;
+        rig.release().await;
+        // The program is not live, and so the upgrade waits, until the journal can be read.
+        let bookies = rig.bookies.clone();
+        bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+        rig.assign();
+        order_upgrade(&rig);
+        rig.during(tokio::time::sleep(JOB_TIME)).await;
+        if is_lost {
+            rig.restart_leader().await;
+        }
+        bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+        let why = refusal(&mut rig).await.to_string();
+        assert_eq!(why.contains("no controller could have saved it"), is_lost, "{why}");
+        assert_eq!(rig.during(user.ask(b'z')).await, b'z');
+    }
 }

@@ -154,6 +154,10 @@ impl LedgerWriter for Faulty<(u64, Box<dyn LedgerWriter>)> {
         }
     }
 
+    fn set_has_spare(&mut self, has_spare: bool) {
+        self.0.1.set_has_spare(has_spare);
+    }
+
     fn close(self: Box<Self>) {
         self.0.1.close();
     }

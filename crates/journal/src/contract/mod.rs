@@ -91,3 +91,27 @@ pub async fn in_time<T>(what: &str, work: impl Future<Output = T>) -> T {
     let outcome = timeout(Duration::from_secs(120), work).await;
     outcome.unwrap_or_else(|_| panic!("gave up waiting for: {what}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_bookkeeper::simulated::Simulated;
+
+    use super::*;
+    use crate::BookKeeper;
+
+    #[tokio::test(start_paused = true)]
+    async fn pauses_of_single_bookies_do_not_add_up_while_the_metadata_is_down() {
+        let cluster = Simulated::new(3, 0);
+        let rig = Rig::new(Arc::new(BookKeeper::new(cluster.client())));
+        let mut writer = rig.writer().await;
+        rig.faults.lock().metadata_down = true;
+        for (next, bookie) in (0..9).zip(cluster.bookies().iter().cycle()) {
+            bookie.set_paused(true);
+            commit(&mut writer, next..next + 1).await;
+            sleep(Duration::from_secs(6)).await;
+            bookie.set_paused(false);
+            sleep(Duration::from_secs(1)).await;
+        }
+        rig.assert_holds(0..9).await;
+    }
+}
