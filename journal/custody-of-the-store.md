@@ -111,3 +111,4 @@ The simulation has one cluster, so it has no such fault. It runs the same code u
 - When a copy's controller stops, its executors go on running what they have, without overwriting.
 - A controller that cannot reach the store when it starts leads without having looked. It deletes nothing, but it does not disown the original's anchors.
 - After `claim-store`, layers of the abandoned future stay until their program passes their epoch or is removed. Those of ids that were never given out again stay until they are.
+  No small fix is safe. A leader cannot tell them by name from what its successor has stored, and nothing fences a deposed leader's deletions. The claim would first have to raise the next id, and every epoch, past all that the store has.

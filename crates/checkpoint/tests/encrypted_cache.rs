@@ -71,6 +71,18 @@ async fn a_plain_file_of_level_1_opens_and_is_then_encrypted() {
     assert!(cache.verify("a").await == Some(object()) && !is_exposed(&file));
 }
 
+/// What a cache makes of a plain file that has taken the place of its own.
+async fn read_planted(name: &str) -> Option<Bytes> {
+    let (dir, key) = (tempdir().unwrap(), format!("programs/1/{name}"));
+    let open = || Cache::open(&dir, Store::memory(), u64::MAX);
+    open().insert(&key, Bytes::from("genuine"), Trust::Verified).await;
+    let file = fs::read_dir(&dir).unwrap().next().unwrap().unwrap().path();
+    let elsewhere = tempdir().unwrap();
+    fs::create_dir_all(elsewhere.path().join("programs/1")).unwrap();
+    fs::copy(write_plain(elsewhere.path(), &key), file).unwrap();
+    open().verify(&key).await
+}
+
 #[tokio::test]
 async fn a_plain_file_is_refused_under_any_name_that_level_1_gave_to_none() {
     for (name, opens) in [
@@ -78,15 +90,15 @@ async fn a_plain_file_is_refused_under_any_name_that_level_1_gave_to_none() {
         ("layer-00000001-0000000002-0001000000000007", false),
         ("part-1.2.7__", false),
     ] {
-        let (dir, key) = (tempdir().unwrap(), format!("programs/1/{name}"));
-        let open = || Cache::open(&dir, Store::memory(), u64::MAX);
-        open().insert(&key, Bytes::from("genuine"), Trust::Verified).await;
-        let file = fs::read_dir(&dir).unwrap().next().unwrap().unwrap().path();
-        let elsewhere = tempdir().unwrap();
-        fs::create_dir_all(elsewhere.path().join("programs/1")).unwrap();
-        fs::copy(write_plain(elsewhere.path(), &key), file).unwrap();
-        assert!(open().verify(&key).await == opens.then(object), "{name}");
+        assert!(read_planted(name).await == opens.then(object), "{name}");
     }
+}
+
+#[tokio::test]
+#[should_panic = "a known issue"]
+async fn a_plain_file_cannot_stand_in_for_a_layer_of_level_1() {
+    let found = read_planted("layer-00000001-0000000002").await;
+    assert!(found != Some(object()), "a known issue");
 }
 
 #[tokio::test]

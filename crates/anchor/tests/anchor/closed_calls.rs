@@ -138,3 +138,17 @@ async fn closed_calls_that_wait_for_a_controller_leave_room_for_other_effects() 
     post(&mut executor, &rule);
     read_request(&mut executor.during(server.accept()).await).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn no_closed_call_is_refused_however_many_wait() {
+    let rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    for _ in 0..3_840 {
+        notify_child(&mut executor).await;
+    }
+    // A program that closes this one at once never sees its refusal.
+    let call = ask_child(&mut executor, "POST /a/note");
+    let refusal = timeout(Duration::from_secs(1), executor.read_to_end(call)).await;
+    assert!(refusal.is_err(), "a known issue");
+}

@@ -358,6 +358,18 @@ async fn a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn an_answer_breaks_if_its_server_skips_an_event_and_numbers_none() {
+    // The event `m` was on its way at the cut.
+    let (cut, rest) = (sized(&ids("a"), ids("m z").len()), sized(&ids("z"), 0));
+    assert_ne!(
+        answer(LastEventId, &[&cut, &rest, &rest]).await,
+        (ids("a z"), true),
+        "a known issue"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn fresh_empty_events_do_not_confirm_a_close() {
     let rest = |id| sized(&format!("id: {id}\ndata:\n\n^{}", ids("z")), 0);
     assert_eq!(

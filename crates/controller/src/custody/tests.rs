@@ -249,6 +249,22 @@ async fn metadata_from_before_generations_is_behind_a_store_with_layers_that_it_
     }
 }
 
+/// The original runs 0.3.0, so it raises no generation. It has stored nothing since the copy was made.
+#[tokio::test]
+#[should_panic = "a known issue"]
+async fn a_copy_of_metadata_from_before_generations_deletes_nothing_of_its_original() {
+    let bucket = Arc::new(InMemory::new());
+    let [original, copy] = ["abc", "xyz"].map(|disks| cluster(&bucket, disks));
+    for stores in [&original, &copy] {
+        let value = encode(FormatLevel::V1, &ProgramId(2));
+        let put = Op::Put { key: Key::NextId.path(), value, expect: Expect::Absent };
+        stores.metadata.commit(vec![put]).await.unwrap();
+    }
+    original.store.put("programs/1/console", "the original's".into()).await.unwrap();
+    doubt(&copy, 1).await;
+    assert!(copy.store.delete("programs/1/console").await.is_err(), "a known issue");
+}
+
 #[test]
 fn the_record_is_as_in_its_fixture() {
     driftwood_protocol::fixtures::check_json::<Record>("generation");

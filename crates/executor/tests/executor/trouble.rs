@@ -10,6 +10,7 @@ use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::audit::send_away;
 use crate::rig::{MINUTE, PROGRAM, Rig};
 
 #[tokio::test(start_paused = true)]
@@ -341,4 +342,29 @@ async fn an_incarnation_that_was_forgotten_is_not_started_again() {
         rig.order(Order::Sync(Page { items, is_first: true, is_last: true }));
     }
     rig.until_boot_ends().await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_user_is_answered_in_30_s_though_each_owner_is_lost_before_its_restore_ends() {
+    let is_answered_if_owners_last = async |seconds| {
+        let (mut rig, mut user) = Rig::with_user().await;
+        user.ask(b'f').await;
+        rig.until(|report| matches!(report, Report::Checkpointed { .. })).await;
+        send_away(&mut rig).await;
+        rig.objects.config_mut(|it| it.wait_get_per_call = Duration::from_secs(2));
+        let losses = async {
+            loop {
+                rig.assign();
+                rig.during(sleep(Duration::from_secs(seconds))).await;
+                send_away(&mut rig).await;
+            }
+        };
+        tokio::select! {
+            answer = timeout(MINUTE / 2, user.ask(b'r')) => answer == Ok(b'f'),
+            never = losses => never,
+        }
+    };
+    assert!(is_answered_if_owners_last(20).await);
+    assert!(is_answered_if_owners_last(1).await, "a known issue");
 }

@@ -125,9 +125,22 @@ fn running_out_of_native_stack_is_a_trap_too() {
     assert!(is_overflow, "{end:?}");
 }
 
-/// The compiler keeps each product for its second use, so the frame is far larger than its count.
 #[test]
 fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_down() {
+    replay_of_a_deep_run("(call $level)").expect("the replay");
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_replay_has_native_stack_for_a_run_whose_first_host_call_was_deep() {
+    // This is the fifth level at which it sleeps.
+    let level = "(if (i32.eq (global.get $levels) (i32.const 20494)) (then (call $level))
+        (else (global.set $levels (i32.add (global.get $levels) (i32.const 1)))))";
+    replay_of_a_deep_run(level).expect("a known issue");
+}
+
+/// The compiler keeps each product for its second use, so the frame is far larger than its count.
+fn replay_of_a_deep_run(level: &str) -> Result<(), Fault> {
     let store = |n: u32| {
         format!(
             "(v128.store (i32.const {}) (i32x4.mul (local.get $x) (v128.const i32x4 {n} 3 5 7)))",
@@ -136,7 +149,7 @@ fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_d
     };
     let products = String::from_iter((0..700).map(store));
     let code = guests::wat(&source(&format!(
-        "(func $down (local $x v128) (local.set $x (v128.load (i32.const 512))) {products} (call $level)
+        "(func $down (local $x v128) (local.set $x (v128.load (i32.const 512))) {products} {level}
             (if (i32.lt_u (global.get $levels) (i32.const 27000)) (then (call $down))) {products})"
     )));
     let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
@@ -150,5 +163,5 @@ fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_d
             _ => {}
         }
     }
-    rig.replay_on(&code).expect("the replay");
+    rig.replay_on(&code).map(drop)
 }

@@ -3,7 +3,7 @@
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_runtime::Input;
 
-use crate::effects::{ANSWER, answer, assert_error, chunked, effect};
+use crate::effects::{ANSWER, REQUEST, answer, assert_error, chunked, effect};
 use crate::rig::{ANCHOR, Disruption, egress};
 use crate::scripted::*;
 
@@ -230,4 +230,15 @@ fn without_a_name_a_forgotten_calls_repeat_takes_no_place_of_a_like_call() {
     assert_eq!(exchange(guest, &sdk_try(1, "alone"), "200 "), "uid-2");
     exchange(guest, &sdk_try(0, "new"), "429 ");
     assert_eq!(exchange(guest, &sdk_try(1, "new"), "200 "), "uid-1031");
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_repeat_with_neither_a_name_nor_a_count_keeps_its_key() {
+    under_every_disruption(|guest| {
+        time_out(guest, "model:80", REQUEST);
+        ask(guest, "model:80", REQUEST);
+        let [first, second] = [1, 2].map(|serial| effect(guest, egress(ANCHOR, serial)).0);
+        assert_eq!(first, second, "a known issue");
+    });
 }

@@ -280,3 +280,15 @@ fn a_rule_for_either_name_of_this_machine_grants_the_other_and_no_refusal_is_log
         assert!(guest.connect(&format!("{dialled}:8")).is_err());
     }
 }
+
+/// This is the call that Go and JavaScript make.
+#[test]
+#[should_panic = "a known issue"]
+fn connecting_to_a_closed_port_fails() {
+    under_every_disruption(|guest| {
+        let connected = guest.connect("cache:6379");
+        guest.peer(egress(ANCHOR, 1)).sender.end(Ending::Broken(Failure::Unreachable));
+        assert!(connected.and_then(|fd| guest.read(fd)).is_err());
+        assert!(connected.is_err(), "a known issue");
+    });
+}

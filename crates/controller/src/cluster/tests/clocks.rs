@@ -82,6 +82,19 @@ fn an_outage_of_the_controllers_counts_for_a_long_sleepers_timer_and_not_for_a_l
 }
 
 #[test]
+#[should_panic = "a known issue"]
+fn an_outage_that_no_executor_outlives_counts_for_a_long_sleepers_timer() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.put_away("p0", Some(660));
+    world.pass(secs(30));
+    world.now += secs(600);
+    // Nobody tells this leader of any time kept.
+    world.elect();
+    world.pass(secs(32));
+    assert!(!world.is_away("p0"), "a known issue");
+}
+
+#[test]
 fn a_late_word_of_an_outage_makes_no_timer_early_that_was_set_after_it() {
     let mut world = World::with_programs(2, 2, 1);
     let kept = time_kept(&world, secs(600));

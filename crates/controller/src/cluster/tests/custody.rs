@@ -1,10 +1,10 @@
 //! What a leader does, and says, while it may not or cannot delete.
 
 use driftwood_checkpoint::Generation;
-use driftwood_protocol::Tag;
+use driftwood_protocol::{ProgramId, Tag};
 
 use super::world::*;
-use crate::cluster::{Command, Job};
+use crate::cluster::{Command, Finding, Input, Job};
 use crate::custody::{Custody, Doubt};
 
 const HELD: Custody = Custody::Held { needed_from: 0, was_store_behind: false };
@@ -40,6 +40,21 @@ fn a_leader_in_doubt_fails_programs_over_but_deletes_nothing_until_it_has_custod
     assert!(!world.nodes[&world.owner("p1")].cluster_info.is_custody_in_doubt);
     assert!(world.jobs.contains(&purge) && !world.has_problem("claim-store"));
     assert!(world.jobs.iter().any(|it| matches!(it, Job::Trim(..))));
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_claimed_store_is_rid_of_the_programs_of_the_abandoned_future() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.custody = behind(7);
+    world.elect();
+    world.pass(secs(10));
+    world.custody = HELD;
+    world.pass(secs(10));
+    let found = Finding::Objects([(ProgramId(9), 1)].into(), [].into());
+    world.input(Input::JobDone(Job::ScanStore, Ok(found)));
+    world.pass(secs(600));
+    assert!(world.jobs.contains(&Job::Purge(ProgramId(9))), "a known issue");
 }
 
 #[test]

@@ -79,6 +79,16 @@ fn a_move_does_not_wait_for_a_round_that_the_programs_checkpoints_have_left_far_
 }
 
 #[test]
+#[should_panic = "a known issue"]
+fn a_drain_moves_a_program_that_no_round_catches_up_with_while_the_store_is_out() {
+    let mut world = World::with_programs(2, 2, 1);
+    (world.node("e1").defers_orders, world.is_store_down) = (true, true);
+    world.ask(Command::Drain("e0".into(), Default::default()));
+    world.pass(secs(120));
+    assert_eq!(world.load("e0"), 0, "a known issue");
+}
+
+#[test]
 fn slow_rounds_go_on_while_each_is_shorter_than_the_last() {
     let mut world = World::with_programs(2, 2, 1);
     world.node("e1").defers_orders = true;

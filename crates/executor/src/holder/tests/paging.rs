@@ -274,6 +274,29 @@ async fn borrowed_drafts_are_kept_while_the_heap_below_them_is_on_its_way() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_sleeper_for_which_no_holder_has_room_wakes_without_the_store() {
+    let cluster = Cluster::new();
+    let [a, b] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&b]);
+    owner.capture(MIB);
+    owner.store().await;
+    owner.capture(100);
+    a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.unwrap();
+    until(|| b.has(&owner)).await;
+    [&a, &b].iter().for_each(|it| it.disk.leave_free(0));
+    until(|| !a.has(&owner) && !b.has(&owner)).await;
+    cluster.stop_store();
+
+    let (network, lineage) = (cluster.wires.clone() as Arc<dyn Network>, &owner.history.latest);
+    let (network, draft) =
+        ((network, Default::default()), a.holders.newest(PROGRAM, lineage, |_| true));
+    let opened = a.holders.borrow_below(&network, PROGRAM, &lineage.checkpoint, draft);
+    assert!(timeout(MINUTE, opened).await.into_iter().flatten().next().is_some(), "a known issue");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sleeper_on_a_draft_borrows_the_checkpoint_that_has_given_way_on_its_own_disk() {
     let cluster = Cluster::new();
     let [a, b] = cluster.nodes().await;
