@@ -27,6 +27,8 @@ An old key that could never be retired also passed in silence. It is now a breac
 Seed 23 of `Changes` also failed, with no fault: "a fork lacks what its parent's users had seen". The parent had exited just after an upgrade, and such a program is rescued like a failed one, from before the fatal input.
 The checker knew only an order to trap as fatal. For a rescue, and no other fork, it now knows an order to exit too.
 
+Seed 117 of `Changes` later took 11 s over a turn. The model had dropped six attempts and then refused connections for 5 s, and its answer had just begun. The checker left the model's outage out only until the answer began, and then counted it after all. It now stays left out.
+
 **A wrong turn.** The first version overlooked guarded writes, which are all of a leader's. So no executor ever counted, and most seeds with a long cut failed. That at least showed that the check bites.
 
 **What is still wide.** A simulated cluster has two to five executors, and a program has up to three holders, so most executors' faults count. There is no quorum while every executor has some fault, even a slow disk.

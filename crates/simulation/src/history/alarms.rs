@@ -49,7 +49,8 @@ impl History {
         let silent =
             self.alarms.values().filter_map(|it| it.asked.filter(|_| it.rang_at.is_none()));
         let mut unexcused = silent.filter(|(program, asked_at)| {
-            !self.programs[program].may_have_ended() && self.model_down_for(*asked_at).is_zero()
+            !self.programs[program].may_have_ended()
+                && self.model_down_for(*asked_at..now()).is_zero()
         });
         unexcused.next().map(|(program, _)| program)
     }

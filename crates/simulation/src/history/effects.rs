@@ -60,11 +60,11 @@ impl History {
         self.effects.model_outages.push(now()..until);
     }
 
-    /// For how much of the time since `began` the model has refused connections.
-    pub fn model_down_for(&self, began: Duration) -> Duration {
-        let (mut total, mut counted_to) = (Duration::ZERO, began);
+    /// For how much of that time the model has refused connections.
+    pub fn model_down_for(&self, time: std::ops::Range<Duration>) -> Duration {
+        let (mut total, mut counted_to) = (Duration::ZERO, time.start);
         for outage in &self.effects.model_outages {
-            let end = outage.end.min(now());
+            let end = outage.end.min(time.end);
             total += end.saturating_sub(outage.start.max(counted_to));
             counted_to = counted_to.max(end);
         }

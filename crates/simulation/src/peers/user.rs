@@ -113,6 +113,7 @@ impl User {
             reading_paused_until: Duration::ZERO,
             store_needed_at: Duration::ZERO,
             has_slept_on_store: false,
+            dialling_at: Duration::ZERO,
         };
         let Err(end) = visit.converse(faults_over).await;
         tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
@@ -141,6 +142,8 @@ struct Visit<'a> {
     store_needed_at: Duration,
     /// Whether, in this wait, no executor has had room for its sleeping program. That is a limit of promise 27.
     has_slept_on_store: bool,
+    /// When an anchor may last have been dialling the model for it.
+    dialling_at: Duration,
 }
 
 impl Visit<'_> {
@@ -285,6 +288,9 @@ impl Visit<'_> {
         let is_late = now() > began + TURN_MAX;
         self.has_slept_on_store = is_late
             && (self.has_slept_on_store || self.user.cluster.sleeps_on_store(self.user.program));
+        if self.transcript.awaits_model() && self.transcript.effect_tied_to_an_anchor().is_none() {
+            self.dialling_at = now();
+        }
         let history = self.user.cluster.history();
         if is_late {
             let needs = self.needs();
@@ -295,12 +301,7 @@ impl Visit<'_> {
                 false => (self.stall_counts_from(&history, &needs, began), STALL_MAX),
             };
             // Its outages can follow each other, and an anchor rightly goes on dialling through them.
-            let may_be_dialling = self.transcript.awaits_model()
-                && self.transcript.effect_tied_to_an_anchor().is_none();
-            let model_down_for = match may_be_dialling {
-                true => history.model_down_for(since),
-                false => Duration::ZERO,
-            };
+            let model_down_for = history.model_down_for(since..self.dialling_at);
             if now() > since + limit + model_down_for {
                 let outstanding = self.transcript.outstanding();
                 self.report_violation(&format!(
