@@ -327,8 +327,9 @@ async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_cal
 async fn a_resumed_call_of_mcp_ends_with_its_response_wherever_its_stream_ends() {
     let (start, response) = (ids("a"), "id: z\ndata: {\"id\":1,\"result\":{}}\n\n");
     let (rest, so_far) = (ids("m") + response, sized(&ids("m"), 0));
-    let got = answer_at("/mcp", LastEventId, &[&start, &so_far, &so_far, response, response], "");
-    assert_eq!(got.await, (start.clone() + &rest, true));
+    let got =
+        answer_at("/mcp", LastEventId, &[&start, &so_far, &so_far, response, response], "").await;
+    assert_eq!(got, (start.clone() + &rest, true));
     for open in [rest.clone() + "$", rest.clone() + "id: p\ndata:\n\n$"] {
         let got = answer_at("/mcp", LastEventId, &[&start, &open, &open], "").await;
         assert_eq!(got, (start.clone() + &rest, true));
