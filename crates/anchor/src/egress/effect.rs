@@ -457,7 +457,7 @@ impl Attempt<'_> {
                 return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
             }
             Some(Err(AttemptError::Lost(error))) => match error.kind() {
-                io::ErrorKind::TimedOut => (Box::pin(self.examine_silence()).await, error),
+                io::ErrorKind::TimedOut => (Setback::Silence, error),
                 _ => (Box::pin(self.examine_hang_up()).await, error),
             },
             None => {
@@ -530,7 +530,7 @@ impl Attempt<'_> {
             Break::BlankOffer(name) => {
                 self.handle_setback(Setback::BlankOffer(name.clone()), STRAYS)
             }
-            Break::Cut if events.is_primed() && !has_advanced => self
+            Break::Cut if events.left_out().is_some() && !has_advanced => self
                 .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
             Break::Cut => {
                 self.server.lock().asked_pause = asked_pause;
@@ -549,8 +549,8 @@ impl Attempt<'_> {
     }
 
     fn note_priming(&self, reply: &Reply) {
-        if reply.events.as_ref().is_some_and(|it| it.is_primed()) {
-            self.server.lock().evidence.handle_priming();
+        if let Some(name) = reply.events.as_ref().and_then(|it| it.left_out()) {
+            self.server.lock().evidence.handle_left_out(name);
         }
     }
 
@@ -667,10 +667,9 @@ impl Attempt<'_> {
                     let grace = || shows_life && !std::mem::replace(&mut has_had_grace, true);
                     if !Box::pin(self.is_in_progress()).await.unwrap_or_else(grace) {
                         self.note_priming(reply);
-                        let setback = Box::pin(self.examine_silence()).await;
                         *wire = None;
                         let why = "the server neither goes on nor ends, so it may not be whole";
-                        return self.handle_setback(setback, why);
+                        return self.handle_setback(Setback::Silence, why);
                     }
                 }
             }
@@ -712,12 +711,6 @@ impl Attempt<'_> {
         let is_alive =
             self.closed_answer().is_some() && self.inquire(inquiries::is_alive).await == Some(true);
         if is_alive { Setback::Stumble } else { Setback::Outage }
-    }
-
-    async fn examine_silence(&self) -> Setback {
-        let Some((first, at)) = self.closed_answer() else { return Setback::Silence };
-        let replay = |request, wire| inquiries::ends_there_again(request, wire, first, &at.event);
-        if self.inquire(replay).await == Some(true) { Setback::Refusal } else { Setback::Silence }
     }
 
     /// As [`Self::resumed`], if the answer ended with its connection, and its server may yet stand by that.

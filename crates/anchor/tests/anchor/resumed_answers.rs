@@ -31,6 +31,7 @@ async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
             }
             peer.write(HEAD.replace("text/event-stream", "application/json") + status).await;
         };
+        assert!(!head.starts_with("OPTIONS"), "a proxy may answer that for a dead server");
         if head.starts_with("POST") {
             assert!(head.contains("Accept-Encoding: gzip\r\n"), "{head}");
             peer.read(BODY.len()).await;
@@ -284,28 +285,24 @@ async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_liv
 }
 
 #[tokio::test(start_paused = true)]
-async fn silence_confirms_a_close_only_if_a_replay_ends_at_the_same_event() {
-    let (start, replay) = (ids("1 2 3"), ids("2 3"));
-    for silence in [&["$"][..], &["HTTP$"], &[":\n\n$"], &["id: x\n\n$", "id: y\n\n$"]] {
-        for (replay, is_whole) in [
-            (replay.clone(), true),
-            (sized(&replay, 0), true),
-            (sized(&replay, 1), false),
-            (replay.clone() + "$", false),
-            (replay.clone() + "id: 4", false),
-            (ids("2 3 4"), false),
-            (ids("2"), false),
-            (String::new(), false),
-        ] {
-            let (text, got) =
-                answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await;
-            assert_eq!(
-                (text.replace(":\n\n", ""), got),
-                (start.clone(), is_whole),
-                "{silence:?} {replay}"
-            );
-        }
+async fn a_server_that_greets_or_puts_the_rest_off_confirms_no_close() {
+    let greeted = |id| sized(&format!("id: {id}\nevent: connected\ndata:\n\n{}", ids("z")), 0);
+    for start in [ids("a"), sized(&ids("a"), 1)] {
+        let got = answer(LastEventId, &[&start, &greeted("b"), &greeted("c"), &greeted("d")]).await;
+        assert_eq!(got, (ids("a z"), true));
     }
+    let (later, rest) = (|id| format!("id: {id}\nretry: 500\ndata:\n\n"), sized(&ids("z"), 0));
+    let streams = [&*ids("a"), &later("b"), &later("c"), &rest, &rest];
+    assert_eq!(answer(LastEventId, &streams).await, (ids("a z"), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_event_that_comes_twice_is_kept_though_the_server_has_primed_before() {
+    let empty = |id| format!("id: {id}\ndata:\n\n");
+    let rest = empty("m") + &ids("z");
+    let [p, q, whole] = [&empty("p"), &empty("q"), &rest].map(|it| sized(it, 0));
+    let got = answer(LastEventId, &[&sized(&ids("a"), 1), &p, &q, &whole, &whole]).await;
+    assert_eq!(got, (ids("a") + &rest, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -319,6 +316,8 @@ async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_cal
         assert_eq!(answer_at("/mcp", LastEventId, streams, "").await, (all.clone(), true));
     }
     assert_eq!(answer_at("/mcp", LastEventId, &[&start, NOT_FOUND], "").await, (start, false));
+    let logged = all.clone() + &ids("3");
+    assert_eq!(answer_at("/mcp", LastEventId, &[&logged], "").await, (logged, true));
     // Other protocols send many results.
     assert_eq!(answer(LastEventId, &[&all]).await, (all, false));
 }

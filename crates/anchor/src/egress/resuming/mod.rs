@@ -212,6 +212,7 @@ impl Events {
             doubt: None,
             proof,
             priming: if evidence.expects_priming() { Priming::Expected } else { Priming::Unknown },
+            left_out: evidence.left_out(),
         });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
@@ -229,9 +230,9 @@ impl Events {
         self.has_advanced
     }
 
-    /// Whether this stream began with an event that was [left out](Priming).
-    pub fn is_primed(&self) -> bool {
-        self.seam.as_ref().is_some_and(|it| it.priming == Priming::LeftOut)
+    /// The name of the event with which this stream began, if that was [left out](Priming).
+    pub fn left_out(&self) -> Option<&str> {
+        self.seam.as_ref().filter(|it| it.priming == Priming::LeftOut)?.left_out.as_deref()
     }
 
     /// Whether the last piece is out. The body may go on.
@@ -296,7 +297,8 @@ impl Events {
             if self.dialect == Resume::LastEventId {
                 self.retry = sse::retry(event.bytes).unwrap_or(self.retry);
                 if let Some(data) = sse::data(event.bytes) {
-                    self.seems_last = dialect::is_last_word(&data, self.is_mcp_call);
+                    self.seems_last = self.is_mcp_call && self.seems_last
+                        || dialect::is_last_word(&data, self.is_mcp_call);
                 }
             }
             self.handle_event(meaning, event.bytes)?;
@@ -348,7 +350,9 @@ impl Events {
         self.settle_doubt()?;
         let has_tail = rest.unfinished().is_some_and(sse::has_fields);
         if self.is_after_close() && !has_tail {
-            return Err(Break::Splice);
+            // A fresh id with a time to come back is how a server says that there is more to come.
+            let is_put_off = self.left_out().is_some() && !self.retry.is_zero();
+            return Err(if is_put_off { Break::Cut } else { Break::Splice });
         }
         let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
         let may_be_cut = end == End::Closed || self.is_rest_of_mcp_call();
@@ -454,7 +458,7 @@ impl Events {
         {
             match seam.handle_first(name, id) {
                 Err(Break::Offer(name)) if dialect::is_blank(bytes) => {
-                    if !seam.take_for_priming() {
+                    if !seam.take_for_priming(&name) {
                         return Err(Break::BlankOffer(name));
                     }
                     self.is_at_seam = true;

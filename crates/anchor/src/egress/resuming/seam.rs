@@ -13,6 +13,8 @@ pub struct Seam {
     pub doubt: Option<Doubt>,
     pub proof: Proof,
     pub priming: Priming,
+    /// The name of the last event that was taken for priming, on this stream or else on an earlier one.
+    pub left_out: Option<String>,
 }
 
 /// An MCP server begins each stream with a new id and no data. An event of the answer may look the same, but
@@ -55,7 +57,9 @@ impl Seam {
         match name {
             None if is_after_close => self.doubt = Some(Doubt::Unnamed),
             None => {}
-            Some(it) if is_needed && name != offer.as_deref() => {
+            Some(it)
+                if is_needed && ![offer.as_deref(), self.left_out.as_deref()].contains(&name) =>
+            {
                 return Err(Break::Offer(it.into()));
             }
             Some(_) => self.proof = Proof::Given,
@@ -64,10 +68,10 @@ impl Seam {
     }
 
     /// Whether a blank event that has proved nothing is to be left out.
-    pub fn take_for_priming(&mut self) -> bool {
+    pub fn take_for_priming(&mut self, name: &str) -> bool {
         let is_priming = self.priming == Priming::Expected;
         if is_priming {
-            (self.priming, self.doubt) = (Priming::LeftOut, None);
+            (self.priming, self.doubt, self.left_out) = (Priming::LeftOut, None, Some(name.into()));
         }
         is_priming
     }

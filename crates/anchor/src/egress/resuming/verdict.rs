@@ -62,6 +62,7 @@ pub struct Evidence {
     offer: Option<String>,
     has_offered_blank: bool,
     primes_streams: bool,
+    left_out: Option<String>,
 }
 
 impl Evidence {
@@ -78,8 +79,17 @@ impl Evidence {
         self.primes_streams || self.offer.is_some()
     }
 
+    pub fn left_out(&self) -> Option<String> {
+        self.left_out.clone()
+    }
+
+    pub fn handle_left_out(&mut self, name: &str) {
+        self.left_out = Some(name.into());
+        self.handle_priming();
+    }
+
     /// A stream began with an event that is no part of the answer. So did the one before it.
-    pub fn handle_priming(&mut self) {
+    fn handle_priming(&mut self) {
         if !std::mem::replace(&mut self.primes_streams, true) {
             self.offer = None;
         }
