@@ -3,8 +3,6 @@
 //! A wake only gives the program an owner, which takes it over as it would any sleeper. Whether the guest
 //! then runs is the owner's decision, so a wake that comes too soon fires no timer.
 
-use std::time::Duration;
-
 use driftwood_protocol::control::{Incarnation, Order, millis};
 use driftwood_protocol::holding::is_mostly_obsolete;
 use driftwood_protocol::long_sleep::Resting;
@@ -102,8 +100,7 @@ impl Cluster {
             self.policies.wakes.forget_woken(&self.fleet);
             let next = self.policies.wakes.next(&self.fleet, self.now, clock);
             // In the end all ask the same of an executor, so the rest would fare no better.
-            let next = next.map(|(it, waited)| (it.id(), waited));
-            if next.is_none_or(|(id, waited)| self.wake_after(id, None, waited).is_err()) {
+            if next.map(|(it, _)| it.id()).is_none_or(|id| self.wake(id, None).is_err()) {
                 break;
             }
         }
@@ -111,18 +108,9 @@ impl Cluster {
 
     /// Gives a long sleeper an owner, which may have to be this one.
     pub(super) fn wake(&mut self, id: ProgramId, only: Option<Boot>) -> Result<(), WhyNot> {
-        self.wake_after(id, only, Duration::MAX)
-    }
-
-    fn wake_after(
-        &mut self,
-        id: ProgramId,
-        only: Option<Boot>,
-        waited: Duration,
-    ) -> Result<(), WhyNot> {
         let program = self.fleet.long_sleeper(id).ok_or(WhyNot::NotFree)?;
         let place = |placed: Result<_, _>, wish| placed.or_else(|_| self.place(&wish));
-        let owner = wakes::wishes(program, only, waited).fold(Err(WhyNot::NotFree), place)?;
+        let owner = wakes::wishes(program, only).fold(Err(WhyNot::NotFree), place)?;
         let bytes = wakes::expected_bytes(program);
         if let Some(owner) = self.fleet.executor_mut(owner) {
             owner.strain.expect_arrival(bytes, self.now);

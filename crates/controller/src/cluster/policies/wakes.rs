@@ -11,9 +11,6 @@ use driftwood_protocol::{Boot, ProgramId};
 use crate::cluster::fleet::{Activity, Fitness, Fleet, Program, SHED_PERCENT};
 use crate::cluster::placer::{Duty, Needs, Room, Wish};
 
-/// By then an executor has reported what the programs that it was given have begun to take.
-const MEASURED_WITHIN: Duration = Duration::from_secs(3);
-
 #[derive(Default)]
 pub struct Wakes {
     /// Those that were asked for and since when, oldest first. Each is here once.
@@ -89,19 +86,15 @@ pub fn wish(program: &Program, only: Option<Boot>) -> Wish {
 }
 
 /// What a wake asks for, best first: room for the program beside all that is on its way there, then any room
-/// beside that, and once it has `waited` for those to be measured, any room that is really left. A guest may
-/// load little of its memory, so no estimate keeps its user waiting for longer.
-pub fn wishes(
-    program: &Program,
-    only: Option<Boot>,
-    waited: Duration,
-) -> impl Iterator<Item = Wish> {
+/// beside that, and then any room that is really left. A guest may
+/// load little of its memory, so no estimate keeps its user waiting.
+pub fn wishes(program: &Program, only: Option<Boot>) -> impl Iterator<Item = Wish> {
     let reserving = [expected_bytes(program), 0].map(|bytes| {
         let mut wish = wish(program, only);
         wish.needs.room = Some(Room::new(bytes, SHED_PERCENT));
         wish
     });
-    reserving.into_iter().chain((waited >= MEASURED_WITHIN).then(|| wish(program, only)))
+    reserving.into_iter().chain([wish(program, only)])
 }
 
 /// The memory that is reserved for a long sleeper as it is woken.

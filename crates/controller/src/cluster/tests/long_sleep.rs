@@ -349,12 +349,6 @@ fn long_sleepers_that_wake_together_go_where_their_memory_fits() {
 }
 
 #[test]
-fn wakes_beyond_the_memory_wait_until_the_first_have_been_measured_and_no_longer() {
-    for (used_gib, woken) in [(0, 6), (7, 3)] {
-        let mut world = with_large_long_sleepers(6, &[8]);
-        assert_eq!(world.load("e0"), 3);
-        world.node("e0").vitals.memory.used_bytes = used_gib << 30;
-        world.pass(secs(4));
-        assert_eq!(world.load("e0"), woken);
-    }
+fn no_wake_waits_for_memory_that_is_only_reserved() {
+    assert_eq!(with_large_long_sleepers(6, &[8]).load("e0"), 6);
 }
