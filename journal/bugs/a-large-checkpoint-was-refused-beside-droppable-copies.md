@@ -4,15 +4,15 @@
 
 | On a nearly full disk | Cause | Fix |
 |---|---|---|
-| A store of files refused, for good, a checkpoint of over 2 GiB or a 32nd of the disk | Copies give way only until one step is free, and nobody tells them that more is wanted | The object reserves the free room, less half a step, in a file with no name. Copies then give way as ever, and it takes that room too, until it fits. |
+| A store of files refused, for good, a checkpoint of over 2 GiB or a 32nd of the disk | Copies give way only until one step is free, and nobody tells them that more is wanted | **Open.** See below. |
 | Large writes that began together could take the journal's room | Each looked only before it began | Each part looks again. This has no test of its own. |
 | Two checkpoints that did not fit held up all other large ones of their executor | An upload kept its place while it tried again | It gives up its place and its memory until there is room. |
 | A holder with no room for a new base gained a file with every checkpoint | It considered only the merge that did not fit | It merges the newest parts that do fit, once there are 16. |
 
 **Rejected on paper.** Asking the executor's own cache for room does nothing about other executors' copies on the same disk. Writing until the disk is full has the effect of a reservation, at gigabytes for each try.
 
-**Tests.** `copies_give_way_to_a_checkpoint_that_is_larger_than_a_step`, `copies_give_way_to_an_object_of_several_steps_and_small_ones_have_room_meanwhile`,
-`a_chain_stays_short_on_a_disk_that_has_no_room_for_a_new_base`. The upload's place is by reading.
+**The attempt that was undone,** "Have copies give way to a checkpoint of any size". The object reserved the free room in a file with no name, so that copies went on giving way. An independent review
+showed that one which could never fit had every executor on the disk drop every copy, in vain. Sleepers were put away with none, and one flipped bit in the store then lost one.
+The store cannot know how much other processes could free. A refusal loses nothing: the program runs on the journal, and `status` says why.
 
-**Cost.** A checkpoint that does not fit after all may have had every droppable copy dropped. It lets go after 5 s without more room, and that process then reserves nothing for a minute.
-A file system without `fallocate` refuses as before.
+**Tests.** `expected_failure_copies_give_way_to_a_checkpoint_that_is_larger_than_a_step`, `a_chain_stays_short_on_a_disk_that_has_no_room_for_a_new_base`. The upload's place is by reading.

@@ -20,7 +20,7 @@
 | The store is blamed for objects that one executor cannot read | Fixed | [Its file](../bugs/one-executors-bad-mount-was-blamed-on-the-store.md) |
 | A sleeper's deleted files stay in caches | Fixed | [Its file](../bugs/a-sleepers-deleted-files-stayed-in-caches.md) |
 | On shared cores, workers starve behind the I/O thread, and a guest behind its capture | Fixed after a worker's first long wait. The lack of cores remains | [Its file](../bugs/workers-starved-behind-their-io-thread.md). The gain for users was not shown. |
-| A large checkpoint is refused while droppable copies remain, and holds up others | Fixed | [Its file](../bugs/a-large-checkpoint-was-refused-beside-droppable-copies.md) |
+| A large checkpoint is refused while droppable copies remain, and holds up others | Open after a real attempt, but it holds up no other | [Its file](../bugs/a-large-checkpoint-was-refused-beside-droppable-copies.md) |
 | The store fills a disk that it shares with the journal, and users stall once the last 2 GiB have gone | No fix is possible | Starts have been refused and copies dropped by then. What is left is checkpoints that lineages name, and the journal since them, and none of it may be deleted. Lending the journal's room to the store would only move the end. |
 | A guest that never blocks holds up a drain | Fixed at format level 3, unless the store is out | [Its file](../bugs/a-guest-that-never-blocks-held-up-a-drain.md) |
 | A sleeper whose executor has no room waits for an outage of the store | Fixed if any standby has its checkpoint. Otherwise no fix is possible | [The store then has the only copy](../bugs/a-sleeper-waited-for-the-store-beside-its-standby.md). |

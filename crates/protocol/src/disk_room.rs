@@ -63,18 +63,6 @@ impl Space {
         }
     }
 
-    /// How much more an object of `wanted_bytes` that has `reserved_bytes` is to reserve, so that copies give
-    /// way to it. Half of the store's own step is left for smaller ones. Nothing if it fits, if it never could,
-    /// or if copies are giving way already.
-    pub fn bytes_to_reserve(self, wanted_bytes: u64, reserved_bytes: u64) -> Option<u64> {
-        let floor_bytes = self.floor_bytes(Use::Store);
-        let left_bytes = floor_bytes.midpoint(self.floor_bytes(Use::KeptCopies));
-        let more_bytes = self.free_bytes.saturating_sub(left_bytes);
-        let fits = wanted_bytes.saturating_sub(reserved_bytes) <= self.room_bytes(Use::Store);
-        let could_fit = wanted_bytes <= self.bytes.saturating_sub(floor_bytes);
-        (!fits && could_fit && reserved_bytes + more_bytes > 0).then_some(more_bytes)
-    }
-
     /// Whether `purpose` has no room left.
     pub fn is_short_for(self, purpose: Use) -> bool {
         self.room_bytes(purpose) == 0
@@ -95,22 +83,6 @@ mod tests {
             assert!(USES.map(|it| empty.floor_bytes(it)).is_sorted_by(|a, b| a < b), "{bytes}");
             assert!(!empty.is_short_for(Use::NewPrograms));
         }
-    }
-
-    #[test]
-    fn copies_give_way_to_an_object_of_several_steps_and_small_ones_have_room_meanwhile() {
-        let mut disk = Space { bytes: 100 << 30, free_bytes: 6 << 30 };
-        let (wanted_bytes, mut reserved_bytes) = (7 << 30, 0);
-        while let Some(more_bytes) = disk.bytes_to_reserve(wanted_bytes, reserved_bytes) {
-            (disk.free_bytes, reserved_bytes) =
-                (disk.free_bytes - more_bytes, reserved_bytes + more_bytes);
-            assert!(disk.is_short_for(Use::KeptCopies) && disk.room_bytes(Use::Store) >= 1 << 30);
-            while disk.is_short_for(Use::KeptCopies) {
-                disk.free_bytes += 100 << 20;
-            }
-        }
-        assert!(disk.room_bytes(Use::Store) + reserved_bytes >= wanted_bytes);
-        assert_eq!(disk.bytes_to_reserve(disk.bytes, 0), None);
     }
 
     #[test]

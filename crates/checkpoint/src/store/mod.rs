@@ -24,7 +24,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::backend::{Kind, link_to};
 use crate::lanes::Lanes;
@@ -104,7 +104,6 @@ pub struct Store {
     /// The key of the claim without which a directory is not written to.
     required_claim: Arc<OnceLock<String>>,
     refusal: Arc<Mutex<Option<String>>>,
-    reserved_in_vain_at: Arc<Mutex<Option<Instant>>>,
     lanes: Arc<Lanes>,
     stride: Stride,
     kind: Kind,
@@ -144,7 +143,6 @@ impl Store {
             has_custody: Arc::new(true.into()),
             required_claim: Arc::default(),
             refusal: Arc::default(),
-            reserved_in_vain_at: Arc::default(),
             lanes: Arc::default(),
             stride: Stride::NEAR,
             kind: Kind::Other,

@@ -13,23 +13,16 @@ use driftwood_image::{Buffer, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{MultipartUpload, ObjectStoreExt};
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use super::read::PART_BYTES;
 use super::{Error, Store, TIMEOUT, path, unavailable, within};
 use crate::backend::Kind;
-use crate::mount::Root;
 use crate::refusal::Action;
-use crate::space::{Reservation, check_room};
 use crate::{Ciphertext, Urgency, ciphertext};
 
 /// A larger object goes to S3 in parts of this size. It is more than most heaps take, since requests cost money.
 pub(crate) const UPLOAD_PART_BYTES: usize = 128 << 20;
-/// An executor looks at its disk every second, and reads the store's copy before it drops its own.
-const COPIES_GIVE_WAY_WITHIN: Duration = Duration::from_secs(5);
-/// An object that cannot fit must not keep the room from those that could.
-const RESERVE_AGAIN_AFTER: Duration = Duration::from_secs(60);
-const MEASURE_EVERY: Duration = Duration::from_millis(200);
 
 impl Store {
     /// Writes an object, which is durable on return. But see [`set_custody`](Self::set_custody).
@@ -40,7 +33,7 @@ impl Store {
     /// The same, for contents that need not be in memory.
     pub async fn put_from(&self, key: &str, contents: Source) -> Result<(), Error> {
         let bytes = contents.size() as u64;
-        self.make_room(key, bytes).await?;
+        self.check_room(key, bytes).await?;
         if !self.has_custody() {
             let (objects, path) = (self.objects(key)?, path(key)?);
             match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path)).await) {
@@ -53,29 +46,9 @@ impl Store {
         self.upload(key, Outgoing(contents.into())).await
     }
 
-    /// Succeeds if a store of files has room for so many `bytes`, or gets it from copies that give way.
-    pub async fn make_room(&self, key: &str, bytes: u64) -> Result<(), Error> {
-        let (mut held, mut grown_at) = (Reservation::default(), Instant::now());
-        while self.reserved_in_vain_at.lock().is_none_or(|at| at.elapsed() >= RESERVE_AGAIN_AFTER) {
-            let before = held.bytes;
-            let extend = move |root: &Root| match held.extend(&root.path, bytes) {
-                None => check_room(&root.path, bytes).map(|()| None),
-                extended => Ok(extended),
-            };
-            let Some(extended) = self.with_files(key, extend).await? else { return Ok(()) };
-            held = extended;
-            if held.bytes > before {
-                grown_at = Instant::now();
-            } else if grown_at.elapsed() >= COPIES_GIVE_WAY_WITHIN {
-                *self.reserved_in_vain_at.lock() = Some(Instant::now());
-            }
-            sleep(MEASURE_EVERY).await;
-        }
-        self.with_files(key, move |root| {
-            drop(held);
-            check_room(&root.path, bytes)
-        })
-        .await
+    /// Succeeds unless this is a store of files with no room for so many `bytes`.
+    pub async fn check_room(&self, key: &str, bytes: u64) -> Result<(), Error> {
+        self.with_files(key, move |root| crate::space::check_room(&root.path, bytes)).await
     }
 
     /// Unlike [`Self::read_back`], it accepts an object of any format level.
@@ -152,9 +125,7 @@ impl Store {
             for start in (0..size).step_by(part_bytes) {
                 let part = contents.part(start..size.min(start + part_bytes)).await?;
                 // Others may have begun to write into the same room.
-                let bytes = part.len() as u64;
-                let check = self.with_files(key, move |root| check_room(&root.path, bytes));
-                check.await.map_err(io::Error::other)?;
+                self.check_room(key, part.len() as u64).await.map_err(io::Error::other)?;
                 upload.put_part(part.into()).await?;
             }
             Ok(upload.complete().await.map(drop)?)

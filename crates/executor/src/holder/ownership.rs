@@ -263,12 +263,12 @@ impl Holders {
                     object => object,
                 }?;
             let bytes = object.size() as u64;
-            if store.make_room(&prefix, bytes).await.is_ok() {
+            if store.check_room(&prefix, bytes).await.is_ok() {
                 break (object, ticket);
             }
             // Smaller ones may fit meanwhile.
             drop((object, ticket));
-            retry(&self.layers.meters, || store.make_room(&prefix, bytes)).await?;
+            retry(&self.layers.meters, || store.check_room(&prefix, bytes)).await?;
         };
         // An earlier incarnation's upload of this capture may yet land, even one that ran here.
         let tag = match self.layers.tag {
