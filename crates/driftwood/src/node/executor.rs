@@ -82,7 +82,7 @@ impl Args {
     /// Where its credentials are, if it has a token to get them with, or once had one.
     pub fn enrol(&self, cluster: &Discovery) -> anyhow::Result<Option<PathBuf>> {
         let Some((token, listen)) = self.machine.join.as_ref().zip(self.listen.as_ref()) else {
-            return Ok(machine::enrolled(cluster, &self.identity.create_dir()?));
+            return Ok(machine::enrolled(cluster, &self.identity.dir));
         };
         let host = public_host(self.advertise.as_deref(), listen)?;
         machine::enrol(cluster, token, host.trim_matches(['[', ']']), &self.identity.create_dir()?)
