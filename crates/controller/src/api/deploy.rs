@@ -89,9 +89,12 @@ async fn store_module(
     let unavailable =
         |error| RefusalKind::Unavailable.because(format!("cannot store the module: {error}"));
     let artifact_key = hash.artifact_key(&api.compiler.fingerprint());
+    let stored = match api.stores.store.get(&artifact_key).await {
+        Err(error @ StoreError::Unavailable(_)) => return Err(unavailable(error)),
+        stored => stored,
+    };
     let store_artifact = async {
-        let artifact = match api.stores.store.get(&artifact_key).await {
-            Err(error @ StoreError::Unavailable(_)) => return Err(unavailable(error)),
+        let artifact = match stored {
             Err(_) => {
                 let earlier = current_artifact(&api, &app).await.unwrap_or_default();
                 let (compiler, module) = (api.compiler.clone(), module.clone());
