@@ -32,10 +32,10 @@ impl Store {
 
     /// The same, for contents that need not be in memory.
     pub async fn put_from(&self, key: &str, contents: Source) -> Result<(), Error> {
-        let bytes = contents.size() as u64;
-        self.check_room(key, bytes).await?;
+        let objects = self.objects(key)?;
+        self.check_room(key, contents.size() as u64).await?;
         if !self.has_custody() {
-            let (objects, path) = (self.objects(key)?, path(key)?);
+            let path = path(key)?;
             match self.explain(Action::Get, within(TIMEOUT, key, objects.head(&path)).await) {
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(error),

@@ -209,6 +209,18 @@ fn nothing_is_written_to_or_deleted_from_a_directory_that_lacks_the_clusters_cla
 }
 
 #[test]
+fn nothing_is_written_to_a_store_that_is_barred() -> Result<()> {
+    block_on(async {
+        let store = Store::memory();
+        store.bar(Some("it is another cluster's".into()));
+        assert!(store.put("programs/1/layer", "ours".into()).await.is_err());
+        store.bar(None);
+        assert!(store.list("").await?.is_empty());
+        Ok(())
+    })
+}
+
+#[test]
 fn nodes_do_not_start_on_an_old_copy_of_the_journal_under_its_mount_point() -> Result<()> {
     with_own_mounts(|| {
         let (cluster, disk) = (cluster().executors(1).anchors(1).up()?, tempfile::tempdir()?);
