@@ -69,12 +69,24 @@ def refuse_stray_link(path: Path, project: Path) -> None:
         fail(f"{refusal} back to a directory that it is in", "remove the link")
 
 
+def refuse_link_to_hidden(path: Path, project: Path) -> None:
+    if not path.is_symlink():
+        return
+    target = path.resolve().relative_to(project.resolve())
+    if any(part.startswith(".") for part in target.parts):
+        fail(
+            f"cannot give {path} to programs: it leads to {target}, which is hidden and may hold secrets",
+            "if every program may read that, put a copy in place of the link",
+        )
+
+
 def copy(source, destination):
     def left_out(parent, names):
         left = [name for name in names if is_left_out(Path(parent, name))]
         for name in sorted(set(names) - set(left)):
             refuse_stray_link(Path(parent, name), Path(source))
             refuse_clusters_keys(Path(parent, name))
+            refuse_link_to_hidden(Path(parent, name), Path(source))
         return left
 
     shutil.rmtree(destination, ignore_errors=True)

@@ -30,7 +30,7 @@ pub fn read_files(project: &Path, dir: &Path) -> anyhow::Result<Files> {
 }
 
 struct Walk {
-    /// Where links may lead.
+    /// Where links may lead: the project, less its hidden files, and the directory that was named.
     roots: Vec<PathBuf>,
     /// The directories that are being read, each within the last.
     open: Vec<PathBuf>,
@@ -62,12 +62,20 @@ impl Walk {
     }
 
     fn check_is_inside(&self, path: &Path, real: &Path) -> anyhow::Result<()> {
-        match self.roots.iter().any(|root| real.starts_with(root)) {
-            true => Ok(()),
-            false => {
-                Err(refusal(path, &format!("leads out of the project, to {}", real.display())))
-            }
+        if self.roots[1..].iter().any(|named| real.starts_with(named)) {
+            return Ok(());
         }
+        let Ok(inside) = real.strip_prefix(&self.roots[0]) else {
+            return Err(refusal(path, &format!("leads out of the project, to {}", real.display())));
+        };
+        // pnpm keeps every package in a hidden directory.
+        let mut parts = inside.iter().take_while(|part| *part != "node_modules");
+        if parts.any(|part| part.as_encoded_bytes().starts_with(b".")) {
+            let why =
+                format!("leads to {}, which is hidden and may hold secrets", inside.display());
+            return Err(refusal(path, &why));
+        }
+        Ok(())
     }
 }
 
@@ -129,6 +137,8 @@ mod tests {
             ("ln -s ../outside linked", "linked", "linked"),
             ("ln -s ../outside linked", "linked/.", "linked"),
             ("ln -s .. linked", "linked/outside", "linked"),
+            ("echo >.env; ln -s ../.env data/b", "data", "data/b"),
+            ("mkdir .git; ln -s .git linked", "linked", "linked"),
             ("ln -s . data/b", "data", "data/b"),
         ] {
             let refusal = packed(script, files).expect_err(script);
@@ -141,5 +151,8 @@ mod tests {
         let script = "up .; echo >b; ln -s ../b data/b; echo {} >data/cluster.json";
         assert_eq!(packed(script, "data").unwrap(), ["a", "b", "cluster.json"]);
         assert_eq!(packed("", "../outside").unwrap(), ["key"]);
+        assert_eq!(packed("mv data .out; ln -s a .out/b", ".out").unwrap(), ["a", "b"]);
+        let script = "p=node_modules/.pnpm; mkdir -p $p; echo >$p/b; ln -s ../$p/b data/b";
+        assert_eq!(packed(script, "data").unwrap(), ["a", "b"]);
     }
 }

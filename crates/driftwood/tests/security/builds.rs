@@ -46,6 +46,9 @@ fn a_python_build_follows_only_links_that_stay_in_the_project() -> Result<()> {
         ("mkdir ../keys; ln -s ../keys .hidden; ln -s .hidden data", "out of the project"),
         ("ln -s . data", "back to a directory"),
         ("ln -s data data", "nowhere"),
+        ("touch .env; ln -s .env data", "to .env, which is hidden"),
+        ("mkdir .git; touch .git/config; ln -s .git/config data", "to .git/config, which is"),
+        ("mkdir -p lib/.aws; ln -s lib/.aws data", "to lib/.aws, which is hidden"),
     ] {
         let complaint = complaint(script)?.unwrap_or_default();
         assert!(complaint.contains(&format!("data to programs: it leads {why}")), "{complaint}");
