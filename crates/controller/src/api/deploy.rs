@@ -16,6 +16,9 @@ use crate::{App, Command, Manifest};
 
 /// Turns Wasm into what executors run. Calls block for seconds. Errors are shown to the author.
 pub trait Compiler: Send + Sync + 'static {
+    /// Refuses a limit on memory that this Wasm would trap short of.
+    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String>;
+
     /// The self-contained module that programs are pinned to, and its name.
     fn prepare(
         &self,
@@ -54,7 +57,7 @@ pub(super) async fn deploy(
     let (grant, asked) = (api.handle.grant().clone(), manifest.clone());
     api.handle.read(move |it| it.check_manifest(&grant, &asked)).await??;
     // A separate task keeps its turn and stores the result even if the caller disconnects.
-    let stored = tokio::spawn(store_module(api.clone(), manifest.name.clone(), wasm, files)).await;
+    let stored = tokio::spawn(store_module(api.clone(), manifest.clone(), wasm, files)).await;
     let module = stored.map_err(|error| RefusalKind::Invalid.because(error.to_string()))??;
 
     let name = manifest.name.clone();
@@ -69,7 +72,7 @@ pub(super) async fn deploy(
 /// deploying again repairs a corrupt copy, and neither is left under an older key than the other.
 async fn store_module(
     api: Api,
-    app: String,
+    Manifest { name: app, memory_bytes, .. }: Manifest,
     wasm: Bytes,
     files: BTreeMap<String, Bytes>,
 ) -> Result<ModuleHash, Refusal> {
@@ -77,6 +80,7 @@ async fn store_module(
     let (compiler, admitted) = (api.compiler.clone(), admit().await);
     let (edition, in_use) = api.handle.read(Cluster::edition).await?;
     let (hash, module) = off_thread(move || {
+        compiler.check_memory(&wasm, memory_bytes)?;
         let (hash, mut module) = compiler.prepare(&wasm, files)?;
         Ok((edition.mark(&mut module, |it| in_use.contains(it)).unwrap_or(hash), module))
     })

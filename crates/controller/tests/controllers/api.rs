@@ -33,6 +33,10 @@ use crate::rig::{Rig, Running, until};
 pub struct Counting(AtomicUsize);
 
 impl Compiler for Counting {
+    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String> {
+        if wasm == b"narrow" && limit_bytes > 2 << 30 { Err("too much".into()) } else { Ok(()) }
+    }
+
     fn prepare(
         &self,
         wasm: &[u8],
@@ -347,6 +351,20 @@ async fn list(url: &str, query: &str) -> Result<Vec<String>, Refusal> {
     let programs: Vec<ProgramView> =
         serde_json::from_str(body).map_err(|_| serde_json::from_str::<Refusal>(body).unwrap())?;
     Ok(programs.into_iter().map(|it| it.name).collect())
+}
+
+#[tokio::test]
+async fn a_limit_on_memory_that_the_module_cannot_reach_is_refused() {
+    let rig = Rig::new();
+    let (leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (client, _executor) = (client(&[&url]), rig.executor(1));
+    until("it joins", async || leader.handle.status().await.unwrap().executors_up == 1).await;
+    for (memory, is_refused) in [("3GiB", true), ("2GiB", false)] {
+        let manifest = format!("name = 'app'\nmodule = 'a.wasm'\nmemory = '{memory}'");
+        let outcome = client.deploy(&Upload { manifest, ..upload("narrow") }).await;
+        assert_eq!(outcome.is_err_and(|it| it.to_string().contains("too much")), is_refused);
+        assert_eq!(leader.handle.apps().await.unwrap().is_empty(), is_refused);
+    }
 }
 
 #[tokio::test]

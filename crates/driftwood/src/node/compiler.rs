@@ -42,6 +42,13 @@ pub(super) struct Compiler {
 }
 
 impl api::Compiler for Compiler {
+    fn check_memory(&self, wasm: &[u8], limit_bytes: u64) -> Result<(), String> {
+        if crate::project::is_beyond_its_engine(limit_bytes, || wasm) {
+            return Err("TypeScript cannot use more than 2 GiB, so lower `memory`".into());
+        }
+        Ok(())
+    }
+
     fn prepare(
         &self,
         wasm: &[u8],

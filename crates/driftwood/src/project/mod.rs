@@ -107,16 +107,20 @@ pub fn read_built(path: &Path) -> anyhow::Result<(String, Manifest)> {
     fs::metadata(&manifest.module)
         .with_context(|| format!("cannot read {}", manifest.module.display()))
         .help("`driftwood build` makes it; `module` is relative to the manifest")?;
-    if manifest.memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES && is_javascript(&manifest.module) {
+    // A module may have been moved away from its source.
+    if is_beyond_its_engine(manifest.memory_bytes, || {
+        fs::read(&manifest.module).unwrap_or_default()
+    }) {
         check_javascript_memory(path, &manifest)?;
     }
     Ok((text, manifest))
 }
 
-/// A module may have been moved away from its source. One that cannot be read is refused later.
-fn is_javascript(module: &Path) -> bool {
-    let wasm = fs::read(module).unwrap_or_default();
-    detach_files(&wasm).is_ok_and(|(_, files)| BTreeMap::from(files).contains_key(SCRIPT))
+/// Whether a module is JavaScript that cannot use so much. One that cannot be read is refused later.
+pub fn is_beyond_its_engine<W: AsRef<[u8]>>(memory_bytes: u64, wasm: impl FnOnce() -> W) -> bool {
+    memory_bytes > MAX_JAVASCRIPT_MEMORY_BYTES
+        && detach_files(wasm().as_ref())
+            .is_ok_and(|(_, files)| BTreeMap::from(files).contains_key(SCRIPT))
 }
 
 fn check_javascript_memory(path: &Path, manifest: &Manifest) -> anyhow::Result<()> {
