@@ -6,8 +6,10 @@
 
 **Cause.** Both leave a goroutine in the runtime's `notetsleepg`, which under WASI spins on `Gosched`. The scheduler polls the network only when nothing can run, and we do not preempt the runtime's own loops.
 
-**Fix.** The overlay's `notetsleepg` sleeps. The wait for a signal sleeps for a year at a time, since none ever comes. Parking it instead would turn a program that only waits for a signal into a deadlock, which natively it is not.
+**Fix.** The overlay's `notetsleepg` sleeps, and parks the wait for a signal, since none ever comes. If nothing else is left to wait for, the scheduler sleeps, since natively that is no deadlock.
 
-**Test.** The checks of `languages/go/network` now run with both under way.
+**What failed.** At first the wait for a signal slept for a year at a time. Another independent test showed that this timer kept `[lifetime] idle` from ever removing the program.
+
+**Test.** The checks of `languages/go/network` now run with both under way. `a_wait_for_a_signal_is_neither_a_timer_nor_a_deadlock` has the rest.
 
 **Cost.** A program that is being profiled wakes ten times a second. A program needs a new build.

@@ -3,3 +3,4 @@
 mod libraries;
 mod network;
 mod postgres;
+mod signals;
