@@ -15,4 +15,8 @@ Cancelling the oldest answers would have been simpler, but would break one that 
 **Test.** `dropped_answers_and_unhandled_rejections_do_not_pile_up` drops 1,800 answers under one signal beside a large heap, reads one late, and leaves 54,000 rejections unhandled.
 
 **Cost.** A full collection for every 64 dropped answers, and more often if few streams are free. A program needs a new build.
-A dropped answer whose server sends under four pieces and then neither more nor the end still keeps its stream, since it looks like one that is being read.
+
+**A silent server.** An answer that is being read ahead is held by its own task, so no collection took it. Once only 16 streams are free, and 16 such answers have no reader, their tasks are cancelled for the length of one collection.
+That is all in one task, so no read can begin meanwhile. Those that survive go on. Holding every answer weakly was not built, since it would put off the collector for all programs.
+The test is `dropped_answers_of_a_silent_server_are_closed_and_kept_ones_are_not`. A program that keeps so many pays a collection for each request.
+A silent answer still keeps its stream if it is compressed, has a reader, or has a signal that the program keeps.

@@ -14,7 +14,7 @@ const EDITS = {
   "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
   "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),
-  "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(source)),
+  "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(inheritAsIterator(source))),
   "whatwg-url-minimum/dist/whatwg-url-minimum.mjs": decodeAroundBadBytes,
 };
 
@@ -56,6 +56,13 @@ function failAsNodeDoes(source) {
 function decodeAroundBadBytes(source) {
   const decode = 'new TextDecoder("utf-8", { ignoreBOM: true }).decode(Uint8Array.fromHex($1.replaceAll("%", "")))';
   return replace(source, /"\ufffd"\.repeat\((\w+)\.length \/ 3\)/, decode, "the decoding of escapes");
+}
+
+/** The package is written for engines that have no async generators, and so no way to reach their prototype. */
+function inheritAsIterator(source) {
+  const base = "Object.getPrototypeOf(Object.getPrototypeOf(async function* () {}).prototype)";
+  const hiding = /Object\.defineProperty\((\w+),(\w+),\{enumerable:!1\}\)/;
+  return replace(source, hiding, `delete $1[$2],Object.setPrototypeOf($1,${base})`, "the prototype of a stream's iterator");
 }
 
 /** As in Node.js, a pipe fails if a write does that it waits for as it ends. The standard ignores that. */

@@ -17,7 +17,10 @@ export const FORMATS = {
 
 const GZIP_FIRST_BYTE = 0x1f;
 
-/** Returns a function that takes some input, and gives `emit` the output that is ready. */
+/** How much input a stream takes before it looks for room again. Inflating can make a thousand times as much of it. */
+export const stepBytes = ([Codec]) => (Codec === Inflate ? 512 : Infinity);
+
+/** Returns a function that takes some input, and gives `emit` the output that is ready, or only whole pieces if it `hasMore`. */
 export function openCodec([Codec, format], options, emit) {
   const isSetting = ([name, value]) => /^(dictionary|level|memLevel|strategy|windowBits)$/.test(name) && value !== undefined;
   const settings = { ...Object.fromEntries(Object.entries(options ?? {}).filter(isSetting)), ...format };
@@ -29,7 +32,7 @@ export function openCodec([Codec, format], options, emit) {
   const open = () => Object.assign(new Codec(settings), { onData });
   let codec = open();
   let isGzip;
-  return (bytes, flush) => {
+  return (bytes, flush, hasMore = false) => {
     // A gzip file may have several members, and zeros after the last. The package goes on to the
     // next member only if that starts in the piece in which the one before it ends.
     if (Codec === Inflate && bytes.length > 0) {
@@ -40,7 +43,7 @@ export function openCodec([Codec, format], options, emit) {
       }
     }
     // Left to itself, the package holds back what it has inflated until it has 64 KiB.
-    codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate ? Z_SYNC_FLUSH : flush);
+    codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate && !hasMore ? Z_SYNC_FLUSH : flush);
     if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err });
     if (flush === Z_FINISH && !codec.ended) throw new Error("unexpected end of file");
   };

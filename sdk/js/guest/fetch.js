@@ -21,6 +21,8 @@ const USUAL_HEADERS = { accept: "*/*", "accept-language": "*", "user-agent": "no
 const PIECES_AHEAD = 4;
 /** The host's limit on connections and answers together. */
 const MAX_STREAMS = 256;
+/** Silent answers are looked at only when so few streams are free, and if that may free as many. */
+const LAST_STREAMS = 16;
 
 export async function fetch(input, init) {
   if (init?.integrity) throw new TypeError("`integrity` is not supported on Driftwood");
@@ -29,6 +31,7 @@ export async function fetch(input, init) {
   const body = await request.bytes();
   let attempt = { method, url: new URL(request.url), headers: request.headers, body };
   for (let redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+    Answer.closeSilentIfShort();
     if (Answer.areCrowding()) collectGarbage();
     // All requests wait for it, and so stay in order.
     if (collection) await collection;
@@ -64,6 +67,8 @@ class Answer {
   /** How many of those a collection has already found in use. */
   static #usedCount = 0;
   static #openCount = 0;
+  /** The answers that wait for more of their bodies. Their tasks hold them, whether or not the project does. */
+  static #silent = new Set();
 
   #isClosed = false;
   #method;
@@ -72,6 +77,9 @@ class Answer {
   #signal;
   #timer;
   #reject;
+  /** While it is silent: its body, and what sets its task. */
+  #stream;
+  #wait;
   /** The controller of the body's stream. It is held weakly once it is full: if it is collected then, the project has let go. */
   #output;
 
@@ -91,10 +99,31 @@ class Answer {
 
   /** Whether answers that may have been dropped fill a quarter of the streams that there would be without them. */
   static areCrowding() {
-    const [{ size }, room] = [Answer.#waiting, MAX_STREAMS - Answer.#openCount - Connection.openCount];
+    const [{ size }, room] = [Answer.#waiting, Answer.#room()];
     if (size === 0 || 3 * Math.max(size - Answer.#usedCount, 0) < room) return false;
     Answer.#usedCount = size;
     return true;
+  }
+
+  static #room() {
+    return MAX_STREAMS - Answer.#openCount - Connection.openCount;
+  }
+
+  /** Lets go of silent answers that have no reader for the length of one collection, and closes those that it takes. */
+  static closeSilentIfShort() {
+    const unread = () => [...Answer.#silent].filter((answer) => !answer.#stream.locked);
+    if (Answer.#room() > LAST_STREAMS || unread().length < LAST_STREAMS) return;
+    const references = new Map(unread().map((answer) => [answer.#handle, new WeakRef(answer)]));
+    const letGo = () => unread().filter((answer) => references.has(answer.#handle)).map((answer) => (answer.#stopWaiting(), answer.#handle));
+    collectGarbage((collect) => {
+      const handles = letGo();
+      collect();
+      for (const handle of handles) {
+        const answer = references.get(handle).deref();
+        if (answer) answer.#wait();
+        else Answer.#free(handle);
+      }
+    });
   }
 
   static #free(handle) {
@@ -133,10 +162,11 @@ class Answer {
   #body() {
     const source = {
       start: (output) => (this.#output = { deref: () => output }),
-      pull: (output) => this.#readUntil(() => this.#readPiece(output)),
+      pull: (output) => this.#readUntil(() => this.#readPiece(output), stream),
       cancel: () => this.#close(),
     };
-    return new ReadableStream(source, { highWaterMark: PIECES_AHEAD });
+    const stream = new ReadableStream(source, { highWaterMark: PIECES_AHEAD });
+    return stream;
   }
 
   /** Returns whether the stream wants no more. One `pull` lasts until then, since each costs five promises. */
@@ -157,7 +187,7 @@ class Answer {
   }
 
   /** Calls `read` in a task of its own each time that there is something to read, until it gives a result. */
-  #readUntil(read) {
+  #readUntil(read, stream) {
     return new Promise((resolve, reject) => {
       const readable = { tag: "readable", val: this.#handle };
       const handleReadable = () => {
@@ -169,16 +199,25 @@ class Answer {
         } catch (error) {
           this.#fail(error);
         }
-        if (isServer) release(this);
-        this.#reject = undefined;
+        this.#stopWaiting();
+        this.#reject = this.#stream = this.#wait = undefined;
       };
       const wait = () => {
         if (isServer) hold(this);
+        if (stream) Answer.#silent.add(this);
         this.#timer = when(readable, handleReadable);
       };
       this.#reject = reject;
+      this.#stream = stream;
+      this.#wait = wait;
       wait();
     });
+  }
+
+  #stopWaiting() {
+    if (this.#timer !== undefined) cancelTask(this.#timer);
+    if (isServer) release(this);
+    Answer.#silent.delete(this);
   }
 
   #attempt(call) {
@@ -198,8 +237,7 @@ class Answer {
   #close() {
     if (this.#isClosed) return;
     this.#isClosed = true;
-    if (this.#timer !== undefined) cancelTask(this.#timer);
-    if (isServer) release(this);
+    this.#stopWaiting();
     this.#signal.removeEventListener("abort", this.#handleAbort);
     Answer.#free(this.#handle);
   }

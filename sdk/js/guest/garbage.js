@@ -9,20 +9,28 @@ const STEPS = 40;
 /** @type {Promise<void> | undefined} */
 export let collection;
 
-/** A weak reference keeps its target for the rest of a task that has made or read it. So this takes another task, and a witness for each look. */
-export function collectGarbage() {
+/**
+ * A weak reference keeps its target for the rest of a task that has made or read it. So this takes another task, and a witness for each look.
+ * @param {(collect: () => void) => void} around What to do in that task.
+ */
+export function collectGarbage(around = (collect) => collect()) {
   collection ??= new Promise((resolve) => {
     const witnesses = Array.from({ length: STEPS }, () => new WeakRef({}));
     hold(witnesses);
     scheduleTask(() => {
-      let wastedBytes = 0;
-      for (const witness of witnesses) {
-        for (const goal = wastedBytes * 1.25; wastedBytes <= goal; ) wastedBytes += new ArrayBuffer(PIECE_BYTES).byteLength;
-        if (!witness.deref()) break;
-      }
+      around(() => wasteUntilCollected(witnesses));
       collection = undefined;
       release(witnesses);
       resolve();
     }, 0);
   });
+}
+
+/** @param {WeakRef<object>[]} witnesses */
+function wasteUntilCollected(witnesses) {
+  let wastedBytes = 0;
+  for (const witness of witnesses) {
+    for (const goal = wastedBytes * 1.25; wastedBytes <= goal; ) wastedBytes += new ArrayBuffer(PIECE_BYTES).byteLength;
+    if (!witness.deref()) break;
+  }
 }

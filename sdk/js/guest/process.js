@@ -88,6 +88,12 @@ function hrtime([seconds, nanoseconds] = [0, 0]) {
 // The engine's own clock has 24 bits of precision, which after a day means steps of 8 ms.
 performance.now = () => Number(now() - origin) / 1e6;
 
+// hapi takes a sample as it starts, and reads it only if it was asked to watch its load.
+performance.eventLoopUtilization = () => {
+  const figure = { get: unsupported("performance.eventLoopUtilization"), enumerable: true };
+  return Object.defineProperties({}, { idle: figure, active: figure, utilization: figure });
+};
+
 export function startProcess() {
   origin = now();
   Object.defineProperty(performance, "timeOrigin", { value: Date.now() });

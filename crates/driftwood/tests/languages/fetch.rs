@@ -74,3 +74,25 @@ fn dropped_answers_and_unhandled_rejections_do_not_pile_up() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("careless.ts"))?;
     assert_flat(&mut InProcess::start(&project, &[])?, 600, 32 << 10, answer)
 }
+
+#[test]
+fn dropped_answers_of_a_silent_server_are_closed_and_kept_ones_are_not() -> Result<()> {
+    let source = "const ask = () => fetch('http://model/');
+        const kept = await ask();
+        (await ask()).text().then(console.error);
+        for (let count = 0; count < 600; count++) await ask();
+        console.error(await kept.text());
+        export {};";
+    let mut agent = InProcess::start(&Project::bare("typescript", "main.ts", source)?, &[])?;
+    let mut streams = Vec::new();
+    for _ in 0..602 {
+        let (stream, _) = agent.next_request()?;
+        agent.send(stream, CHUNKED);
+        streams.push(stream);
+    }
+    for stream in [streams[1], streams[0]] {
+        agent.end(stream, b"4\r\nlate\r\n0\r\n\r\n", Ending::Clean);
+    }
+    assert_eq!(String::from_utf8_lossy(&agent.rig.stderr).matches("late\n").count(), 2);
+    Ok(())
+}

@@ -49,6 +49,13 @@ export const typeOf = (material) => (material.kty === "oct" ? "secret" : materia
 export const makeKey = (material, algorithm, extractable, usages) =>
   new CryptoKey(MAKING, { material, type: typeOf(material), extractable: Boolean(extractable), algorithm, usages: [...new Set(usages)] });
 
+const subtle = Object.getPrototypeOf(crypto.subtle);
+const { digest } = subtle;
+
+/** As in Node.js, the arguments are read at once and the outcome comes in a later task. @type {(work: () => unknown) => Promise<unknown>} */
+const endingLater = (work) => Promise.try(work).finally(() => new Promise(require("../timers.js").setImmediate));
+
+subtle.digest = (/** @type {unknown[]} */ ...args) => endingLater(() => digest.apply(crypto.subtle, args));
 for (const name of METHODS) {
-  Object.getPrototypeOf(crypto.subtle)[name] = async (/** @type {unknown[]} */ ...args) => Reflect.apply(require("./subtle.js")[name], undefined, args);
+  subtle[name] = (/** @type {unknown[]} */ ...args) => endingLater(() => Reflect.apply(require("./subtle.js")[name], undefined, args));
 }

@@ -33,7 +33,7 @@ const secretOf = (key, encoding) => (key instanceof KeyObject || key instanceof 
 /** The form of `compute` that takes a callback as its last argument. */
 const withCallback = (compute) => (...args) => {
   const callback = args.pop();
-  process.nextTick(callback, null, compute(...args));
+  setImmediate(callback, null, compute(...args));
 };
 
 /** For the functions whose callback may be left out. */

@@ -12,5 +12,5 @@ export function lookup(name, ...rest) {
   const address = name === "localhost" ? "127.0.0.1" : name;
   const family = isIP(address);
   if (!family) throw new Error(`${name} cannot be looked up on Driftwood: connect to it by name`);
-  process.nextTick(callback, null, ...(options?.all ? [[{ address, family }]] : [address, family]));
+  setImmediate(callback, null, ...(options?.all ? [[{ address, family }]] : [address, family]));
 }

@@ -91,7 +91,9 @@ function listen(emitter, name, { signal, close = [] }, handleEvent, handleEnd) {
 /** An iterator over events. A generator could not be ended while it waits, or before it has begun. */
 export function queueEvents(emitter, name, options, valueOf) {
   const [values, readers] = [[], []];
+  const { highWaterMark = Infinity, lowWaterMark = 1 } = options;
   let ending;
+  let isPaused = false;
   const settle = () => {
     while (readers.length > 0 && (values.length > 0 || ending)) {
       const { resolve, reject } = readers.shift();
@@ -101,6 +103,10 @@ export function queueEvents(emitter, name, options, valueOf) {
         reject(ending.error);
         ending = {};
       }
+    }
+    if (isPaused ? values.length < lowWaterMark : values.length > highWaterMark) {
+      isPaused = !isPaused;
+      emitter[isPaused ? "pause" : "resume"]();
     }
   };
   const end = (outcome) => ((ending ??= outcome), stop(), settle());

@@ -67,6 +67,11 @@ for (const [name, optionsAt] of [["readFile", 1], ["writeFile", 2]]) {
   };
 }
 
+// The package's own ends in the task in which it began.
+const { cp } = volume;
+const inLaterTurn = (done) => (typeof done === "function" ? (error) => setImmediate(done, error) : done);
+volume.cp = (...given) => cp(...given.slice(0, -1), inLaterTurn(given.at(-1)));
+
 // The package takes a length of `undefined` for the callback.
 for (const name of ["ftruncate", "truncate"]) {
   const original = volume[name];

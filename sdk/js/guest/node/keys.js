@@ -145,7 +145,7 @@ export function generateKeyPairSync(type, options = {}) {
 export function generateKeyPair(type, ...rest) {
   const callback = rest.pop();
   const { publicKey, privateKey } = generateKeyPairSync(type, rest[0]);
-  process.nextTick(callback, null, publicKey, privateKey);
+  setImmediate(callback, null, publicKey, privateKey);
 }
 
 Object.assign(generateKeyPair, {

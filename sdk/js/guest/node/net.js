@@ -226,9 +226,11 @@ export class Socket extends Duplex {
     if (!this.#isUsers && this.#finishWrite) callBack(this.#finishWrite);
   }
 
-  /** A socket's `close` says whether it failed. */
+  /** A socket's `close` says whether it failed. As in Node.js, it comes in a later task than `end` or `error`. */
   emit(name, ...args) {
-    return name === "close" && args.length === 0 ? super.emit(name, this.#hadError) : super.emit(name, ...args);
+    if (name !== "close" || args.length > 0 || !this.destroyed) return super.emit(name, ...args);
+    setImmediate((hadError) => this.emit(name, hadError), this.#hadError);
+    return true;
   }
 }
 

@@ -5,9 +5,12 @@ import { StringDecoder } from "node:string_decoder";
 
 import { queueEvents } from "./events.js";
 
+const LINES_AHEAD = 1024;
+
 export class Interface extends EventEmitter {
   #isClosed = false;
   #lines;
+  paused = false;
 
   constructor(options) {
     super();
@@ -25,18 +28,35 @@ export class Interface extends EventEmitter {
       if (partial) this.#emitLine(partial);
       this.close();
     });
+    this.input.resume?.();
+  }
+
+  pause() {
+    if (this.paused) return this;
+    this.paused = true;
+    this.input.pause();
+    this.emit("pause");
+    return this;
+  }
+
+  resume() {
+    if (!this.paused || this.#isClosed) return this;
+    this.paused = false;
+    this.input.resume();
+    this.emit("resume");
+    return this;
   }
 
   close() {
     if (this.#isClosed) return;
     this.#isClosed = true;
-    this.input.pause();
+    this.pause();
     this.emit("close");
   }
 
   /** It keeps the lines from now on, however late it is first asked for one. */
   [Symbol.asyncIterator]() {
-    this.#lines ??= queueEvents(this, "line", { close: ["close"] }, ([line]) => line);
+    this.#lines ??= queueEvents(this, "line", { close: ["close"], highWaterMark: LINES_AHEAD }, ([line]) => line);
     if (this.#isClosed) this.#lines.return();
     return this.#lines;
   }

@@ -33,7 +33,15 @@ Writable.fromWeb = (stream, options) => new Writable({ ...options, ...writerMeth
 Duplex.fromWeb = ({ readable, writable }, options) =>
   Duplex.from({ readable: Readable.fromWeb(readable, options), writable: Writable.fromWeb(writable, options) });
 
-Readable.toWeb = (stream) => ReadableStream.from(stream);
+Readable.toWeb = (stream) => {
+  // The iterator listens only from its first read on, when it finds an earlier error. It cannot be ended before or during a read.
+  const chunks = stream.on("error", () => {})[Symbol.asyncIterator]();
+  const source = {
+    pull: (output) => chunks.next().then(({ done, value }) => (done ? output.close() : output.enqueue(value))),
+    cancel: (reason) => Stream.destroy(stream, reason),
+  };
+  return new ReadableStream(source, { highWaterMark: 0 });
+};
 Duplex.toWeb = (stream) => ({ readable: Readable.toWeb(stream), writable: Writable.toWeb(stream) });
 Writable.toWeb = (stream) => {
   const call = (method, ...args) => new Promise((resolve, reject) => stream[method](...args, (error) => (error ? reject(error) : resolve())));

@@ -4,7 +4,11 @@ import { Buffer } from "node:buffer";
 import { Transform } from "node:stream";
 
 import { viewOf } from "../bytes.js";
-import { FORMATS, openCodec, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec.js";
+import { FORMATS, openCodec, stepBytes, Z_FINISH, Z_NO_FLUSH, Z_SYNC_FLUSH } from "../codec.js";
+import { setImmediate } from "../timers.js";
+
+/** Stands for a call of `flush` among the writes. */
+const FLUSH = Buffer.alloc(0);
 
 class ZlibStream extends Transform {
   #open;
@@ -13,12 +17,18 @@ class ZlibStream extends Transform {
   #parts;
   #flushOfWrites;
   #flushOfEnd;
+  #stepBytes;
+  /** Goes on with a write that waits for the reader. */
+  #resume;
+  /** How much of what is queued was written before this stream last had a turn. */
+  #dueBytes = 0;
   bytesWritten = 0;
   /** `minizlib`, and so `tar`, replaces its method while it calls `_processChunk`. */
   _handle = { close() {} };
 
   constructor(format, options) {
     super();
+    this.#stepBytes = stepBytes(format);
     this.#flushOfWrites = options?.flush ?? Z_NO_FLUSH;
     this.#flushOfEnd = options?.finishFlush ?? Z_FINISH;
     this.#open = () => openCodec(format, options, (bytes) => (this.#parts ?? this).push(Buffer.from(bytes.buffer)));
@@ -41,19 +51,59 @@ class ZlibStream extends Transform {
 
   flush(...args) {
     const done = args.find((argument) => typeof argument === "function") ?? (() => {});
-    this.write(Buffer.alloc(0), () => this.#feed(Buffer.alloc(0), Z_SYNC_FLUSH, (error) => (error ? this.destroy(error) : done())));
+    if (this.writableFinished) return process.nextTick(done);
+    if (this.writableEnded) return void this.once("end", done);
+    this.write(FLUSH, () => this.errored || done());
   }
 
   close(done) {
     this.destroy(undefined, done);
   }
 
+  /** As in Node.js, a write has no outcome in its own task. Writes that have queued up share the next. */
   _transform(bytes, _, done) {
-    this.#feed(bytes, this.#flushOfWrites, done);
+    const convert = () => {
+      this.#dueBytes -= bytes.length;
+      this.#convert(bytes, done);
+    };
+    if (this.#dueBytes > 0) convert();
+    else setImmediate(() => ((this.#dueBytes = this.writableLength), convert()));
+  }
+
+  #convert(bytes, done) {
+    try {
+      for (; bytes.length > this.#stepBytes; bytes = bytes.subarray(this.#stepBytes)) {
+        const isFull = !this._readableState.reading && this.readableLength >= this.readableHighWaterMark;
+        if (this.destroyed) break;
+        if (isFull) return void (this.#resume = () => this.#convert(bytes, done));
+        this.#push(bytes.subarray(0, this.#stepBytes), Z_NO_FLUSH, true);
+        this.bytesWritten += this.#stepBytes;
+      }
+    } catch (error) {
+      return done(error);
+    }
+    if (this.destroyed) done();
+    else this.#feed(bytes, bytes === FLUSH ? Z_SYNC_FLUSH : this.#flushOfWrites, done);
+  }
+
+  _read(size) {
+    this.#continueWrite();
+    super._read(size);
+  }
+
+  _destroy(error, done) {
+    this.#continueWrite();
+    done(error);
+  }
+
+  #continueWrite() {
+    const resume = this.#resume;
+    this.#resume = undefined;
+    resume?.();
   }
 
   _flush(done) {
-    this.#feed(Buffer.alloc(0), this.#flushOfEnd, done);
+    setImmediate(() => (this.destroyed ? done() : this.#feed(Buffer.alloc(0), this.#flushOfEnd, done)));
   }
 
   #feed(bytes, flush, done) {
@@ -76,7 +126,7 @@ function defineWhole(name, convert) {
   };
   zlib[name] = (data, ...rest) => {
     const callback = rest.pop();
-    Promise.try(zlib[`${name}Sync`], data, ...rest).then((output) => process.nextTick(callback, null, output), (error) => process.nextTick(callback, error));
+    Promise.try(zlib[`${name}Sync`], data, ...rest).then((output) => setImmediate(callback, null, output), (error) => setImmediate(callback, error));
   };
 }
 

@@ -1,6 +1,6 @@
 // When streams, files and sockets say that they are done, and what they have done by then.
 
-import { createHash } from "node:crypto";
+import { createHash, pbkdf2 } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import fsp from "node:fs/promises";
@@ -8,6 +8,7 @@ import net from "node:net";
 import readline from "node:readline";
 import { compose, Duplex, PassThrough, Readable, Writable } from "node:stream";
 import { finished, pipeline } from "node:stream/promises";
+import zlib from "node:zlib";
 
 import { probeEach } from "./probes.js";
 
@@ -111,6 +112,36 @@ probeEach("completions", {
     for (let count = 0; count < 100; count++) await Promise.resolve();
     for await (const line of reader) lines.push(line);
     return lines;
+  },
+  async "what Node gives to another thread ends after every tick"() {
+    const path = scratch();
+    fs.writeFileSync(path, "");
+    const calls = [
+      (done) => zlib.createGzip().write("a", done),
+      (done) => zlib.createGzip().flush(done),
+      (done) => zlib.createGunzip().end("not gzip").on("error", done),
+      (done) => zlib.gzip("a", done),
+      (done) => crypto.subtle.digest("SHA-256", new Uint8Array(1)).then(done),
+      (done) => pbkdf2("a", "b", 1, 8, "sha256", done),
+      (done) => fsp.cp(path, `${path}2`).then(done),
+    ];
+    const ended = [];
+    for (const call of calls) {
+      let hasEnded = false;
+      const ending = new Promise(call).then(() => (hasEnded = true));
+      for (let count = 0; count < 20; count++) await new Promise(process.nextTick);
+      ended.push(hasEnded, await ending);
+    }
+    return ended;
+  },
+  async "a socket closes after every tick"() {
+    const socket = net.connect(new URL(process.env.SERVER).port, "127.0.0.1");
+    await once(socket, "connect");
+    let isClosed = false;
+    const closing = new Promise((resolve) => socket.on("close", (hadError) => resolve((isClosed = hadError))));
+    await once(socket.destroy(new Error("given up")), "error");
+    for (let count = 0; count < 20; count++) await new Promise(process.nextTick);
+    return [isClosed, await closing];
   },
   async "a socket connects again after a write was cut off"() {
     const address = { host: "127.0.0.1", port: new URL(process.env.SERVER).port };

@@ -1,6 +1,7 @@
 // Prints what each part of the platform does. The test runs it in Node.js too, and wants the
 // same output, so nothing that it prints may depend on the machine.
 
+import "./backpressure.js";
 import "./bodies.js";
 import "./bytes.js";
 import "./completions.js";

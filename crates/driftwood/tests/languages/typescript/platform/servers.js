@@ -115,6 +115,7 @@ probe("checks for features", () => {
     [Boolean(alias), () => alias("a")],
     [process.memoryUsage ? true : false, process.memoryUsage],
     [true, () => process.cpuUsage?.()],
+    [true, () => performance.eventLoopUtilization()],
     [true, () => (process.resourceUsage || Object)()],
   ];
   return checks.map(([isThere, use]) => void (isThere && use()));
