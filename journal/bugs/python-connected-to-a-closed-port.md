@@ -15,7 +15,10 @@ From format level 3 on, a host whose guest waits journals it as `Dialled`. Pytho
 | In new code on trial | That has no anchor, so code that connects as it starts could never be upgraded to. |
 | Under a `tls://` rule | The anchor's handshake may depend on the program's first bytes. |
 | Under an `http://` or `https://` rule | There is no connection until there is a request. |
-| In Go and JavaScript | Their manual says that a failure shows later, and they were not changed. |
+| In Go and JavaScript | The host waits only in `wasi:sockets`, which neither uses. Their own calls have no way to ask for it. |
+
+**What failed.** At first a `connect` that does not block never finished unless the program polled the socket, since only then does the C library ask the host. Another independent test found it.
+Now a later `connect`, `send`, `recv` or `getpeername` polls for it (`case_a_connect_finishes_without_a_poll`). A socket that was refused still cannot connect again.
 
 **Tests.** `connect_waits_through_a_failover_but_not_on_trial_or_at_level_2`, and a case of `differential/connections.py`, which compares four ways to connect with CPython.
 

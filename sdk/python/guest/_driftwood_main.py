@@ -14,6 +14,7 @@ import _driftwood.permissions
 import _driftwood.working_directory
 import _driftwood.threads
 import _driftwood.blocking
+import _driftwood.lookahead
 
 import atexit
 import os

@@ -28,6 +28,8 @@ class WithBody(ServerConnection):
         if is_whole:
             self._reader = None
             super().data_received(self._head + reader.trailing_data[0])
+        elif reader.they_are_waiting_for_100_continue:
+            self.transport.write(reader.send(h11.InformationalResponse(status_code=100, reason="Continue", headers=[])))
 
     def _read_request(self, reader: h11.Connection) -> bool:
         while (event := reader.next_event()) is not h11.NEED_DATA:

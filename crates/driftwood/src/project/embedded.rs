@@ -85,6 +85,7 @@ pub const PYTHON_SDK: Tree = &[
     file!("python", "guest/_driftwood/handshakes.py"),
     file!("python", "guest/_driftwood/hooks.py"),
     file!("python", "guest/_driftwood/local_time.py"),
+    file!("python", "guest/_driftwood/lookahead.py"),
     file!("python", "guest/_driftwood/pairs.py"),
     file!("python", "guest/_driftwood/permissions.py"),
     file!("python", "guest/_driftwood/plaintext.py"),

@@ -65,6 +65,20 @@ pub fn assert_flat(
     Ok(())
 }
 
+/// The user is told to go on, or gets the answer at once.
+fn ask_before_sending_a_body(agent: &mut InProcess) -> Result<()> {
+    let user = agent.rig.connect_user();
+    let head = b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
+    agent.send(user, head);
+    let early = agent.read(user);
+    agent.send(user, b"a");
+    let whole = format!("{early}{}", agent.read(user));
+    let answer = whole.trim_start_matches("HTTP/1.1 100 Continue\r\n\r\n");
+    ensure!(!early.is_empty() && answer.starts_with("HTTP/1.1 "), "{early:?} of {whole:?}");
+    agent.end(user, b"", Ending::Clean);
+    Ok(())
+}
+
 /// The template, changed to forget its conversation after each answer.
 fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Result<()> {
     let project = Project::new(language)?;
@@ -74,6 +88,7 @@ fn age_template(language: &str, main: &str, last_step: &str, forget: &str) -> Re
     let mut agent = InProcess::start(&project, &[("OPENAI_BASE_URL", "http://model/v1")])?;
     // It shares this build, which takes longer than all the rest.
     crate::calls::check_template(&mut agent)?;
+    ask_before_sending_a_body(&mut agent)?;
     // The host remembers the latest 512 calls of an SDK, so the steady state comes after those. Dates are
     // stored as varints, which gain a byte at 34 s and at 73 minutes, and then not for six days.
     agent.rig.world.advance(Duration::from_hours(2));

@@ -8,6 +8,9 @@ import select
 import selectors
 import socket
 import time
+import weakref
+from collections.abc import Callable
+from typing import Any
 
 from . import builtin, scheduler
 
@@ -117,7 +120,42 @@ def _taking_turns(method, event, flags_at):
     return call
 
 
-_recv_now, _send_now = socket.SocketType.recv, socket.SocketType.send
+# The sockets whose `connect` has returned with no outcome. The C library learns that only in a poll.
+_connecting: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def _outcome_of_connect(sock: socket.socket, timeout: float | None) -> int:
+    wanted = {sock.fileno(): select.POLLOUT}
+    if not (scheduler.poll(wanted, 0) if timeout == 0 else scheduler.wait(scheduler.deadline_after(timeout), wanted)):
+        return errno.EAGAIN
+    _connecting.discard(sock)
+    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+
+def _once_connected(method: Callable[..., Any]) -> Callable[..., Any]:
+    def call(sock: socket.socket, *arguments: Any, **options: Any) -> Any:
+        try:
+            return method(sock, *arguments, **options)
+        except OSError as error:
+            if error.errno != errno.ENOTCONN or sock not in _connecting:
+                raise
+        if code := _outcome_of_connect(sock, timeout := sock.gettimeout()):
+            raise TimeoutError("timed out") if timeout and code == errno.EAGAIN else OSError(code, os.strerror(code))
+        return method(sock, *arguments, **options)
+
+    return call
+
+
+def _getpeername(sock: socket.socket) -> Any:
+    if sock in _connecting and sock.fileno() >= 0:
+        try:
+            return socket.SocketType.getpeername(sock)
+        except OSError:
+            scheduler.poll({sock.fileno(): select.POLLOUT}, 0)
+    return socket.SocketType.getpeername(sock)
+
+
+_recv_now, _send_now = _once_connected(socket.SocketType.recv), _once_connected(socket.SocketType.send)
 _recv_some, _send_some = _taking_turns(_recv_now, select.POLLIN, 1), _taking_turns(_send_now, select.POLLOUT, 1)
 
 
@@ -142,6 +180,9 @@ def _sendall(sock, data, flags=0):
 
 
 def _connect_ex(sock: socket.socket, address: object, /) -> int:
+    if sock in _connecting and sock.fileno() >= 0:
+        code = _outcome_of_connect(sock, sock.gettimeout())
+        return errno.EALREADY if code == errno.EAGAIN else code
     timeout, probes = sock.gettimeout(), (socket.IPPROTO_TCP, TCP_KEEPCNT)
     count = socket.SocketType.getsockopt(sock, *probes)
     try:
@@ -151,11 +192,10 @@ def _connect_ex(sock: socket.socket, address: object, /) -> int:
     finally:
         sock.settimeout(timeout)
         socket.SocketType.setsockopt(sock, *probes, count)
-    if code != errno.EINPROGRESS or timeout == 0:
+    if code != errno.EINPROGRESS:
         return code
-    if not scheduler.wait(scheduler.deadline_after(timeout), {sock.fileno(): select.POLLOUT}):
-        return errno.EAGAIN
-    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+    _connecting.add(sock)
+    return code if timeout == 0 else _outcome_of_connect(sock, timeout)
 
 
 def _connect(sock: socket.socket, address: object, /) -> None:
@@ -164,8 +204,9 @@ def _connect(sock: socket.socket, address: object, /) -> None:
 
 
 socket.socket.connect, socket.socket.connect_ex = _connect, _connect_ex
-for name, flags_at in {"_accept": 0, "recv_into": 2}.items():
-    setattr(socket.socket, name, _taking_turns(getattr(socket.SocketType, name), select.POLLIN, flags_at))
+socket.socket.getpeername = _getpeername
+socket.socket._accept = _taking_turns(socket.SocketType._accept, select.POLLIN, 0)
+socket.socket.recv_into = _taking_turns(_once_connected(socket.SocketType.recv_into), select.POLLIN, 2)
 socket.socket.recv, socket.socket.send, socket.socket.sendall = _recv, _send, _sendall
 builtin.replace(select, select=_select)
 builtin.replace(time, sleep=_sleep)

@@ -9,7 +9,7 @@ import os
 import select
 import socket
 
-from . import scheduler
+from . import lookahead, scheduler
 
 
 class Channel:
@@ -17,9 +17,10 @@ class Channel:
 
     def __init__(self):
         self.unread, self.is_ended = bytearray(), False
+        self.awaited_bytes = 1
 
     def ready_events(self):
-        return select.POLLOUT | (select.POLLIN if self.unread or self.is_ended else 0)
+        return select.POLLOUT | (select.POLLIN if len(self.unread) >= self.awaited_bytes or self.is_ended else 0)
 
 
 def _error(number):
@@ -38,7 +39,7 @@ class End(socket.socket):
         if self.fileno() < 0:
             raise _error(errno.EBADF)
         if flags:
-            raise OSError(errno.ENOTSUP, "a pair of sockets takes no flags on Driftwood")
+            raise OSError(errno.ENOTSUP, "a pair of sockets takes only MSG_PEEK and MSG_WAITALL on Driftwood")
 
     def send(self, data, flags=0):
         data = memoryview(data)
@@ -51,26 +52,27 @@ class End(socket.socket):
     def recv(self, size, flags=0):
         if (size := operator.index(size)) < 0:
             raise ValueError("negative buffersize in recv")
-        self._check(flags)
+        self._check(flags & ~lookahead.FLAGS)
         deadline, incoming = scheduler.deadline_after(self.gettimeout()), self._incoming
-        while size and not incoming.unread and not incoming.is_ended:
+        # Unlike TCP, a Unix socket does not wait for all that is peeked at.
+        least = lookahead.least_bytes(self, size, 0 if flags & socket.MSG_PEEK else flags)
+        while len(incoming.unread) < least and not incoming.is_ended:
             if self.gettimeout() == 0:
                 raise _error(errno.EAGAIN)
-            if not scheduler.wait(deadline, {self.fileno(): select.POLLIN}, lambda: incoming.is_ended):
-                if not incoming.is_ended:
-                    raise TimeoutError("timed out")
+            try:
+                incoming.awaited_bytes = least
+                is_ready = scheduler.wait(deadline, {self.fileno(): select.POLLIN}, lambda: incoming.is_ended)
+            finally:
+                incoming.awaited_bytes = 1
+            if not is_ready and not incoming.is_ended:
+                raise TimeoutError("timed out")
         data = incoming.unread[:size]
-        del incoming.unread[:size]
+        if not flags & socket.MSG_PEEK:
+            del incoming.unread[:size]
         return bytes(data)
 
     def recv_into(self, buffer, nbytes=0, flags=0):
-        if (buffer := memoryview(buffer).cast("B")).readonly:
-            raise TypeError("recv_into() needs a buffer that can be written")
-        if nbytes > len(buffer):
-            raise ValueError("buffer too small for requested bytes")
-        data = End.recv(self, nbytes or len(buffer), flags)
-        buffer[: len(data)] = data
-        return len(data)
+        return lookahead.copy_into(buffer, nbytes, lambda size: End.recv(self, size, flags))
 
     def shutdown(self, how):
         self._check()

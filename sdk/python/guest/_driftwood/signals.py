@@ -10,11 +10,13 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from . import builtin
 from .permissions import replace
 
 IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGPIPE, signal.SIGURG, signal.SIGWINCH, signal.SIGXFSZ)
 STOPPING = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 
+_raise_signal = signal.raise_signal
 # For each signal, an event loop and the call that it wants.
 _in_loops: dict[int, tuple[asyncio.AbstractEventLoop, tuple[Any, ...]]] = {}
 
@@ -40,7 +42,7 @@ def kill(pid: int, number: int, /) -> None:
 
 def _handle_on_main_thread(number: signal.Signals) -> None:
     if threading.current_thread() is threading.main_thread():
-        signal.raise_signal(number)
+        _raise_signal(number)
     else:
         _thread.interrupt_main(number)
 
@@ -54,5 +56,6 @@ def remove_signal_handler(loop: asyncio.AbstractEventLoop, sig: int) -> bool:
 
 
 replace(kill=kill)
+builtin.replace(signal, raise_signal=lambda signalnum, /: kill(0, signalnum))
 for method in (add_signal_handler, remove_signal_handler):
     setattr(asyncio.SelectorEventLoop, method.__name__, method)

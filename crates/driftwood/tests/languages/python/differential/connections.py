@@ -59,6 +59,55 @@ def case_connect_says_whether_a_port_is_open():
     return [every_way(("127.0.0.1", int(os.environ[port]))) for port in ("PORT", "CLOSED_PORT")]
 
 
+def case_a_connect_finishes_without_a_poll():
+    def repeat(port, call):
+        address = "127.0.0.1", int(os.environ[port])
+        with socket.socket() as connection:
+            connection.setblocking(False)
+            connection.connect_ex(address)
+            for _ in range(3000):
+                try:
+                    return call(connection, address)
+                except OSError as error:
+                    if error.errno not in (errno.EAGAIN, errno.EALREADY, errno.ENOTCONN):
+                        return errno.errorcode[error.errno]
+                time.sleep(0.01)
+        return "it never did"
+
+    calls = lambda it, to: it.connect(to), lambda it, _: it.send(b"a"), lambda it, _: it.settimeout(600) or it.sendall(b"a")
+    named = repeat("PORT", lambda it, to: it.getpeername() == to)
+    return named, [repeat(port, call) for port in ("PORT", "CLOSED_PORT") for call in calls]
+
+
+def case_a_read_peeks_or_waits_for_all():
+    def read(connection):
+        buffer, everything = bytearray(3), socket.MSG_PEEK | socket.MSG_WAITALL
+        seen = [connection.recv(1, socket.MSG_PEEK), connection.recv_into(buffer, 0, everything), buffer, connection.recv(2)]
+        seen += len(connection.recv(300_000, socket.MSG_WAITALL)), connection.recv(9, everything)
+        return seen, connection.makefile("rb").read(), connection.recv(1, socket.MSG_PEEK)
+
+    def write(connection):
+        for part in (b"ab", b"c" * 300_000, b"end"):
+            connection.sendall(part)
+            time.sleep(0.001)
+        connection.shutdown(socket.SHUT_WR)
+
+    near, far = socket.socketpair()
+    threading.Thread(target=write, args=[far]).start()
+    paired = near.recv(1, socket.MSG_PEEK), len(near.recv(300_002, socket.MSG_WAITALL)), near.recv(9, socket.MSG_WAITALL)
+    return paired, alone_and_not(lambda connection: write(connection) or read(connection))
+
+
+def case_peeked_bytes_are_ready_and_end_with_their_socket():
+    def use(connection):
+        early = outcome(connection.recv, 1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        connection.sendall(b"a")
+        connection.shutdown(socket.SHUT_WR)
+        return early, connection.recv(1, socket.MSG_PEEK), len(select.select([connection], [], [], 0)[0])
+
+    return alone_and_not(use)
+
+
 def case_a_read_that_is_not_to_wait():
     def use(connection):
         at_once = outcome(connection.recv, 1, socket.MSG_DONTWAIT)

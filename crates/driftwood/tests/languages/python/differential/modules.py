@@ -223,11 +223,15 @@ def case_a_program_signals_itself():
     signal.signal(signal.SIGUSR1, lambda number, _: seen.append(signal.Signals(number).name))
     for number in (0, signal.SIGWINCH, signal.SIGUSR1):
         os.kill(os.getpid(), number)
+        signal.raise_signal(number)
 
     async def in_a_loop():
         stopped = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
         os.kill(os.getpid(), signal.SIGTERM)
+        await stopped.wait()
+        stopped.clear()
+        signal.raise_signal(signal.SIGTERM)
         return await stopped.wait()
 
     return asyncio.run(in_a_loop()), seen, outcome(os.kill, 2**31 - 1, 0)
