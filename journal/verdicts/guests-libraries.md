@@ -13,10 +13,10 @@
 | A Python build follows links out of the project | Fixed | [The bug](../bugs/python-build-followed-links-out.md) |
 | A tick comes after a promise, outside timers | Fixed | [The bug](../bugs/ticks-ran-among-promises.md) |
 | `chown` succeeds and changes nothing | Fixed, from format level 3 on | [The bug](../bugs/chown-changed-nothing.md) |
-| A refused connection shows only at the first read or write | Fixed for Python under a `tcp://` rule, from format level 3 on | [The bug](../bugs/python-connected-to-a-closed-port.md) says where it is still so, as in Go and JavaScript. |
+| A refused connection shows only at the first read or write | Fixed for Python under a `tcp://` rule, from format level 3 on | [The bug](../bugs/python-connected-to-a-closed-port.md) says where it is still so. For Go and JavaScript no fix is possible in the libraries: it takes a new call of the host. |
 | `serve` sends a slow answer in chunks to a client of HTTP/1.0 | Fixed | [The bug](../bugs/users-of-http-1-0-got-chunks.md) |
 | A function in a pipeline takes a cut input for a whole one, and `digest` throws after a `pipeline` | Fixed | [The bug](../bugs/a-cut-input-of-a-stream-looked-whole.md) |
-| Dropped answers reach 256 streams, and requests get 503s | Fixed | [The bug](../bugs/dropped-answers-used-up-the-streams.md) |
+| Dropped answers reach 256 streams, and requests get 503s | Fixed, but for a silent answer that is compressed, has a reader, or has a signal that is kept | [The bug](../bugs/dropped-answers-used-up-the-streams.md) |
 | JavaScript keeps 428 bytes for each unhandled rejection | Fixed earlier | The same file has the test that shows it. |
 | `iconv-lite` gives a `Uint8Array`, and Stripe gets its build for Workers | Fixed, for those two packages | [The bug](../bugs/packages-got-builds-with-other-results.md) |
 | The coding example's `mv`, `cp -r` and `sed -i` | Fixed. `sed -i` now fails on a file that is not UTF-8. | [The bug](../bugs/coding-example-damaged-files.md) |
@@ -28,9 +28,14 @@
 | Modules pile up on executors | Fixed earlier, by reading | An executor deletes those that the leader no longer lists (`only_modules_that_the_leaders_whole_list_lacks_are_deleted`). Those of an app's last ten revisions stay. |
 | A URL's host may have a bad `xn--` label | Not a bug | Node.js 20 refuses it, but [the web's tests now require it](https://github.com/web-platform-tests/wpt/pull/60476). No other of 30 odd hosts differed. |
 | `TextDecoder` reads broken GBK and ISO-2022-JP otherwise than Node.js | Not a bug | The decoders are Firefox's. In 12 odd sequences, they differ from Node's in how many bytes one U+FFFD stands for, in GBK's byte 0xFF, and in knowing its four-byte codes. Nothing broken passes unmarked. |
-| Five of the web's tests of streams see another order or prototype | Not looked into again | [Which five](../bugs/typescript-differs-in-small-ways.md) was not recorded. |
+| Five of the web's tests of streams see another order or prototype | Open after an attempt | [Which five](../bugs/typescript-differs-in-small-ways.md) was not recorded, and the suite was not run again. Beside Node.js, the package's iterator had another prototype, which is fixed. The order of a transform's reads and writes was the same. |
 | Go's `signal.Notify` starves the network | Fixed | [The bug](../bugs/go-signal-notify-starved-the-network.md) |
 | A Python thread that spins on a flag spins for ever | Open after an attempt | [The bug](../bugs/python-thread-that-spins.md) |
-| An error inside C++'s own library, as of `std::stoi`, ends a Python program | Open, with no attempt | That library comes [compiled without exceptions](../exceptions.md), so the SDK would have to build its own. The manual says so. |
+| An error inside C++'s own library, as of `std::stoi`, ends a Python program | Open, with no attempt | That library comes [compiled without exceptions](../exceptions.md), so the SDK would have to build its own. Even then an exception could not leave that module for the extension's. The manual says so. |
 | A plain `go build` is never preempted | Not a bug | Preemption [needs code in Go's runtime](../preempting-goroutines.md), which `driftwood build` adds, as it does the network. The manual says so. |
-| TypeScript traps at 2 GiB if a higher limit was set through the API | No fix is possible | [The engine cannot address more](../bugs/typescript-dies-past-2-gib.md). Every command refuses such a limit, though the API itself does not. |
+| TypeScript traps at 2 GiB if a higher limit was set through the API | Fixed | [The engine cannot address more](../bugs/typescript-dies-past-2-gib.md), so the API refuses such a limit, as every command does. |
+| A build packs a hidden file if a link leads to it | Fixed | [The bug](../bugs/a-link-led-to-a-hidden-file.md) |
+| `readline` and gunzip do not wait for their readers, a late `flush` fails, and `Readable.toWeb` misses a cancel or an error | Fixed | [The bug](../bugs/sources-did-not-wait-for-their-readers.md) |
+| zlib, a socket's `close` and `crypto.subtle` end among the ticks | Fixed | [The bug](../bugs/ticks-overtook-later-turns.md) |
+| `Expect: 100-continue`, `raise_signal`, `MSG_PEEK`, `MSG_WAITALL`, and hapi's start | Fixed | [The bugs](../bugs/ordinary-calls-that-guests-lacked.md) |
+| prom-client's default metrics throw at start | Not a bug | The error names `process.cpuUsage`. A program is told nothing of its machine, and made-up figures would be wrong answers. |
