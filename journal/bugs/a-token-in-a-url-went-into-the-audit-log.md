@@ -10,4 +10,4 @@
 
 **Test.** `a_token_that_is_put_in_a_url_stays_out_of_the_audit_log`.
 
-**Limit.** The cluster's own token has no form to know it by.
+**Still open.** The cluster's own token has no form to know it by, and a percent-encoded one is not recognised. `a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log` is expected to fail.

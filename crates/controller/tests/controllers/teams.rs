@@ -485,3 +485,15 @@ async fn a_token_that_is_put_in_a_url_stays_out_of_the_audit_log() {
         assert!(entry.contains(start) && !entry.contains(&secret[..8]), "{entry}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is in the log")]
+async fn a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let root = client(&[&url]);
+    let admin = token(&root, Admin, &[]).await.token;
+    call(&url, &admin, &format!("DELETE /v1/tokens/{}", admin.replace('_', "%5F"))).await;
+    let call = root.audit(0).await.unwrap().pop().unwrap().call;
+    assert!(!call.contains(admin.rsplit_once('_').unwrap().1), "it is in the log");
+}
