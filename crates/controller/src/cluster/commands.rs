@@ -366,19 +366,6 @@ impl Cluster {
         id
     }
 
-    pub(super) fn stop(&mut self, name: &str) -> Result<ProgramId, Refusal> {
-        let program = self.named_program(name)?;
-        let id = program.id();
-        if program.record.owner().is_some() {
-            self.fleet.change(id, |program| program.record.stopping = true);
-            self.abandon_replica(id);
-            self.unsaved.urgently(Key::Program(id));
-        } else if program.record.outcome.is_none() {
-            self.end_program(id, Outcome::Stopped);
-        }
-        Ok(id)
-    }
-
     pub(super) fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
         let program = self.named_program(name)?;
         let id = program.id();

@@ -217,10 +217,10 @@ impl Cluster {
         for program in self.fleet.each(&assigned) {
             let (id, Some(saved)) = (&program.spec.id, &program.saved) else { continue };
             assignments.push(self.assignment(program, saved));
-            if saved.stopping {
-                orders.push(Order::Stop(saved.incarnation(*id)));
-            } else if self.has_ordered_release(program) {
+            if self.has_ordered_release(program) {
                 orders.push(Order::Release(saved.incarnation(*id)));
+            } else if saved.stopping {
+                orders.push(Order::Stop(saved.incarnation(*id)));
             } else {
                 orders.extend(program.upgrade_order());
             }

@@ -69,6 +69,7 @@ mod sessions;
 mod settings;
 mod sleep_clock;
 mod standbys;
+mod stopping;
 mod teams;
 #[cfg(test)]
 mod tests;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{Order, Outcome};
+use driftwood_protocol::control::Order;
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
@@ -105,7 +105,7 @@ impl Cluster {
     pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
         let Some(program) = self.fleet.program(id) else { return };
         if program.record.stopping {
-            return self.end_program(id, Outcome::Stopped);
+            return self.stop_unassigned(id, avoid);
         }
         let wait = program.next_try_at(&self.fleet.wall, self.now).saturating_sub(self.now);
         let is_due = wait.is_zero() && !self.awaits_arrivals();

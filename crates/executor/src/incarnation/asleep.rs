@@ -63,6 +63,11 @@ impl Asleep {
         self.wanted.entry(anchor).or_default();
     }
 
+    /// Whether an anchor that holds one of its streams has yet to say that it has all their output.
+    pub fn may_owe_output(&self) -> bool {
+        self.sleeper.anchors().any(|anchor| !self.attached.contains(&anchor))
+    }
+
     /// The anchors that it has yet to be checked against.
     pub fn unanswered(&self) -> impl Iterator<Item = Boot> {
         self.wanted.keys().copied().filter(|anchor| !self.attached.contains(anchor))

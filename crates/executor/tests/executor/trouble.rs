@@ -31,12 +31,33 @@ async fn what_was_written_during_a_blip_outlives_a_stop() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn what_was_written_during_a_long_cut_outlives_a_stop() {
-    assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(8)).await, "a known issue");
+    for seconds in [8, 30] {
+        assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(seconds)).await);
+    }
 }
 
-async fn is_heard_after_a_stop_in_a_cut_of(cut: Duration) -> bool {
+#[tokio::test(start_paused = true)]
+async fn what_was_written_before_a_move_outlives_a_stop_in_the_middle_of_it() {
+    let (mut rig, mut user) = with_an_answer_behind_a_cut().await;
+    rig.release().await;
+    rig.cables.set_cut(false);
+    rig.list_anchors_as_witnesses();
+    rig.assign();
+    rig.order(Order::Stop(rig.program.incarnation()));
+    rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped))).await;
+    assert_eq!(rig.during(timeout(Duration::from_secs(10), user.hear())).await, Ok(b'a'));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_ends_though_the_anchor_never_comes_back() {
+    let (mut rig, _user) = with_an_answer_behind_a_cut().await;
+    rig.order(Order::Stop(rig.program.incarnation()));
+    let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
+    timeout(MINUTE, stopped).await.expect("it still waits");
+}
+
+async fn with_an_answer_behind_a_cut() -> (Rig, crate::rig::User) {
     let (mut rig, mut user) = Rig::with_user().await;
     let bookies = rig.bookies.clone();
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
@@ -45,6 +66,11 @@ async fn is_heard_after_a_stop_in_a_cut_of(cut: Duration) -> bool {
     rig.cables.set_cut(true);
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
     rig.during(sleep(Duration::from_millis(100))).await;
+    (rig, user)
+}
+
+async fn is_heard_after_a_stop_in_a_cut_of(cut: Duration) -> bool {
+    let (mut rig, mut user) = with_an_answer_behind_a_cut().await;
     rig.order(Order::Stop(rig.program.incarnation()));
     rig.during(sleep(cut)).await;
     rig.cables.set_cut(false);

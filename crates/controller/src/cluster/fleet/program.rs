@@ -210,10 +210,12 @@ impl Program {
     }
 
     pub fn is_movable(&self) -> bool {
-        self.is_live()
-            && self.replica.is_none()
-            && self.releasing.is_none()
-            && !self.record.stopping
+        self.is_staying() && !self.record.stopping
+    }
+
+    /// Whether it is live, and no move has begun.
+    pub fn is_staying(&self) -> bool {
+        self.is_live() && self.replica.is_none() && self.releasing.is_none()
     }
 
     /// Whether the leader may move it of its own accord.

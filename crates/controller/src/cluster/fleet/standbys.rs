@@ -78,7 +78,7 @@ impl Program {
     /// would have the only copy of its state.
     pub fn standbys_needed(&self) -> usize {
         match self.record.owner() {
-            Some(_) if self.record.stopping => 0,
+            Some(_) if self.record.stopping => self.standbys().len().min(1),
             Some(_) if self.asleep_since.is_some() => 1,
             Some(_) => 2,
             None if self.record.outcome.is_none() || !self.has_past() => 0,

@@ -112,7 +112,12 @@ impl Case<'_> {
                 Ok(())
             }
             (Duty::Replica(Purpose::Suspicion), Some(owner)) if owner.eviction.is_some() => Ok(()),
-            _ if !self.program.is_some_and(Program::is_movable) => Err(WhyNot::NotFree),
+            _ if !self.program.is_some_and(|it| {
+                it.is_movable() || it.is_staying() && self.needs.anchor.is_some()
+            }) =>
+            {
+                Err(WhyNot::NotFree)
+            }
             (Duty::Replica(Purpose::Move(_)), Some(owner))
                 if owner.moving().len() >= MOVES_PER_SOURCE_MAX =>
             {

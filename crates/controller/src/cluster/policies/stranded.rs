@@ -49,8 +49,11 @@ fn wish(
     fleet: &Fleet,
     now: Duration,
 ) -> Option<Wish> {
-    let has_had_turn = |it: &&Program| owners_anchors || now >= it.assigned_at + TURN;
-    let program = fleet.program(id).filter(|it| it.may_move(now)).filter(has_had_turn)?;
+    // One that is being stopped moves for its last output, but must not go to and fro.
+    let has_had_turn =
+        |it: &&Program| owners_anchors || now >= it.assigned_at + TURN && !it.record.stopping;
+    let may_move = |it: &&Program| it.is_staying() && !it.has_just_failed(now);
+    let program = fleet.program(id).filter(may_move).filter(has_had_turn)?;
     fleet.owner_of(program).filter(|it| it.lacked_anchors.contains(&anchor) && it.is_healthy())?;
     let (anchor, room) = (Some(anchor), Some(Room::measured(SHED_PERCENT)));
     let needs = Needs { anchor, owners_anchors, room, ..Needs::at_worst(Fitness::Cordoned) };

@@ -23,6 +23,8 @@ pub struct Contacts {
     /// Whether it follows an incarnation whose records it replays. A new leader of 0.4.0 may not name
     /// that one's witnesses, so it also asks those that the replay names.
     has_predecessor: bool,
+    /// Whether the program that is being rebuilt may have a stream at any of them.
+    may_have_streams: bool,
 }
 
 impl Contacts {
@@ -30,7 +32,19 @@ impl Contacts {
         let all = BTreeSet::from_iter(witnesses.iter().copied());
         let has_predecessor =
             history.has_predecessor() && !Safeguard::ReplayedWitnesses.is_disabled();
-        Self { active: all.clone(), all, has_predecessor }
+        // A long sleeper has neither witnesses nor records.
+        let may_have_streams =
+            !all.is_empty() || history.latest.spans.iter().any(|it| it.to.is_some());
+        Self { active: all.clone(), may_have_streams, all, has_predecessor }
+    }
+
+    pub fn handle_wake(&mut self, sleeper: &Sleeper) {
+        self.may_have_streams = sleeper.anchors().next().is_some();
+    }
+
+    /// Whether the program that is being rebuilt may have written what has not reached an anchor.
+    pub fn may_lack_output(&self) -> bool {
+        self.may_have_streams && !self.all.is_empty()
     }
 
     /// The incarnation takes over a program that is asleep.

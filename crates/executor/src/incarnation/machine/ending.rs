@@ -6,7 +6,7 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::timeouts::PARTING_MAX;
+use driftwood_protocol::timeouts::{PARTING_MAX, STALL_MAX};
 use driftwood_protocol::{Offset, Position};
 use driftwood_worker::Command;
 
@@ -34,18 +34,44 @@ pub enum Step {
 /// A stop, with the time at which it ends the program whatever the worker does.
 #[derive(Clone, Copy)]
 pub enum Stop {
-    Ordered { until: Duration },
-    Obeyed { until: Duration },
+    /// The program must be rebuilt first.
+    Due {
+        until: Duration,
+    },
+    Ordered {
+        until: Duration,
+    },
+    Obeyed {
+        until: Duration,
+    },
 }
 
 impl Incarnation {
     /// The guest stops at once, and its worker first sends what anchors lack.
     pub(super) fn handle_stop(&mut self, now: Duration) {
-        if !matches!(self.state, State::Live(_)) {
+        let may_owe_output = match &self.state {
+            State::Live(_) => {
+                if let None | Some(Stop::Due { .. }) = self.stop {
+                    self.stop = Some(Stop::Ordered { until: now + CONSOLE_TIMEOUT });
+                }
+                return self.command(Command::Part);
+            }
+            State::Asleep(asleep) => asleep.may_owe_output(),
+            State::Restoring(_) | State::Agreeing(_) => self.contacts.may_lack_output(),
+            State::Ending(..) | State::Ended => false,
+        };
+        if !may_owe_output {
             return self.end_stopped(now);
         }
-        self.stop.get_or_insert(Stop::Ordered { until: now + CONSOLE_TIMEOUT });
-        self.command(Command::Part);
+        self.stop.get_or_insert(Stop::Due { until: now + STALL_MAX });
+        self.wake();
+    }
+
+    /// The program has been rebuilt.
+    pub(super) fn resume_stop(&mut self, now: Duration) {
+        if self.stop.is_some() {
+            self.handle_stop(now);
+        }
     }
 
     /// Whether it has been stopped, and goes on only for its last output. All that it may do next is end.
@@ -54,8 +80,8 @@ impl Incarnation {
     }
 
     pub(super) fn stop_deadline(&self) -> Option<Duration> {
-        let (Stop::Ordered { until } | Stop::Obeyed { until }) = self.stop?;
-        matches!(self.state, State::Live(_)).then_some(until)
+        let (Stop::Due { until } | Stop::Ordered { until } | Stop::Obeyed { until }) = self.stop?;
+        (!matches!(self.state, State::Ending(..) | State::Ended)).then_some(until)
     }
 
     /// The worker's own wait ends first, so that a trap which it has yet to report is not taken for the stop.

@@ -154,6 +154,7 @@ impl Incarnation {
         }
         self.repeat_queries();
         self.begin_upgrade();
+        self.resume_stop(now);
     }
 
     /// Takes over a program whose last checkpoint found it idle, and that has done nothing since.
@@ -187,6 +188,7 @@ impl Incarnation {
             self.wake();
         } else {
             self.fall_asleep(asleep);
+            self.resume_stop(now);
         }
     }
 
@@ -256,6 +258,7 @@ impl Incarnation {
         for anchor in asleep.sleeper.anchors().chain(asleep.unanswered()) {
             self.contacts.activate(anchor);
         }
+        self.contacts.handle_wake(&asleep.sleeper);
         self.state = State::Restoring(Origin::Sleep(asleep.shift, asleep.attempts.take()));
         let source =
             Source::Sleep(self.checkpointer().checkpoint().clone(), self.checkpointer().draft());
