@@ -85,6 +85,11 @@ impl Parent {
         self.forks.last().map(|it| &it.rescue).or(self.rescue.as_ref())
     }
 
+    /// Whether that was rescued by a paused fork.
+    pub fn is_paused(&self) -> bool {
+        self.last_rescue().is_some_and(|it| it.is_paused)
+    }
+
     /// That one, and those of the programs before it.
     pub fn rescues_mut(&mut self) -> impl Iterator<Item = &mut Rescue> {
         self.rescue.iter_mut().chain(self.forks.iter_mut().map(|it| &mut it.rescue))
@@ -132,6 +137,10 @@ pub struct Rescue {
     /// Whether it goes back to the old code, as that handed over. From level 3 on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_before_upgrade: bool,
+    /// Whether the fork's connections fall silent instead of breaking, and it is [paused](crate::permit::Hold::Paused).
+    /// From level 3 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_paused: bool,
     /// Whether the fork may send what its parent has sent already, or was not allowed to. No record has this set.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_hold: bool,

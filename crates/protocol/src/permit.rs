@@ -114,6 +114,9 @@ pub enum Hold {
     },
     /// It has come from a backup. It is held, and its alarms wait too.
     Restored,
+    /// It is a rescue that would fail if it went on. It is held, and its clock stands still, until it has new code.
+    /// From level 3 on.
+    Paused,
 }
 
 impl Hold {

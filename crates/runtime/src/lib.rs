@@ -41,6 +41,6 @@ pub use format::{decode_spec, encode_spec};
 pub use host::{Channel, Demands, FILES_MEMORY, Files};
 pub use module::{attach_files, detach_files, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
-pub use recorder::{Cause, Juncture, Survey};
+pub use recorder::{Cause, Juncture, Survey, Written};
 pub use sleeper::Sleeper;
 pub use world::{Input, World};

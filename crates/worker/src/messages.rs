@@ -117,6 +117,8 @@ pub enum Command {
     TakeOver(Vec<Bytes>),
     /// The program that has been replayed so far becomes this fork of it.
     Fork(Arc<Spec>),
+    /// The same, but its connections and effects only fall silent.
+    PausedFork(Arc<Spec>),
     /// Answer with the effects since this was last asked, or else with those that await an answer.
     ListEffects,
     /// Watch the replay from here on, where the program has so many chunks behind it.

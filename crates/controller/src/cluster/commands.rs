@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
-use driftwood_protocol::control::{Binding, Order, Outcome, Secret};
+use driftwood_protocol::control::{Binding, Order, Secret};
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};

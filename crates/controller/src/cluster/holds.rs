@@ -34,6 +34,11 @@ fn released(hold: &Hold, name: &str, Release { refuse }: Release) -> Result<Opti
             "a release may refuse {REFUSALS_MAX} keys, of up to {KEY_BYTES_MAX} bytes each"
         )));
     }
+    if *hold == Hold::Paused {
+        return Err(Conflict
+            .because(format!("`{name}` is a paused rescue, and would fail as its parent did"))
+            .help(format!("deploy code that works, and `driftwood upgrade {name}` first")));
+    }
     let Hold::Released { refused } = hold else {
         return Ok(Some(Hold::Released { refused: refuse }));
     };

@@ -168,7 +168,9 @@ impl PendingFork {
         let mut record = ProgramRecord { request, labels, ..ProgramRecord::default() };
         // It may repeat whatever its parent does next. One that has failed does nothing more.
         let needs_hold = rescue.as_mut().is_none_or(|it| std::mem::take(&mut it.needs_hold));
-        if !self.fork.release && (needs_hold || parent.record.hold.is_held()) {
+        if rescue.as_ref().is_some_and(|it| it.is_paused) {
+            record.hold = Hold::Paused;
+        } else if !self.fork.release && (needs_hold || parent.record.hold.is_held()) {
             record.hold = Hold::Held;
         }
         record.history.latest.parent = Some(Box::new(Parent::new(spec, past, rescue)));

@@ -172,8 +172,10 @@ impl Cluster {
         program.record.standbys.clear();
         if program.has_past() {
             let epoch = program.record.epoch;
-            program.record.was_held |= program.record.hold == Hold::Held;
-            program.record.hold = Hold::Restored;
+            program.record.was_held |= matches!(program.record.hold, Hold::Held | Hold::Paused);
+            if program.record.hold != Hold::Paused {
+                program.record.hold = Hold::Restored;
+            }
             // A long sleeper has no effect under way.
             if program.record.long_sleep.is_none() {
                 // Only its owner knew whether it had been used since.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::refuge::Refuge;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, FormatLevel, Position, ProgramId, Spec};
@@ -128,7 +129,13 @@ impl Cluster {
         let keeps_refuges = self.settings.format() >= FormatLevel::V3;
         self.fleet.change(id, |program| {
             let lineage = std::mem::replace(&mut program.record.history, history).latest;
-            let old_code = self.apps.old_code(&program.spec).filter(|_| keeps_refuges);
+            // There is no going back to code that could only be kept from failing by a pause.
+            let was_paused = program.record.hold == Hold::Paused;
+            if was_paused {
+                program.record.hold = Hold::Held;
+            }
+            let old_code =
+                self.apps.old_code(&program.spec).filter(|_| keeps_refuges && !was_paused);
             program.record.history.refuge =
                 old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
         });

@@ -65,6 +65,9 @@ pub struct Forked {
     /// Whether it runs its parent's old code, since the new code only fails.
     #[serde(default)]
     pub before_upgrade: bool,
+    /// Whether its clock stands still and its connections are silent, until it is upgraded.
+    #[serde(default)]
+    pub paused: bool,
 }
 
 /// What a program is doing.

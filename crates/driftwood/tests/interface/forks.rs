@@ -21,6 +21,12 @@ fn fork(cluster: &Cluster, parent: &str, name: &str) -> Result<Program> {
     ])?)?)
 }
 
+fn paused_rescue(cluster: &Cluster, parent: &str, name: &str) -> Result<User> {
+    let forked = cluster.cli(&["fork", parent, "--name", name])?;
+    assert!(forked.contains("It is paused"), "{forked}");
+    User::connect(&cluster.program(name)?, "anchor-0")
+}
+
 #[test]
 fn a_fork_has_its_parents_past_and_none_of_its_connections_effects_keys_or_draws() -> Result<()> {
     let (listener, address) = server()?;
@@ -131,8 +137,7 @@ fn a_rescue_keeps_every_finished_turn_or_is_refused() -> Result<()> {
     assert_eq!(User::connect(&cluster.program("a")?, "anchor-0")?.ask("count")?, "3");
     assert!(forked.contains("It is a copy of allowed from before"), "{forked}");
 
-    let refusal = refusal(&cluster, &["fork", "refused", "--name", "b"]);
-    assert!(refusal.contains("when its connections break"), "{refusal}");
+    assert_eq!(paused_rescue(&cluster, "refused", "b")?.ask("count")?, "3");
     Ok(())
 }
 
@@ -187,8 +192,7 @@ fn a_rescue_has_every_message_that_was_confirmed_to_a_server_or_is_refused() -> 
         await_state(&cluster, name, "failed")?;
     }
     assert_eq!(User::connect(&fork(&cluster, "apart", "a")?, "anchor-0")?.ask("count")?, "4");
-    let refusal = refusal(&cluster, &["fork", "together", "--name", "b"]);
-    assert!(refusal.contains("lack inputs that were answered"), "{refusal}");
+    assert_eq!(paused_rescue(&cluster, "together", "b")?.ask("count")?, "5");
     Ok(())
 }
 
@@ -220,8 +224,7 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
         answer(request(&listener)?.0)?;
         await_state(&cluster, name, "failed")?;
     }
-    let refusal = refusal(&cluster, &["fork", "served", "--name", "b"]);
-    assert!(refusal.contains("its new code has served users"), "{refusal}");
+    assert_eq!(paused_rescue(&cluster, "served", "c")?.ask("count")?, "3");
 
     let forked: Value =
         serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
@@ -232,8 +235,8 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
 }
 
 #[test]
-fn a_rescue_that_goes_back_to_the_old_code_counts_what_the_new_has_confirmed_to_a_server()
--> Result<()> {
+fn a_paused_rescue_keeps_what_failing_new_code_has_confirmed_and_hands_it_to_the_next() -> Result<()>
+{
     let ((listener, address), (queues, queue)) = (server()?, server()?);
     let rules = format!("[[egress]]\nto = 'http://{address}'\n[[egress]]\nto = 'tcp://{queue}'");
     let cluster = cluster(&rules)?;
@@ -248,9 +251,17 @@ fn a_rescue_that_goes_back_to_the_old_code_counts_what_the_new_has_confirmed_to_
     }
     answer(request(&listener)?.0)?;
     await_state(&cluster, "a", "failed")?;
-    let forked: Value =
-        serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
-    assert!(forked["before_upgrade"] == true && forked["inputs_left_out"] == 3, "{forked}");
+    let mut user = paused_rescue(&cluster, "a", "b")?;
+    assert_eq!(user.ask("count")?, "4");
+    move_then_crash(&cluster, "b")?;
+    assert!(refusal(&cluster, &["release", "b"]).contains("driftwood upgrade b"));
+
+    deploy(&cluster, &rules)?;
+    cluster.cli(&["upgrade", "b"])?;
+    cluster.cli(&["release", "b"])?;
+    assert_eq!([user.ask("count")?, user.ask("env FAIL_AFTER")?], ["5", ""]);
+    user.send(&format!("post http://{address}/next"))?;
+    assert!(request(&listener)?.1.contains("/next"));
     Ok(())
 }
 

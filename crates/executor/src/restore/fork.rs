@@ -31,7 +31,8 @@ impl Restorer {
             }
             None => self.rebuild_parent(&parents, &lineage).await?,
         };
-        past.send(Command::Fork(spec.clone()));
+        let fork = if parent.is_paused() { Command::PausedFork } else { Command::Fork };
+        past.send(fork(spec.clone()));
         let mut child = Replica::new(spec, Checkpoint::default(), None);
         child.worker = past.worker;
         child.restored.stopped_at = past.restored.stopped_at;

@@ -82,9 +82,9 @@ impl Host {
     }
 
     /// Becomes the host of `child`, which has none of this program's connections, effects or alarms.
-    pub fn fork(&mut self, child: &Spec) {
+    pub fn fork(&mut self, child: &Spec, is_paused: bool) {
         (self.spec, self.alarms) = (child.clone(), Default::default());
-        self.net.fork(&child.uid);
+        self.net.fork(&child.uid, is_paused);
     }
 }
 

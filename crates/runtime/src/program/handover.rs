@@ -125,7 +125,7 @@ impl Handover {
     }
 
     fn try_to_ask(&mut self, recorder: &mut Recorder, now: Duration) {
-        let why_busy = recorder.state.host.net.why_busy().or_else(|| {
+        let why_busy = recorder.state.host.net.why_busy(recorder.is_paused).or_else(|| {
             recorder.refresh_clock(true);
             recorder.state.host.is_runnable().then_some("its timers never rest")
         });
@@ -182,7 +182,7 @@ impl Handover {
         let host = &recorder.state.host;
         let why_stale =
             recorder.is_answer_stale().then_some("it goes on writing while it gives its state");
-        if let Some(why) = host.net.why_busy().or(why_stale) {
+        if let Some(why) = host.net.why_busy(recorder.is_paused).or(why_stale) {
             return Ok(self.ask_later(recorder, why, now));
         }
         let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());

@@ -67,8 +67,13 @@ impl Program {
     ///
     /// This makes no record. It must be repeated after the same chunk whenever the fork is replayed.
     pub fn fork(&mut self, child: &Spec) {
+        self.fork_as(child, false);
+    }
+
+    /// The same, but if the fork `is_paused`, its connections and effects only fall silent.
+    pub fn fork_as(&mut self, child: &Spec, is_paused: bool) {
         let mut recorder = self.recorder.lock();
-        recorder.state.host.fork(child);
+        recorder.state.host.fork(child, is_paused);
         (recorder.cut, recorder.pause) = (None, recorder.pause.and(Some(Pause::Yielded)));
         drop(recorder);
         (self.id, self.owner.uid) = (child.id, child.uid.clone());
@@ -87,6 +92,11 @@ impl Program {
             recorder.admit_own(Record::Network(arrival));
         }
         recorder.state.host.net.streams.discard_output();
+    }
+
+    /// While it is paused, its clock stands still, so no timer is ever due.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.recorder.lock().is_paused = is_paused;
     }
 
     /// Has it fire no alarm, as its fork would have none.

@@ -47,6 +47,7 @@ impl Recorder {
         world.entropy(&mut seed);
         world.entropy(&mut tag);
         let (uptime_ns, wall_ns) = (nanos(world.uptime()), nanos(world.wall()));
+        let stopped_at = stopped_at.filter(|_| !self.is_paused);
         let elapsed_ns = stopped_at.map_or(0, |at| self.state.host.clock.lag_ns(nanos(at)));
         self.mode = Mode::Live(Live {
             world,
@@ -320,6 +321,7 @@ impl Recorder {
             .chain(absent)
             .chain(self.alarm_deadline())
             .min())
+        .filter(|_| !self.is_paused)
         .map(|deadline| Duration::from_nanos(host.clock.uptime_of(deadline) + 999))
         .into_iter()
         .chain(self.next_loss_at())
@@ -383,6 +385,7 @@ impl Recorder {
         let uptime_ns = nanos(live.world.uptime());
         live.stillness.take_if(|it| it.ends_with_reading(uptime_ns));
         if live.stillness.is_some()
+            || self.is_paused
             || !even_if_fresh && uptime_ns.saturating_sub(live.fresh_at_ns) <= STALE_NS
         {
             return;

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::own_host::ALARMS_BYTES_MAX;
 pub(crate) use self::survey::Surveyor;
-pub use self::survey::{Cause, Juncture, Survey};
+pub use self::survey::{Cause, Juncture, Survey, Written};
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};
@@ -110,6 +110,8 @@ pub(crate) struct Recorder {
     pub inbox: VecDeque<Input>,
     /// Whether alarms wait for a release. It needs no record, since only a live program fires them.
     pub holds_alarms: bool,
+    /// Whether the clock stands still. That needs no record either.
+    pub is_paused: bool,
     pub memory_bytes: usize,
     /// What the guest's tables count for, against the same limit.
     pub table_bytes: usize,
@@ -160,6 +162,7 @@ impl Recorder {
             pause: None,
             inbox: VecDeque::new(),
             holds_alarms: false,
+            is_paused: false,
             memory_bytes: 0,
             table_bytes: 0,
             wanted_bytes: 0,

@@ -37,6 +37,28 @@ pub struct Survey {
     pub has_served_since_upgrade: Option<bool>,
     /// How many pieces from servers on raw connections it has answered.
     pub answered_pieces: u64,
+    /// What it has written.
+    pub written: Written,
+    /// The last piece from a server on a raw connection: how many chunks it takes, and a cut that leaves it whole.
+    pub last_piece: Option<(u64, Cut)>,
+}
+
+/// A guest's writes to users and to raw connections.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Written {
+    /// How many chunks it takes to replay the last.
+    pub chunks: u64,
+    /// And how many host calls.
+    pub calls: u64,
+    /// How many writes went to users, plus how many bytes to raw connections.
+    pub amount: u64,
+}
+
+impl Written {
+    /// Whether they all lie before that moment.
+    pub fn is_before(&self, at: &Juncture) -> bool {
+        at.cut.map_or(at.chunks >= self.chunks, |cut| cut.calls >= self.calls)
+    }
 }
 
 /// The moment just before an input.
@@ -124,6 +146,8 @@ pub(crate) struct Surveyor {
     released_in: Option<u64>,
     copies: u64,
     answered_pieces: u64,
+    written: Written,
+    last_piece: Option<(u64, Cut)>,
     first_intake: (u64, u64),
     served_at_upgrade: Option<u64>,
 }
@@ -133,6 +157,7 @@ impl Surveyor {
     pub fn new(chunks: u64, state: &State) -> Self {
         let mut this = Self { next_chunk: chunks, clock: clock(state), ..Self::default() };
         this.handle_writes(state);
+        this.written = Written::default();
         this.first_intake = state.host.net.streams.intake();
         this.start = Start { has_unread_turns: true, ..this.start_here(state) };
         for (key, bytes) in state.host.net.streams.with_unread_from_users() {
@@ -164,6 +189,13 @@ impl Surveyor {
         state.host.apply(record)?;
 
         let streams = &state.host.net.streams;
+        if let Record::Network(Arrival::Data(key, _)) = record
+            && streams.is_raw(key)
+        {
+            let (calls, stream, bytes) = (state.calls, key.0, streams.unread_bytes(key) as u64);
+            let cut = Cut { calls, stream, bytes, spares_others: true, steps_max: 0 };
+            self.last_piece = Some((self.next_chunk, cut));
+        }
         let unread = |key| streams.unread_from_user(key).unwrap_or(0);
         if let Some(((key, before), starts)) = turns {
             // What the guest has been given before does not reach it again.
@@ -205,10 +237,11 @@ impl Surveyor {
             self.start = self.start_here(state);
             self.note_start(Cause::News);
         }
+        // The same turns may take a few more steps when they come alone.
+        let steps_max = state.steps.saturating_add(1 << 24);
         let finish = |(mut it, last_serial): (Juncture, u64)| {
             if let Some(cut) = &mut it.cut {
-                // The same turns may take a few more steps when they come alone.
-                cut.steps_max = state.steps.saturating_add(1 << 24);
+                cut.steps_max = steps_max;
                 let others = self.inboxes.iter().filter(|(key, _)| key.0 != cut.stream);
                 if others.filter_map(|(_, it)| it.turns.front()).any(|it| it.serial <= last_serial)
                 {
@@ -226,6 +259,8 @@ impl Surveyor {
             released_in: self.released_in,
             has_served_since_upgrade: self.served_at_upgrade.map(|then| then != served),
             answered_pieces: self.answered_pieces,
+            written: self.written,
+            last_piece: self.last_piece.map(|(chunks, cut)| (chunks, Cut { steps_max, ..cut })),
         }
     }
 
@@ -246,7 +281,11 @@ impl Surveyor {
     fn handle_writes(&mut self, state: &State) {
         let streams = &state.host.net.streams;
         let (to_users, raw) = self.writes;
-        self.writes = (streams.writes_to_users(), streams.raw_writes());
+        self.writes = (streams.writes_to_users(), streams.raw_bytes_written());
+        if self.writes != (to_users, raw) {
+            let amount = self.written.amount + (self.writes.0 - to_users) + (self.writes.1 - raw);
+            self.written = Written { chunks: self.next_chunk, calls: state.calls, amount };
+        }
         let mut latest = self.junctures.iter_mut().rev().map(|(it, _)| it);
         let answered = if self.writes.0 > to_users && std::mem::take(&mut self.owes_answer) {
             latest.find(|it| it.cause == Cause::Turn)

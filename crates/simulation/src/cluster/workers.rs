@@ -85,7 +85,9 @@ impl Template for Harmable<Arc<dyn Template>> {
 impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
     fn push(&mut self, command: Command) {
         match &command {
-            Command::Start(spec) | Command::Fork(spec) => self.1.lock().program = Some(spec.id),
+            Command::Start(spec) | Command::Fork(spec) | Command::PausedFork(spec) => {
+                self.1.lock().program = Some(spec.id)
+            }
             Command::GoLive { .. } => self.1.lock().is_live = true,
             _ => {}
         }

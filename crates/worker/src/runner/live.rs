@@ -100,7 +100,10 @@ impl Live {
                 self.phase = Phase::Runnable;
                 outbox.events.push_back(Event::Live { has_failed: program.has_failed() });
             }
-            Command::Hold(hold) => self.hold = Some(hold),
+            Command::Hold(hold) => {
+                program.set_paused(hold == Hold::Paused);
+                self.hold = Some(hold);
+            }
             Command::Synced => self.phase = Phase::Runnable,
             Command::Capture { is_base } => {
                 if is_base {

@@ -16,6 +16,7 @@ use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::fork::EFFECTS_LISTED_MAX;
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Code, Fault, Program, World};
 
@@ -212,6 +213,13 @@ impl Runner {
                 program.resync(anchor, &seen)?;
             }
             (Command::Fork(child), Stage::Replaying(program, _)) => program.fork(&child),
+            (Command::PausedFork(child), Stage::Replaying(program, _)) => {
+                program.fork_as(&child, true)
+            }
+            (Command::Hold(hold), Stage::Replaying(program, _)) => {
+                program.set_paused(hold == Hold::Paused)
+            }
+            (Command::HandOver(_), Stage::OnTrial(_, trial)) => trial.hand_over(),
             (
                 Command::ListEffects,
                 Stage::Replaying(program, _)

@@ -94,11 +94,18 @@ impl Fork {
         drop(progress);
         self.format.print(
             &forked?,
-            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }| {
+            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade, paused }| {
                 let mut text = sentence_and_urls(program);
                 if *before_upgrade {
                     text +=
                         &format!("It runs the code that {} had before its upgrade.\n", self.parent);
+                }
+                if *paused {
+                    text += &format!(
+                        "It is paused, since it would fail too: it answers users, but no timer fires.\n\
+                     Deploy code that works, and `driftwood upgrade {}` before you release it.\n",
+                        program.name
+                    );
                 }
                 if *inputs_left_out > 0 {
                     text += &format!(

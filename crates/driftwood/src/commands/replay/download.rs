@@ -64,7 +64,7 @@ async fn fetch(
         for (_, (place, chunk)) in (past.checkpoint.chunks..end).zip(chunks) {
             program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
         }
-        program.fork(spec);
+        program.fork_as(spec, parent.is_paused());
         return Ok((program, tail(client, spec.id, lineage).await?));
     }
     let (layers, tail) =

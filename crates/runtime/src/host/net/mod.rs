@@ -249,9 +249,11 @@ impl Net {
     }
 
     /// Why the guest cannot be handed over to new code just now.
-    pub fn why_busy(&self) -> Option<&'static str> {
-        let is_writing = || self.request_bytes() > 0;
-        self.streams.why_busy().or_else(|| is_writing().then_some("it is writing a request"))
+    pub fn why_busy(&self, is_paused: bool) -> Option<&'static str> {
+        let is_writing = || self.request_bytes() > 0 && !is_paused;
+        self.streams
+            .why_busy(is_paused)
+            .or_else(|| is_writing().then_some("it is writing a request"))
     }
 
     /// The effects that have begun since the last call. At the first, those that have no answer yet.
@@ -326,9 +328,9 @@ impl Net {
         self.advance_all(|connection| connection.regrant(grants));
     }
 
-    pub(super) fn fork(&mut self, uid: &str) {
+    pub(super) fn fork(&mut self, uid: &str, is_paused: bool) {
         self.keys.fork(uid);
-        self.streams.fork();
+        self.streams.fork(is_paused);
         self.advance_all(Connection::fork);
     }
 

@@ -100,9 +100,10 @@ impl Streams {
 /// The old code's side.
 impl Streams {
     /// Why the streams cannot pass to new code just now.
-    pub fn why_busy(&self) -> Option<&'static str> {
+    pub fn why_busy(&self, is_paused: bool) -> Option<&'static str> {
         self.all.values().find_map(|stream| match (&stream.opening, stream.dialogue.as_deref()) {
             _ if matches!(stream.place, Place::Dead { .. }) => None,
+            _ if is_paused && self.is_holding(stream) => None,
             _ if self.is_holding(stream) => Some("an effect or a connection waits for its release"),
             (Some(opening), _) if matches!(**opening, Opening::Effect { .. }) => {
                 Some("an effect is under way")

@@ -142,7 +142,7 @@ pub(crate) struct Streams {
     /// How often it has written to a user since it was loaded. A WebSocket's control frames do not count.
     writes_to_users: u64,
     /// The same for raw connections to servers.
-    raw_writes: u64,
+    raw_bytes_written: u64,
 }
 
 /// Operations for the guest's calls, and helpers that `arrivals` and `output` share.
@@ -246,7 +246,7 @@ impl Streams {
         }
         self.writes_to_users +=
             u64::from(has_content && !is_local && self.get(key).opening.is_none());
-        self.raw_writes += u64::from(self.is_raw(key));
+        self.raw_bytes_written += if self.is_raw(key) { bytes.len() as u64 } else { 0 };
         if !is_local {
             self.outdate_answer();
         } else if is_first {
@@ -327,7 +327,7 @@ convert!(struct Streams as stored::Streams {
     all, last_key, serials, route = outgoing, backlog, refusing, is_held, parents_calls, resumables,
 } without {
     placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
-    writes_to_users, raw_writes
+    writes_to_users, raw_bytes_written
 } then Self::indexed);
 
 /// Loading.

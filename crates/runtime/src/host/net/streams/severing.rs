@@ -32,8 +32,10 @@ impl Streams {
         revoked.into_iter().for_each(|key| self.sever(key));
     }
 
-    /// Breaks every stream, and forgets all that anchors know, which is of the parent.
-    pub(in crate::host::net) fn fork(&mut self) {
+    /// Breaks every stream, and forgets all that anchors know, which is of the parent. In a fork that `is_paused`
+    /// they wait instead, for a release that never comes.
+    pub(in crate::host::net) fn fork(&mut self, is_paused: bool) {
+        self.is_held |= is_paused;
         while let Some(key) = self.accept() {
             self.forget(key, Frame::Release);
         }
@@ -43,7 +45,14 @@ impl Streams {
             if stream.opening.is_none() && !stream.receiver.is_stopped() {
                 stream.receiver = Receiver::default();
             }
-            self.sever(key);
+            let is_open = !stream.closed && !matches!(stream.place, Place::Dead { .. });
+            if !(is_paused && is_open) {
+                self.sever(key);
+            } else if let Place::At(id) =
+                std::mem::replace(&mut stream.place, Place::Unrouted { avoid: None })
+            {
+                self.placed.remove(&id);
+            }
         }
         self.forget_parents_calls();
         self.discard_output();

@@ -34,8 +34,8 @@ impl Streams {
         self.writes_to_users
     }
 
-    pub fn raw_writes(&self) -> u64 {
-        self.raw_writes
+    pub fn raw_bytes_written(&self) -> u64 {
+        self.raw_bytes_written
     }
 
     /// How many streams the guest has accepted or opened, and how many bytes it has read of those that remain.
@@ -45,6 +45,10 @@ impl Streams {
             it.progress().offset.0.saturating_sub(unread)
         });
         (self.last_key.0.saturating_sub(self.backlog.len() as u64), read.fold(0, u64::wrapping_add))
+    }
+
+    pub fn unread_bytes(&self, key: Key) -> usize {
+        self.all.get(&key).map_or(0, |it| it.receiver.unread().len())
     }
 
     pub fn is_raw(&self, key: Key) -> bool {
@@ -58,7 +62,9 @@ impl Streams {
 
     /// Leaves only so many `bytes` to read on the stream `key`. This is replayed.
     pub fn cut_input(&mut self, key: Key, bytes: usize, spares_others: bool) {
-        for (other, stream) in self.all.iter_mut().filter(|(_, it)| it.opening.is_none()) {
+        for (other, stream) in
+            self.all.iter_mut().filter(|(other, it)| **other == key || it.opening.is_none())
+        {
             if *other == key || !spares_others && !stream.receiver.unread().is_empty() {
                 let mut state = ReceiverState { ending: None, ..stream.receiver.state() };
                 state.unread.truncate(if *other == key { bytes } else { 0 });

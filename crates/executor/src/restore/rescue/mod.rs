@@ -9,14 +9,17 @@
 //! The last turn before which the program was not bound to fail is the only one that may be the fatal one.
 //! The search never goes back further. It only proposes a moment: [`Search::lacks_harmless_input`] decides.
 
+mod paused;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::fork::{Cut, EFFECTS_LISTED_MAX, Rescue, SentEffect};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{Checkpoint, FormatLevel, Lineage, Spec};
-use driftwood_runtime::{Cause, Juncture, Survey};
+use driftwood_runtime::{Cause, Juncture, Survey, Written};
 use driftwood_worker::{Command, Event};
 
 use super::fork::Tail;
@@ -67,6 +70,8 @@ enum Role {
     Fork,
     /// A fork whose calls are refused.
     OfflineFork,
+    /// A fork whose connections are silent, and whose clock stands still.
+    PausedFork,
 }
 
 /// The part of the journal between the last wait's lineage and the next, which is gone.
@@ -91,6 +96,12 @@ struct Search<'a> {
     has_served_since_upgrade: Option<bool>,
     /// Those from servers, in the earliest lineage.
     answered_pieces: u64,
+    /// In the latest lineage that has any writes.
+    written: Written,
+    /// That of the latest lineage, with all of it.
+    last_piece: Option<(Arc<Past<'a>>, u64, Cut)>,
+    /// Whether the program was paused when it failed.
+    was_paused: bool,
 }
 
 impl Restorer {
@@ -114,10 +125,11 @@ impl Restorer {
 
     async fn search(
         &self,
-        Assignment { spec, history, .. }: &Assignment,
+        Assignment { spec, history, permit, .. }: &Assignment,
         clock: &Arc<Clock>,
     ) -> Result<(Checkpoint, Rescue), NoRescue> {
         let mut search = Search::new(self, clock.format_level());
+        search.was_paused = permit.hold == Hold::Paused;
         let mut turn = None;
         // The latest checkpoint may be from after the fatal input.
         let (hand_over, last_wait): (Vec<_>, Vec<_>) =
@@ -143,6 +155,13 @@ impl Restorer {
             Some(index) => search.lacks_harmless_input(index).await?,
             None => true,
         };
+        if lacks_input && (old_code.is_none() || search.answered_pieces > 0) {
+            // The old code's state is worth more than one that no other code can be given.
+            let paused = search.choose_paused(turn).await?;
+            if let Some(paused) = paused.filter(|it| it.hands_over || old_code.is_none()) {
+                return search.conclude(paused.index, Some(paused.moment)).await;
+            }
+        }
         if let Some(refuge) = old_code.filter(|_| lacks_input) {
             return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade().await?));
         }
@@ -150,7 +169,7 @@ impl Restorer {
             Some(_) if lacks_input => {
                 Err("a fork would lack inputs that were answered, and may have done no harm".into())
             }
-            Some(index) => search.conclude(index).await,
+            Some(index) => search.conclude(index, None).await,
             None if search.has_served_since_upgrade == Some(true) => {
                 Err("a fork would fail too, and \
                 cannot go back to the old code, since its new code has served users"
@@ -181,6 +200,9 @@ impl<'a> Search<'a> {
             released_in,
             has_served_since_upgrade,
             answered_pieces: 0,
+            written: Written::default(),
+            last_piece: None,
+            was_paused: false,
         }
     }
 
@@ -196,6 +218,12 @@ impl<'a> Search<'a> {
         self.released_in = self.released_in.max(survey.released_in);
         self.has_served_since_upgrade = survey.has_served_since_upgrade;
         self.answered_pieces = survey.answered_pieces;
+        if self.written.amount == 0 {
+            self.written = survey.written;
+        }
+        if self.earliest.is_none() {
+            self.last_piece = survey.last_piece.map(|(chunks, cut)| (past.clone(), chunks, cut));
+        }
 
         let known_from =
             self.moments.first().map_or(u64::MAX, |it| it.past.lineage.checkpoint.chunks);
@@ -312,20 +340,30 @@ impl<'a> Search<'a> {
         Ok(best)
     }
 
-    async fn conclude(&self, index: usize) -> Result<(Checkpoint, Rescue), NoRescue> {
-        let mut moment = self.moments[index].clone();
+    /// A `paused` moment is that of `index`, or lies within the input that follows it.
+    async fn conclude(
+        &self,
+        index: usize,
+        paused: Option<Moment<'a>>,
+    ) -> Result<(Checkpoint, Rescue), NoRescue> {
+        let is_paused = paused.is_some();
+        let mut moment = paused.unwrap_or_else(|| self.moments[index].clone());
         let later_turns = (index + 1..self.moments.len()).filter(|it| self.is_turn(*it)).count();
         let is_end = moment.at.cut.is_none()
             && moment.past.tail.last().is_none_or(|(.., last)| last.sequence < moment.at.chunks);
         let mut inputs_left_out = later_turns as u64 + u64::from(!is_end);
         if self.level < FormatLevel::V3 {
-            let chunks = moment.at.whole_chunks.filter(|_| moment.past.lineage.parent.is_none());
+            let chunks = moment
+                .at
+                .whole_chunks
+                .filter(|_| moment.past.lineage.parent.is_none() && !is_paused);
             let too_old = "its rescue cannot be recorded before `driftwood raise-format`";
             (moment.at.chunks, moment.at.cut) = (chunks.ok_or(too_old)?, None);
         } else if let Some(cut) = moment.at.cut.filter(|_| moment.at.turns_waiting > 0) {
             let mut with_others = moment.clone();
             with_others.at.cut = Some(Cut { spares_others: true, ..cut });
-            if self.rehearse(&with_others, Role::OfflineFork).await?.0 == Verdict::Lives {
+            let role = if is_paused { Role::PausedFork } else { Role::OfflineFork };
+            if self.rehearse(&with_others, role).await?.0 == Verdict::Lives {
                 inputs_left_out = inputs_left_out.saturating_sub(moment.at.turns_waiting).max(1);
                 moment = with_others;
             }
@@ -335,11 +373,13 @@ impl<'a> Search<'a> {
         let (effects, unlisted_effects) = self.effects_since(&past, whole_chunks).await?;
         let may_have_called = !effects.is_empty()
             || self.gap.as_ref().is_some_and(|it| it.active_after >= Some(index));
-        let needs_hold = self.released_in.is_some_and(|chunk| chunk >= whole_chunks)
+        let needs_hold = is_paused
+            || self.released_in.is_some_and(|chunk| chunk >= whole_chunks)
             || may_have_called && self.would_call(&moment).await?;
         let is_before_upgrade = false;
         let rescue = Rescue {
             is_before_upgrade,
+            is_paused,
             chunks,
             cut,
             needs_hold,
@@ -359,6 +399,7 @@ impl<'a> Search<'a> {
             chunks: u64::MAX,
             cut: None,
             is_before_upgrade: true,
+            is_paused: false,
             // The old code may have been about to make the same calls.
             needs_hold: !effects.is_empty()
                 || self.answered_pieces > 0
@@ -422,7 +463,12 @@ impl<'a> Search<'a> {
     ) -> Result<(Verdict, Replica), NoRescue> {
         let mut replica = self.replay(past, at.chunks, at.cut).await?;
         match role {
+            Role::Itself if self.was_paused => replica.send(Command::Hold(Hold::Paused)),
             Role::Itself => {}
+            Role::PausedFork => {
+                replica.send(Command::PausedFork(past.spec.clone()));
+                replica.send(Command::Hold(Hold::Paused));
+            }
             Role::Fork => replica.send(Command::Fork(past.spec.clone())),
             Role::OfflineFork => {
                 let offline = Spec { egress: Vec::new(), ..Spec::clone(&past.spec) };
