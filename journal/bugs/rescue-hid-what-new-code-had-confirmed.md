@@ -15,3 +15,5 @@
 **Test.** `a_rescue_that_goes_back_to_the_old_code_counts_what_the_new_has_confirmed_to_a_server`.
 
 **Cost.** More rescues begin held.
+
+**Later.** [A paused rescue](state-that-no-fork-can-have.md) keeps those messages if the new code gives its state, and its test has replaced this one.
