@@ -218,13 +218,14 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
     User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("count")?;
     let mut user = User::connect(&cluster.start("probe", "served", &[])?, "anchor-0")?;
     deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rule}"))?;
+    let mut confirmed = 0;
     for name in ["a", "served"] {
         cluster.cli(&["upgrade", name])?;
-        user.ask("count")?;
+        confirmed = user.ask("count")?.parse()?;
         answer(request(&listener)?.0)?;
         await_state(&cluster, name, "failed")?;
     }
-    assert_eq!(paused_rescue(&cluster, "served", "c")?.ask("count")?, "3");
+    assert_eq!(paused_rescue(&cluster, "served", "c")?.ask("count")?, (confirmed + 1).to_string());
 
     let forked: Value =
         serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
@@ -245,21 +246,27 @@ fn a_paused_rescue_keeps_what_failing_new_code_has_confirmed_and_hands_it_to_the
     deploy(&cluster, &format!("{env}\n{rules}"))?;
     cluster.cli(&["upgrade", "a"])?;
     let mut queue = BufReader::new(queues.accept()?.0);
+    let (fatal_call, mut last) = (request(&listener)?.0, String::new());
     for _ in 0..3 {
         queue.get_mut().write_all(b"count\n")?;
-        queue.read_line(&mut String::new())?;
+        last.clear();
+        queue.read_line(&mut last)?;
     }
-    answer(request(&listener)?.0)?;
+    let confirmed: i64 = last.trim().parse()?;
+    answer(fatal_call)?;
     await_state(&cluster, "a", "failed")?;
     let mut user = paused_rescue(&cluster, "a", "b")?;
-    assert_eq!(user.ask("count")?, "4");
+    assert_eq!(user.ask("count")?, (confirmed + 1).to_string());
     move_then_crash(&cluster, "b")?;
     assert!(refusal(&cluster, &["release", "b"]).contains("driftwood upgrade b"));
 
     deploy(&cluster, &rules)?;
     cluster.cli(&["upgrade", "b"])?;
     cluster.cli(&["release", "b"])?;
-    assert_eq!([user.ask("count")?, user.ask("env FAIL_AFTER")?], ["5", ""]);
+    assert_eq!(
+        [user.ask("count")?, user.ask("env FAIL_AFTER")?],
+        [&*(confirmed + 2).to_string(), ""]
+    );
     user.send(&format!("post http://{address}/next"))?;
     assert!(request(&listener)?.1.contains("/next"));
     Ok(())

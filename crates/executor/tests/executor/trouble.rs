@@ -38,15 +38,31 @@ async fn what_was_written_during_a_long_cut_outlives_a_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn what_was_written_before_a_slow_replay_outlives_a_stop_in_the_middle_of_it() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
+    for _ in 0..3 {
+        assert_eq!(rig.during(user.ask(b'c')).await, b'c');
+    }
+    answer_behind_a_cut(&mut rig, &mut user).await;
+    assert!(is_heard_after_a_stop_in_a_move(rig, user).await, "a known issue");
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_was_written_before_a_move_outlives_a_stop_in_the_middle_of_it() {
-    let (mut rig, mut user) = with_an_answer_behind_a_cut().await;
+    let (rig, user) = with_an_answer_behind_a_cut().await;
+    assert!(is_heard_after_a_stop_in_a_move(rig, user).await);
+}
+
+async fn is_heard_after_a_stop_in_a_move(mut rig: Rig, mut user: crate::rig::User) -> bool {
     rig.release().await;
     rig.cables.set_cut(false);
     rig.list_anchors_as_witnesses();
     rig.assign();
     rig.order(Order::Stop(rig.program.incarnation()));
     rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped))).await;
-    assert_eq!(rig.during(timeout(Duration::from_secs(10), user.hear())).await, Ok(b'a'));
+    rig.during(timeout(Duration::from_secs(10), user.hear())).await == Ok(b'a')
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,6 +75,11 @@ async fn a_stop_ends_though_the_anchor_never_comes_back() {
 
 async fn with_an_answer_behind_a_cut() -> (Rig, crate::rig::User) {
     let (mut rig, mut user) = Rig::with_user().await;
+    answer_behind_a_cut(&mut rig, &mut user).await;
+    (rig, user)
+}
+
+async fn answer_behind_a_cut(rig: &mut Rig, user: &mut crate::rig::User) {
     let bookies = rig.bookies.clone();
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
     user.say(b'a').await;
@@ -66,7 +87,6 @@ async fn with_an_answer_behind_a_cut() -> (Rig, crate::rig::User) {
     rig.cables.set_cut(true);
     bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
     rig.during(sleep(Duration::from_millis(100))).await;
-    (rig, user)
 }
 
 async fn is_heard_after_a_stop_in_a_cut_of(cut: Duration) -> bool {

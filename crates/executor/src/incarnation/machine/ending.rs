@@ -6,7 +6,7 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::timeouts::{PARTING_MAX, STALL_MAX};
+use driftwood_protocol::timeouts::{PARTING_MAX, STALLED_AFTER};
 use driftwood_protocol::{Offset, Position};
 use driftwood_worker::Command;
 
@@ -63,7 +63,7 @@ impl Incarnation {
         if !may_owe_output {
             return self.end_stopped(now);
         }
-        self.stop.get_or_insert(Stop::Due { until: now + STALL_MAX });
+        self.stop.get_or_insert(Stop::Due { until: now + STALLED_AFTER });
         self.wake();
     }
 
