@@ -23,12 +23,15 @@
 
 **Fix.** As a last resort the rescue is *paused* (`executor/src/restore/rescue/paused.rs`). The live recorder admits no elapsed time, and inherited streams wait as held ones do.
 It is otherwise an ordinary program, so the ordinary `upgrade` is the hand-over, and no history begins with both a fork and a takeover. With no handler, users and `cp` still reach its state.
-The moment must follow the program's last write to a user or a raw connection, unless the last turn is shown to be fatal.
+The moment must follow the program's last write to a user or a raw connection.
 
 Silence also makes the cut by bytes sound: the guest waits for the rest of the fatal message for ever. The cut counts only if the guest then writes as much as the failed program did.
 A paused rescue that would give its state is preferred to old code that lacks what was confirmed to servers.
 
 **Rejected on paper.** Letting `release` end the pause: the program would fail at once, and the parent's effects would leave again.
+
+**What failed.** The first version let the ordinary search's check decide whether the last turn was the fatal one. With the fatal call under way since before that turn, the program seemed to have failed within it,
+and the rescue lacked an answered turn. `a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody` showed it.
 
 **Test.** `a_paused_rescue_keeps_what_failing_new_code_has_confirmed_and_hands_it_to_the_next`. Three tests in the same file that expected a refusal now expect every confirmed turn.
 

@@ -62,7 +62,7 @@ async fn is_heard_after_a_stop_in_a_move(mut rig: Rig, mut user: crate::rig::Use
     rig.assign();
     rig.order(Order::Stop(rig.program.incarnation()));
     rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped))).await;
-    rig.during(timeout(Duration::from_secs(10), user.hear())).await == Ok(b'a')
+    rig.during(timeout(Duration::from_secs(10), user.read(3))).await == Ok(vec![0x82, 1, b'a'])
 }
 
 #[tokio::test(start_paused = true)]

@@ -39,11 +39,13 @@ impl<'a> Search<'a> {
         if best.is_some() { Ok(best) } else { self.cut_last_piece().await }
     }
 
-    /// Best first. Each has all that the program wrote, and every turn but the last, unless a turn is shown to be fatal.
+    /// Best first. Each has all that the program wrote, and lacks at most its last turn.
     async fn paused_candidates(&self, turn: Option<usize>) -> Result<Vec<usize>, NoRescue> {
         let last_turn = (0..self.moments.len()).rfind(|it| self.is_turn(*it));
         let mut indices = Vec::new();
         if let Some(turn) = turn.filter(|_| turn == last_turn)
+            && self.moments[turn].at.is_between_turns
+            && self.written.is_before(&self.moments[turn].at)
             && self.rehearse(&self.moments[turn], Role::Itself).await?.0 == Verdict::Lives
             && !self.lacks_harmless_input(turn).await?
         {
