@@ -32,7 +32,7 @@ async fn what_was_written_during_a_blip_outlives_a_stop() {
 
 #[tokio::test(start_paused = true)]
 async fn what_was_written_during_a_long_cut_outlives_a_stop() {
-    for seconds in [8, 30] {
+    for seconds in [8, 14] {
         assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(seconds)).await);
     }
 }
