@@ -246,60 +246,88 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 The independent reviews that found these were made by models.
 
+- [A store that was barred took writes](a-barred-store-took-writes.md)
+- [A busy but sound cache disk was called hung](a-busy-cache-disk-was-called-hung.md)
+- [A closed call to a full child was dropped](a-closed-call-to-a-full-child-was-dropped.md)
+- [A closed request dies with its anchor](a-closed-request-dies-with-its-anchor.md)
 - [A command hung at a follower that had lost the leader](a-command-hung-at-a-follower.md)
+- [A cut input looked whole to a function in a pipeline, and a hash lost its digest](a-cut-input-of-a-stream-looked-whole.md)
 - [A cut-off anchor kept a withdrawn login and secret](a-cut-off-anchor-kept-a-withdrawn-login-and-secret.md)
+- [One node that was down kept other nodes' old ports closed](a-dead-node-kept-other-nodes-ports-closed.md)
 - [A distant command starved beside nearer ones](a-distant-command-starved.md)
 - [A failover turned away the users who had waited for it](a-failover-turned-waiting-users-away.md)
+- [Backups in a folder called `index` broke the list of those above it](a-folder-called-index-broke-the-list-of-backups.md)
 - [A new fork ignored its own drafts](a-fork-ignored-its-own-drafts.md)
+- [A guest that never blocks held up a drain](a-guest-that-never-blocks-held-up-a-drain.md)
 - [A hiccup during a metadata outage stopped an executor's programs until it ended](a-hiccup-in-a-metadata-outage-stopped-programs.md)
 - [A hung cache held up a key's rotation](a-hung-cache-held-up-a-keys-rotation.md)
 - [A hung disk took every blocking thread of a process](a-hung-disk-took-every-thread.md)
+- [An executor that got SIGTERM as it joined did not leave](a-joining-executors-sigterm-was-lost.md)
+- [A key that was published for encrypting verified logins](a-key-for-encrypting-verified-logins.md)
+- [A large checkpoint was refused while copies could have gone](a-large-checkpoint-was-refused-beside-droppable-copies.md)
 - [A large manifest deployed, and started nothing](a-large-manifest-deployed-and-started-nothing.md)
 - [One large layer of 0.3.0 failed the whole backup](a-large-old-layer-failed-the-backup.md)
 - [A late try undid later commands](a-late-try-undid-later-commands.md)
 - [An executor that was shutting down took no program back](a-leaving-executor-took-no-program-back.md)
 - [A ledger with four copies of five was never left](a-ledger-with-four-copies-of-five-was-never-left.md)
+- [A build packed a hidden file if a link led to it](a-link-led-to-a-hidden-file.md)
+- [A head of over 32 KiB let half a document through](a-long-head-let-half-a-document-through.md)
 - [A parent with a long name could start no child](a-long-name-could-start-no-child.md)
 - [A long sleeper's timer lost each outage](a-long-sleepers-timer-lost-each-outage.md)
+- [A long sleeper's wake reserved no memory](a-long-sleepers-wake-reserved-no-memory.md)
+- [A move over a slow link stalls users](a-move-over-a-slow-link-stalls-users.md)
 - [A move waited for a minute at a standby that could not restore](a-move-waited-at-a-standby-that-could-not-restore.md)
 - [A program that has just been released waits for a leader](a-move-waits-for-a-leader.md)
+- [A damaged journal entry failed the restores of programs that did not need it](a-neighbours-damaged-entry-failed-a-restore.md)
 - [A passing fault refused a rescue or an upgrade](a-passing-fault-refused-a-rescue.md)
 - [A removed child was said not to have been started](a-removed-child-was-said-not-to-have-started.md)
 - [A rescue waited for four minutes for an order that had been lost](a-rescue-waited-for-a-lost-order.md)
+- [`backup restore` returned before its modules were compiled](a-restore-returned-before-its-modules-were-compiled.md)
 - [A restored family contradicted itself](a-restored-family-contradicted-itself.md)
 - [A revoked token finished its call](a-revoked-token-finished-its-call.md)
 - [A rule for children came to mean another team's app](a-rule-for-children-came-to-mean-another-teams-app.md)
 - [A sleeper kept a connection whose rule had gone](a-sleeper-kept-a-connection-whose-rule-had-gone.md)
 - [A sleeper waited for the store, though its standby had it](a-sleeper-waited-for-the-store-beside-its-standby.md)
+- [A sleeper's deleted files stayed in executors' caches](a-sleepers-deleted-files-stayed-in-caches.md)
 - [A slow cache disk stalled users for longer than a dead one](a-slow-cache-stalled-its-programs.md)
 - [A start failed on a moment's lag](a-start-failed-on-a-moments-lag.md)
 - [A team got a secret under a name that it once had](a-team-got-a-secret-under-a-name-that-it-once-had.md)
 - [A test blamed `up` for what a deploy had done](a-test-blamed-up-for-a-deploy.md)
+- [A token that was put in a URL went into the audit log](a-token-in-a-url-went-into-the-audit-log.md)
 - [A withdrawn login waited out a partition](a-withdrawn-login-waited-out-a-partition.md)
 - [An evicted executor kept the anchor beside it healthy](a-zombie-kept-its-anchor-healthy.md)
 - [The client gave up an accepted upload while its socket was sound](accepted-upload-was-given-up.md)
-- [An alarm beside 256 connections is spent, though its handler can call nothing (open)](alarm-beside-256-connections-can-call-nothing.md)
+- [An alarm beside 256 connections was spent, though its handler could call nothing](alarm-beside-256-connections-can-call-nothing.md)
 - [A program's end lost its output](an-end-lost-the-programs-output.md)
+- [An enrolled executor did not restart without `--join`](an-enrolled-executor-needed-its-token-again.md)
 - [The command of 0.4.0 made an incomplete backup of a raised cluster](an-older-command-made-an-incomplete-backup.md)
 - [One unreadable object passed for an outage of the store](an-unreadable-object-passed-for-an-outage.md)
 - [An unreadable record counted as absent](an-unreadable-record-counted-as-absent.md)
 - [An unused port stayed closed for as long as faults kept coming](an-unused-port-stayed-closed-under-faults.md)
 - [An upgrade went ahead with no leader, and its program then served nobody](an-upgrade-went-ahead-with-no-leader.md)
 - [An anchor's death broke a large resuming download](anchors-death-broke-a-download.md)
+- [A model's answer was cancelled twice: once in each of two clusters](answer-was-cancelled-twice.md)
 - [Answers showed more than a token may see](answers-showed-more-than-a-token-may-see.md)
 - [A background answer that broke before its first event was created again](background-answer-was-created-again.md)
 - [A backup left out a console that was sound](backup-left-out-a-sound-console.md)
 - [In a browser, the resuming `fetch` failed on brotli](browsers-fetch-failed-on-brotli.md)
 - [A busy family held up every backup, and could be copied torn](busy-family-held-up-backups-and-was-torn.md)
+- [A busy program refused every repeated first request](busy-program-refused-repeated-requests.md)
 - [Calls to children hung while one anchor had lost the leader](calls-to-children-hung-behind-one-dead-link.md)
+- [Calls with no stamp could starve a command](calls-with-no-stamp-starved-a-command.md)
 - [An answer's cancellation was lost with its anchor](cancellation-was-lost-with-its-anchor.md)
 - [A cancelled request could still undo a later one](cancelled-request-overtaken.md)
 - [A cancelled request still came last, held later ones up for good, or was lost](cancelled-request-still-came-last.md)
 - [A cancelled request waits in a stalled anchor, and comes last (open)](cancelled-request-waited-in-a-stalled-anchor.md)
 - [A cancelled request was sent seconds later](cancelled-request-was-sent-later.md)
 - [A change of socket broke a large download](change-of-socket-broke-a-download.md)
+- [`chown` succeeded and changed nothing](chown-changed-nothing.md)
 - [A user who left put the old code out of a rescue's reach](close-frame-counted-as-an-answer.md)
 - [Closed calls to a child piled up in an outage, and were lost when it ended](closed-calls-piled-up-in-an-outage.md)
+- [Closed calls to a child were lost in moves, handovers and long outages](closed-calls-were-lost-in-moves-and-handovers.md)
+- [The coding example's shell damaged links and files](coding-example-damaged-files.md)
+- [Compiling used up a deploy's patience](compiling-used-up-a-deploys-patience.md)
+- [Compressed answers failed in the resuming client](compressed-answers-failed-in-the-resuming-client.md)
 - [`connect < file` dropped its pong, and took a cut for a success](connect-dropped-its-pong.md)
 - [`connect` lost input, output and anchors](connect-lost-input-output-and-anchors.md)
 - [A copy of a local cluster acted on the original](copy-of-a-local-cluster-acted-on-the-original.md)
@@ -314,6 +342,7 @@ The independent reviews that found these were made by models.
 - [`--dir` lost to a variable, and `rm` hit another cluster](dir-flag-lost-to-a-variable.md)
 - [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
+- [Dropped answers used up a JavaScript program's streams](dropped-answers-used-up-the-streams.md)
 - [A stop or a trap dropped a long request that had been written and closed](ending-dropped-a-long-request.md)
 - [A program's exit cut its resuming user's output](exit-cut-a-resuming-users-output.md)
 - [An expired ticket woke its program, and kept it from `[lifetime] idle`](expired-ticket-kept-its-program.md)
@@ -328,6 +357,7 @@ The independent reviews that found these were made by models.
 - [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
 - [A fork inherited its parent's unseen damage](fork-inherited-unseen-damage.md)
 - [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
+- [A Go program that waited for a signal never answered](go-signal-notify-starved-the-network.md)
 - [Good JWTs were refused](good-jwts-were-refused.md)
 - [On a starved core, guests outran their drafts](guests-outran-their-drafts.md)
 - [A state handler waited for a clock that stood still](handler-waited-for-a-stopped-clock.md)
@@ -350,7 +380,7 @@ The independent reviews that found these were made by models.
 - [An outage of the metadata opened the stores' ports to programs](metadata-outage-opened-the-stores-ports.md)
 - [`migrate` hung, or did not last](migrate-hung-or-did-not-last.md)
 - [A new request was refused after an outage that was longer than its window](move-refused-a-new-request.md)
-- [An answer that leaves a silent anchor breaks if its provider refuses to go on (open)](moved-answer-meets-a-refusal.md)
+- [An answer that left a silent anchor broke if its provider refused to go on](moved-answer-meets-a-refusal.md)
 - [Moves and upgrades kept an idle program for ever](moves-kept-an-idle-program-for-ever.md)
 - [New code that exited with 0 deleted the state](new-code-that-exited-deleted-the-state.md)
 - [A new rule changed an effect that was under way](new-rule-changed-an-effect-under-way.md)
@@ -365,17 +395,22 @@ The independent reviews that found these were made by models.
 - [Nodes used two copies of the store, under a green status](nodes-used-two-copies-of-the-store.md)
 - [Metadata that was put back had all newer data deleted](old-metadata-had-newer-data-deleted.md)
 - [Output that 0.4.0 had stored passed for that of a later failure](old-output-passed-for-a-later-failures.md)
+- [One executor's bad mount was blamed on the store](one-executors-bad-mount-was-blamed-on-the-store.md)
 - [One program's children stalled every question from its anchor](one-programs-children-stalled-an-anchors-questions.md)
 - [One team could use up the leader's pools](one-team-used-up-the-leaders-pools.md)
+- [Ordinary calls that the guests lacked](ordinary-calls-that-guests-lacked.md)
 - [A call that 512 others had overtaken never reached its child](overtaken-call-never-reached-a-child.md)
+- [Two packages got builds that give other results](packages-got-builds-with-other-results.md)
 - [A paused anchor could deliver a resuming user's first request again](paused-anchor-delivered-a-first-request-again.md)
 - [Pauses of single journal nodes added up in a metadata outage](pauses-of-journal-nodes-used-up-the-ledgers.md)
 - [A request that was pipelined before a WebSocket's turned the anchor's pongs off](pipelined-request-turned-pongs-off.md)
 - [A plain layer that was put on an executor's disk was accepted](planted-plain-layer-was-accepted.md)
 - [A Python build packed whatever a link led to, and choked on Windows' files](python-build-followed-links-out.md)
+- [Python connected to a closed port](python-connected-to-a-closed-port.md)
 - [Python died of a reset that it catches natively](python-died-of-a-reset.md)
 - [Python's and Go's paths were text](python-paths-were-text.md)
 - [The Python template closed any request that had a body](python-template-dropped-a-webhook.md)
+- [A Python thread that spins holds up all others](python-thread-that-spins.md)
 - [Quotas and limits counted too little](quotas-counted-only-what-was-saved.md)
 - [A refused effect went out under a new key](refused-effect-was-sent-under-a-new-key.md)
 - [`replay` could not download a layer of over 1 GiB](replay-could-not-download-a-large-layer.md)
@@ -390,6 +425,7 @@ The independent reviews that found these were made by models.
 - [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
 - [A resumed answer repeated events](resumed-answer-repeated-events.md)
 - [Resumed answers were spliced, cut or reset](resumed-answer-was-spliced-cut-or-reset.md)
+- [Resumed calls to the Python server of MCP hung, broke or ended early](resumed-calls-of-mcp-ended-wrongly.md)
 - [The resuming client differed silently from the standard classes](resuming-client-differed-from-the-standard.md)
 - [The resuming client took slowness for loss](resuming-client-took-slowness-for-loss.md)
 - [A resuming request was carried out twice, or refused for no reason](resuming-request-was-repeated-or-refused.md)
@@ -397,6 +433,8 @@ The independent reviews that found these were made by models.
 - [A resuming user was spliced onto a restored history](resuming-user-was-spliced-onto-a-restored-history.md)
 - [An anchor that no executor reached kept its resuming users, or gave them up](resuming-user-was-stuck-or-given-up-at-an-anchor.md)
 - [A resuming user's last input was lost](resuming-users-last-input-was-lost.md)
+- [`key retire` spoilt machine code that was in use](retire-spoilt-machine-code-in-use.md)
+- [`key retire` dropped the key of a module that was about to be named](retire-took-the-key-of-an-unnamed-module.md)
 - [A retried parent reached the child that its rescue had taken over](retried-parent-reached-its-rescues-child.md)
 - [`retry` succeeded for programs that had failed again](retry-succeeded-for-programs-that-failed-again.md)
 - [A roll missed a first call that began after a second](roll-missed-a-late-first-call.md)
@@ -411,17 +449,24 @@ The independent reviews that found these were made by models.
 - [A slow listing was taken for a dead metadata node](slow-listing-was-taken-for-a-dead-server.md)
 - [A metadata node could save a tree that it was still loading](snapshot-of-a-tree-that-was-being-loaded.md)
 - [A sound cluster took itself for a copy](sound-cluster-took-itself-for-a-copy.md)
+- [JavaScript's sources did not wait for their readers](sources-did-not-wait-for-their-readers.md)
 - [SQLite was locked by a directory](sqlite-was-locked-by-a-directory.md)
-- [State that no fork can have (open)](state-that-no-fork-can-have.md)
+- [State that no fork can have](state-that-no-fork-can-have.md)
+- [A stop did not follow its program](stop-did-not-follow-its-program.md)
 - [A stop or a trap dropped output that had been written](stop-dropped-written-output.md)
 - [An anchor that stopped in good order failed calls to children](stopping-anchor-failed-calls-to-children.md)
+- [A few stuck restores stopped the scrub](stuck-restores-stopped-the-scrub.md)
 - [Under a new leader, a successor served before a witness was heard](successor-served-before-a-witness-was-heard.md)
 - [The API differed from its reference](the-api-differed-from-its-reference.md)
 - [The audit log missed changes, readings and refusals](the-audit-log-missed-changes-and-refusals.md)
 - [A move, a full disk or a long sleep dropped a program's last good copy](the-last-good-copy-was-dropped.md)
+- [A user who had just left made way before answers that nobody would fetch](the-oldest-connection-made-way.md)
 - [The simulation excused too many stalls](the-simulation-excused-too-many-stalls.md)
+- [Open ledgers with three copies of five were green](three-copies-of-five-were-green.md)
 - [The tickets of a name with no program could not be revoked](tickets-of-a-name-with-no-program-could-not-be-revoked.md)
-- [A timed-out call to a child can land after a later one (open)](timed-out-call-to-a-child-comes-last.md)
+- [What Node.js does in a later turn came among JavaScript's ticks](ticks-overtook-later-turns.md)
+- [JavaScript's ticks ran among its promises](ticks-ran-among-promises.md)
+- [A timed-out call to a child could land after a later one](timed-out-call-to-a-child-comes-last.md)
 - [A connection under TLS 1.2 went silent after 2^24 records](tls-1-2-connection-went-silent.md)
 - [A TLS 1.2 key's use was counted anew after a handover](tls-keys-use-was-not-handed-over.md)
 - [A socket never connected again, and `serve` mislabelled answers](typescript-socket-never-connected-again.md)
@@ -429,6 +474,9 @@ The independent reviews that found these were made by models.
 - [An upgrade dropped the files of a TypeScript program of 0.3.0](upgrade-dropped-old-typescript-files.md)
 - [An upgrade left the files ahead of the state](upgrade-left-files-ahead-of-the-state.md)
 - [An upgrade outlived its command](upgrade-outlived-its-command.md)
+- [Users of HTTP/1.0 got chunks](users-of-http-1-0-got-chunks.md)
 - [Users waited for ever, though a sound executor reached their anchor](users-waited-beside-an-executor-that-reached-their-anchor.md)
 - [What a rescue needed had one copy, and was given up](what-a-rescue-needed-had-one-copy.md)
+- [Whole answers ended in an error under `resume`, and empty events were dropped](whole-answers-ended-in-an-error.md)
+- [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
