@@ -29,3 +29,19 @@ These are the medians of each quarter, in MB. A node that ends in 0 was never re
 
 So [the earlier growth](bugs/the-first-list.md#still-open) of executors' memory and of store nodes' disks is gone. The bold rows still grew by the script's rule. The last two ended near their peers' sizes.
 The three JVMs are under their heap limits, but this does not show that they stop. **Znodes were not measured:** the script got no count, probably because it asks without TLS, and it did not say so.
+
+## The second soak
+
+`benchmarks/soak.py --minutes 120 --seed 1091400` ran a release build of `279231de` in the same way, beside builds and tests on the machine's other cores. It had 296 faults, 108 labs and 62 executors
+that came and went. **It ran to its end, and broke no promise. The script still failed, since six figures grew.**
+
+| MB, or a count | 1 | 2 | 3 | 4 | What was found |
+|---|---|---|---|---|---|
+| Znodes | 7,934 | 13,082 | 15,731 | 18,035 | At the end, 8,448 were fixed buckets and rings, which fill early. Nearly all of 8,523 others were the store's tombstones, of which 16,384 are kept. At this pace those level off in the fourth hour. |
+| `journal-0`, memory | 270 | 302 | 316 | 322 | From minute 26 on, the JVM's own account rose by 3 MB. RocksDB's cache took 14 MB and stopped. About 20 MB are not explained. |
+| `journal-2`, memory | 245 | 260 | 282 | 305 | It was restarted now and then, and stayed below `journal-0`. |
+| `metadata-0`, memory | 130 | 135 | 146 | 150 | Its two steps came when it stopped leading and took clients. Its heap grew by 2 MB. |
+| `controller-1`, memory | 62 | 38 | 39 | 50 | It ended below its first quarter. |
+| `executor-3`, its workers | 365 | 399 | 414 | 430 | It ended at its peers' size. |
+
+Every disk levelled off. A store node's did so at 2,200 MB, which is twice that of the first soak, and an executor's at about 1,600. The store grew until the visiting apps had ten revisions each. The build of the first soak kept no revisions.

@@ -32,6 +32,9 @@ async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
             peer.write(HEAD.replace("text/event-stream", "application/json") + status).await;
         };
         assert!(!head.starts_with("OPTIONS"), "a proxy may answer that for a dead server");
+        if head.starts_with("HEAD") {
+            assert!(head.contains("Last-Event-ID"), "a server may begin a new answer for that");
+        }
         if head.starts_with("POST") {
             assert!(head.contains("Accept-Encoding: gzip\r\n"), "{head}");
             peer.read(BODY.len()).await;
@@ -390,6 +393,21 @@ async fn an_answer_breaks_if_its_server_skips_an_event_and_numbers_none() {
         (ids("a z"), true),
         "a known issue"
     );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it ended cleanly"]
+async fn a_last_event_with_no_data_is_not_taken_for_priming() {
+    let streams = [&*ids("a"), "id: p\ndata:\n\n", "id: z\nevent: error\ndata:\n\n"];
+    assert_ne!(answer(LastEventId, &streams).await, (ids("a"), true), "it ended cleanly");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it ended cleanly"]
+async fn a_resumed_call_of_mcp_needs_its_response_though_its_last_event_has_no_id() {
+    let rest = ids("m") + "data: log\n\n";
+    let (_, is_whole) = answer_at("/mcp", LastEventId, &[&ids("a"), &rest, &rest], "").await;
+    assert!(!is_whole, "it ended cleanly");
 }
 
 #[tokio::test(start_paused = true)]

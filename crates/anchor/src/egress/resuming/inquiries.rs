@@ -26,7 +26,6 @@ pub async fn is_in_progress(mut request: Request, mut wire: Wire) -> Option<bool
 /// Tells a server that hangs up on such requests from a proxy that does so because its server is dead.
 pub async fn is_alive(mut request: Request, mut wire: Wire) -> Option<bool> {
     request.method = "HEAD".into();
-    request.headers.remove("last-event-id");
     Some(ask(&request, &mut wire).await?.0.status < 502)
 }
 
