@@ -527,6 +527,9 @@ impl Attempt<'_> {
             Break::Splice if has_advanced => self.give_up(STRAYS),
             Break::Splice => self.handle_setback(Setback::Refusal, STRAYS),
             Break::Offer(name) => self.handle_setback(Setback::Offer(name.clone()), STRAYS),
+            Break::BlankOffer(name) => {
+                self.handle_setback(Setback::BlankOffer(name.clone()), STRAYS)
+            }
             Break::Cut if events.is_primed() && !has_advanced => self
                 .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
             Break::Cut => {
@@ -675,6 +678,7 @@ impl Attempt<'_> {
         if let Err(cause) = read {
             return self.handle_break(reply, &cause, wire);
         }
+        let is_complete = reply.is_complete();
         let Reply { upload, answer, held, .. } = reply;
         if let Some(held) = held {
             tokio::select! {
@@ -682,7 +686,7 @@ impl Attempt<'_> {
                 is_delivered = upload.deliver(open, self.port) => is_delivered.then_some(())?,
                 () = self.until_upload_is_abandoned() => return None,
             }
-            if answer.is_complete() {
+            if is_complete {
                 self.answer::<()>(held);
             }
         }

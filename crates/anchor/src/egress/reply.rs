@@ -28,6 +28,7 @@ impl Reply {
 
     pub fn is_complete(&self) -> bool {
         self.answer.is_complete() && !self.is_behind()
+            || self.events.as_ref().is_some_and(|it| it.is_over())
     }
 
     pub fn wait(&self) -> Option<Wait> {
@@ -84,7 +85,9 @@ impl Reply {
             send(&pieces);
             stream.set_unwritten_bytes(events.held_bytes());
             polled?;
-            if is_cut {
+            if events.is_over() {
+                has_ended = true;
+            } else if is_cut {
                 return Err(Break::Cut);
             }
         }

@@ -324,6 +324,30 @@ async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_cal
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_resumed_call_of_mcp_ends_with_its_response_wherever_its_stream_ends() {
+    let (start, response) = (ids("a"), "id: z\ndata: {\"id\":1,\"result\":{}}\n\n");
+    let (rest, so_far) = (ids("m") + response, sized(&ids("m"), 0));
+    let got =
+        answer_at("/mcp", LastEventId, &[&start, &so_far, &so_far, response, response], "").await;
+    assert_eq!(got, (start.clone() + &rest, true));
+    for open in [rest.clone() + "$", rest.clone() + "id: p\ndata:\n\n$"] {
+        let got = answer_at("/mcp", LastEventId, &[&start, &open, &open], "").await;
+        assert_eq!(got, (start.clone() + &rest, true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_may_come_in_place_of_the_fresh_empty_one_that_the_request_before_had() {
+    let (priming, rest) = ("id: p\ndata:\n\n$", sized(&ids("m z"), 0));
+    for start in [ids("a"), sized(&ids("a"), 1)] {
+        let got = answer(LastEventId, &[&start, priming, &rest, &rest]).await;
+        assert_eq!(got, (ids("a m z"), true));
+    }
+    let streams = [&sized(&ids("a"), 1), priming, &rest, &ids("n y"), &ids("n y")];
+    assert_eq!(answer(LastEventId, &streams).await, (ids("a"), false));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_server_that_has_nothing_yet_is_polled_for_long_but_not_for_ever() {
     let (start, rest) = (sized(&ids("a"), 1), sized(&ids("z"), 0));
     for (retry, polls, is_whole) in [

@@ -62,6 +62,8 @@ pub struct Events {
     /// The latest event is one that its protocol sends last, though it is a plain one, or has come only in part.
     #[serde(skip)]
     seems_last: bool,
+    #[serde(skip)]
+    is_over: bool,
 }
 
 /// How a body has ended.
@@ -130,6 +132,8 @@ pub enum Break {
     Splice,
     /// It has gone on with the event of this name, and has yet to [prove](Proof) that it is of this answer.
     Offer(String),
+    /// The same, with an event that may only be [priming](Priming).
+    BlankOffer(String),
 }
 
 /// Whether the provider has nothing more to send, or nothing to cancel.
@@ -187,6 +191,7 @@ impl Events {
             has_shown_life: false,
             is_mcp_call: false,
             seems_last: false,
+            is_over: false,
         }
     }
 
@@ -227,6 +232,11 @@ impl Events {
     /// Whether this stream began with an event that was [left out](Priming).
     pub fn is_primed(&self) -> bool {
         self.seam.as_ref().is_some_and(|it| it.priming == Priming::LeftOut)
+    }
+
+    /// Whether the last piece is out. The body may go on.
+    pub fn is_over(&self) -> bool {
+        self.is_over
     }
 
     pub fn has_shown_life(&self) -> bool {
@@ -290,6 +300,11 @@ impl Events {
                 }
             }
             self.handle_event(meaning, event.bytes)?;
+            if self.is_rest_of_mcp_call() && self.seems_last && self.has_advanced {
+                self.settle_doubt()?;
+                self.write_piece(true, out);
+                return Ok(());
+            }
         }
         if let Some(end) = end {
             return self.handle_end(end, splitter, out);
@@ -336,7 +351,8 @@ impl Events {
             return Err(Break::Splice);
         }
         let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
-        if end == End::Closed && self.stage() == Stage::Running && can_ask && !self.seems_last {
+        let may_be_cut = end == End::Closed || self.is_rest_of_mcp_call();
+        if may_be_cut && self.stage() == Stage::Running && can_ask && !self.seems_last {
             self.write_piece(false, out);
             // A call that has had no response is known to be cut.
             if !self.is_mcp_call {
@@ -367,6 +383,11 @@ impl Events {
                 sse::is_complete(rest) && (is_done || !self.has_advanced || self.is_past_cursor)
             }
         }
+    }
+
+    /// That ends with its response. Its server may hold the stream open after that, or end it after the events so far.
+    fn is_rest_of_mcp_call(&self) -> bool {
+        self.is_mcp_call && self.seam.is_some()
     }
 
     /// Whether the server has closed the answer between two events, and has added none with a name since.
@@ -432,7 +453,10 @@ impl Events {
             && meaning != Meaning::SignOfLife
         {
             match seam.handle_first(name, id) {
-                Err(Break::Offer(_)) if dialect::is_blank(bytes) && seam.take_for_priming() => {
+                Err(Break::Offer(name)) if dialect::is_blank(bytes) => {
+                    if !seam.take_for_priming() {
+                        return Err(Break::BlankOffer(name));
+                    }
                     self.is_at_seam = true;
                     return Ok(());
                 }
@@ -488,6 +512,7 @@ impl Events {
             content.extend(b"\r\n");
         }
         if is_last {
+            self.is_over = true;
             content.extend(LAST_CHUNK);
             Piece::Last(&content).encode(out);
         } else if !content.is_empty() {

@@ -35,6 +35,8 @@ pub enum Setback {
     Silence,
     /// It goes on with the event of this name, which may as well begin a new answer.
     Offer(String),
+    /// The same, but the event is blank, and may be no part of any answer.
+    BlankOffer(String),
     /// It cannot be asked, or understood.
     Failure,
 }
@@ -58,6 +60,7 @@ pub struct Evidence {
     stumbles: u8,
     deferred_for: Duration,
     offer: Option<String>,
+    has_offered_blank: bool,
     primes_streams: bool,
 }
 
@@ -89,12 +92,17 @@ impl Evidence {
 
     /// `stage` is how far the answer had come when the request was made.
     pub fn judge(&mut self, dialect: Resume, stage: Stage, setback: Setback) -> Verdict {
+        // A server that primes only when it has nothing to replay has had an event since.
+        if self.has_offered_blank && matches!(setback, Setback::Offer(_)) {
+            self.handle_priming();
+        }
+        self.has_offered_blank |= matches!(setback, Setback::BlankOffer(_));
         let seems_over = stage != Stage::Running;
         let has_stayed_up = self.may_be_whole(stage);
         let (has_stumbled, has_offered) = (self.stumbles > 0, self.offer.is_some());
         match setback {
             _ if seems_over && dialect::marks_its_end(dialect) => Verdict::Whole,
-            Setback::Offer(name) if !has_offered => {
+            Setback::Offer(name) | Setback::BlankOffer(name) if !has_offered => {
                 self.offer = Some(name);
                 Verdict::Repeat(1)
             }
@@ -117,9 +125,11 @@ impl Evidence {
             }
             Setback::Silence if !seems_over => Verdict::NextAttempt,
             Setback::Stumble | Setback::Outage | Setback::Deferral(_) => Verdict::NextAttempt,
-            Setback::Refusal | Setback::Silence | Setback::Offer(_) | Setback::Failure => {
-                Verdict::Broken
-            }
+            Setback::Refusal
+            | Setback::Silence
+            | Setback::Offer(_)
+            | Setback::BlankOffer(_)
+            | Setback::Failure => Verdict::Broken,
         }
     }
 }
