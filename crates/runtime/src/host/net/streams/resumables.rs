@@ -336,11 +336,15 @@ impl Streams {
         }
     }
 
-    /// Called before a stream is added.
+    /// Called before a stream is added. The user who has been absent for longest goes. Below format level 3 it is
+    /// the oldest connection, since this is replayed.
     pub(super) fn make_way(&mut self) {
         if self.incoming_load() + SPARE_STREAMS >= MAX_STREAMS {
-            let oldest = self.absent().map(|(key, _)| key).next();
-            oldest.into_iter().for_each(|key| self.give_up_on_user(key));
+            let left_at = |it: &Resumable| {
+                it.absent_since.filter(|_| self.are_outgoing_apart()).unwrap_or(Instant::MAX)
+            };
+            let first = self.absent().min_by_key(|(_, it)| left_at(it)).map(|(key, _)| key);
+            first.into_iter().for_each(|key| self.give_up_on_user(key));
         }
     }
 
@@ -460,6 +464,27 @@ mod tests {
             streams.close(key);
         }
         assert!(streams.absent().count() > MAX_STREAMS / 2);
+    }
+
+    #[test]
+    fn a_user_who_has_just_left_outlasts_answers_that_nobody_has_fetched() {
+        for is_level_3 in [true, false] {
+            let mut streams = Streams::default();
+            if is_level_3 {
+                streams.set_outgoing_apart();
+            }
+            let live = connect(&mut streams, 1, 1).unwrap();
+            for user in 2..400 {
+                if user == 390 {
+                    lose_socket(&mut streams, live);
+                }
+                let key = connect(&mut streams, user, user).unwrap();
+                lose_socket(&mut streams, key);
+                streams.close(key);
+                streams.expire_resumables(user);
+            }
+            assert_eq!(streams.get(live).may_resume(), is_level_3);
+        }
     }
 
     #[test]
