@@ -14,6 +14,7 @@ Each was read against the code. Those that are fixed were first made to fail in 
 | Backups under `index` break the place above | Fixed | [Its file](../bugs/a-folder-called-index-broke-the-list-of-backups.md) |
 | A resumed call to the Python server of MCP delivers its result, and its body never ends | Fixed | [Its file](../bugs/resumed-calls-of-mcp-ended-wrongly.md) |
 | A nearly full program drops a WebSocket that is away for a moment, and keeps answers that nobody fetches | Fixed | [Its file](../bugs/the-oldest-connection-made-way.md) |
+| `backup restore` and `release` return before the modules are compiled | Fixed | [Its file](../bugs/a-restore-returned-before-its-modules-were-compiled.md) |
 | A late answer to an earlier leader is taken for another log's end | Not a bug | A request's number begins with its leader's term. |
 | A program that an upgrade has woken keeps its idle time though it now has timers | Fixed earlier | Falling asleep with a timer counts as a use. |
 | `writev` is made in part if its second buffer does not fit | Not a bug | It returns the count, as on Linux. |

@@ -442,7 +442,7 @@ impl Client {
     }
 
     /// For a command that is meant to wait for so long.
-    fn waiting(&self, ms: Option<u64>) -> Self {
+    pub(super) fn waiting(&self, ms: Option<u64>) -> Self {
         Self { patience: PENDING_FOR_MAX + Duration::from_millis(ms.unwrap_or(0)), ..self.clone() }
     }
 

@@ -13,6 +13,7 @@ use serde::Deserialize;
 
 use super::backups::journal_refusal;
 use super::filter::Filtered;
+use super::patience::PENDING_FOR_MAX;
 use super::replay::{check_key, store_refusal};
 use super::routes::{Done, Reply, parse};
 use super::{Api, Client};
@@ -224,8 +225,10 @@ impl Client {
         self.restore(Method::PUT, id, "/catalog", to_json(catalog)).await
     }
 
-    pub(crate) async fn finish_restore(&self, id: &str) -> Result<(), Refusal> {
-        self.restore(Method::POST, id, "/finish", Bytes::new()).await
+    /// Executors get as long for each app's module as after a deploy.
+    pub(crate) async fn finish_restore(&self, id: &str, app_count: usize) -> Result<(), Refusal> {
+        let ms = PENDING_FOR_MAX.as_secs() * 1000 * app_count as u64;
+        self.waiting(Some(ms)).restore(Method::POST, id, "/finish", Bytes::new()).await
     }
 
     async fn restore(

@@ -51,7 +51,8 @@ pub async fn restore(
     let relocation = restore.send_logs(&manifest.logs).await?;
     restore.send_records(&manifest, &relocation).await?;
     client.restore_catalog(id, &manifest.catalog).await?;
-    client.finish_restore(id).await.map(|()| manifest.summary)
+    progress.begin("compiling modules", 1);
+    client.finish_restore(id, manifest.catalog.apps.len()).await.map(|()| manifest.summary)
 }
 
 struct Restore<'a> {

@@ -8,7 +8,7 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::share::share_of;
 use driftwood_protocol::ticket::Ticket;
-use driftwood_protocol::{Epoch, KeyId, Offset, ProgramId};
+use driftwood_protocol::{Epoch, KeyId, ModuleHash, Offset, ProgramId};
 
 use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::last_output::stored_console;
@@ -43,6 +43,7 @@ pub enum Goal {
     /// Only that this controller still leads.
     Confirmed,
     Deployed(String),
+    Restored,
     Live(ProgramId),
     Moved {
         id: ProgramId,
@@ -203,6 +204,7 @@ impl Cluster {
             Goal::Deployed(app) => {
                 self.check_deployed(app).and_then(|()| self.check_secrets_in_force())?
             }
+            Goal::Restored => self.check_restored()?,
             &Goal::Live(id) => {
                 let program = self.surviving(id)?;
                 require(program.is_settled() || program.has_ended(), || self.describe(program))?;
@@ -278,9 +280,10 @@ impl Cluster {
 
     fn check_deployed(&self, app: &str) -> Result<(), Refusal> {
         self.check_saved(&Key::App(app.to_owned()))?;
-        let Some(module) = self.apps.deployed().get(app).map(|it| &it.module) else {
-            return Ok(());
-        };
+        self.apps.deployed().get(app).map_or(Ok(()), |it| self.check_loaded(&it.module))
+    }
+
+    pub(super) fn check_loaded(&self, module: &ModuleHash) -> Result<(), Refusal> {
         let mut responsive =
             self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         match responsive.find(|executor| !executor.modules.contains(module)) {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Outcome;
+use driftwood_protocol::long_sleep::ModuleUse;
 use driftwood_protocol::permit::Hold;
 
 use super::fleet::Program;
@@ -66,16 +67,32 @@ impl Cluster {
             RestoreStep::Catalog(it) => {
                 return is_restoring.and_then(|()| self.restore_catalog(*it));
             }
-            RestoreStep::Finish if self.settings.restoring().is_none() => {}
+            RestoreStep::Finish if self.settings.restoring().is_none() => {
+                return Ok(Goal::Restored);
+            }
             RestoreStep::Finish => {
                 is_restoring?;
                 self.settings.set_restoring(None, &mut self.unsaved);
                 let gone = self.families.parents().filter(|id| !self.fleet.contains(*id));
                 self.tie_up(&BTreeSet::from_iter(gone));
                 self.record_event(subject, "has been restored");
+                return Ok(Goal::Restored);
             }
         }
         Ok(Goal::Saved(Key::Settings))
+    }
+
+    /// A backup has no machine code, and programs serve nobody until executors have compiled it.
+    pub(super) fn check_restored(&self) -> Result<(), Refusal> {
+        self.check_saved(&Key::Settings)?;
+        let modules = self.apps.modules().keys();
+        let mut needed =
+            modules.filter(|it| self.idle_modules.use_of(it, &self.apps) == ModuleUse::Loaded);
+        needed.try_for_each(|it| self.check_loaded(it)).map_err(|refusal| {
+            refusal.help(
+                "the backup is restored, and its programs run once their modules are compiled",
+            )
+        })
     }
 
     /// Refuses unless the cluster has never been used, or is in the middle of restoring this backup. Says

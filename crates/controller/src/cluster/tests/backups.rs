@@ -196,6 +196,20 @@ fn nothing_runs_until_a_restore_is_over_and_any_step_may_be_repeated_under_anoth
 }
 
 #[test]
+fn a_restore_succeeds_only_once_executors_have_loaded_its_modules() {
+    let (programs, catalog) = World::with_programs(2, 2, 1).back_up();
+    let mut world = World::restoring();
+    world.node("e1").defers_orders = true;
+    world.restore_step(RestoreStep::Programs(programs)).unwrap();
+    world.restore_step(RestoreStep::Catalog(catalog)).unwrap();
+    let requests = [(); 2].map(|()| world.ask(Command::Restore(ID.into(), RestoreStep::Finish)));
+    world.pass(ms(500));
+    assert!(requests.iter().all(|it| !world.replies.contains_key(it)));
+    world.handle_deferred_orders("e1");
+    assert!(requests.iter().all(|it| world.replies[it].is_ok()));
+}
+
+#[test]
 fn a_restored_long_sleepers_timer_is_not_early_and_its_alarm_wakes_it_only_after_the_release() {
     let mut original = World::with_programs(2, 2, 2);
     original.put_away_until("p0", u64::try_from((original.now + secs(5)).as_millis()).unwrap());
