@@ -13,7 +13,10 @@
 
 **Fix.** An anchor keeps its own requests in order, so the bug needs two anchors, and the only reason for a second was that effects follow the newest user.
 From format level 3 on, a parent's requests to its children stay with the anchor that carried the last one (`streams/outgoing.rs`). That anchor is in the host's state, so it outlasts a failover, a sleep and an upgrade.
-It is left, by a record, only once it drains, dies, falls silent or loses its link. Nothing is dropped, and no message changes.
+It is left, by a record, only once it drains, dies or falls silent. Nothing is dropped, and no message changes.
+
+At first it was also left as soon as it lost its link. An independent review showed that an anchor which is replaced in place does that, so old writes came last again with no fault.
+A call that is made in the 1.5 s before an anchor counts as silent now waits for it (`calls_to_children_stay_with_an_anchor_that_is_being_replaced`).
 
 The anchor that started a child also knows it. So in the case above neither call needs a controller any more, and both succeed.
 

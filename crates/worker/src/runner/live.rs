@@ -414,7 +414,7 @@ impl Live {
             self.attachments.handle_user(anchor);
         }
         if let Some(anchor) = program.childrens_anchor()
-            && (!self.attachments.is_good(anchor) || self.attachments.is_in_doubt(anchor))
+            && self.attachments.is_unfit(anchor)
         {
             program.deliver(Input::AnchorUnfit(anchor));
         }
