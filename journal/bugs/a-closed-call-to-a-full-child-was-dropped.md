@@ -22,6 +22,4 @@ Offering one call at a time takes a second for each, since a host says nothing o
 
 **Cost.** An awaited call to a full child now waits for room, where it used up its attempts and got a 424. Calls that wait hold up their anchor's drain until its deadline.
 
-**What is left.** A closed request lives in its anchor's memory, and ends with that anchor. Beyond 3,840 of them, or the program's share of memory, the newest is refused: the anchor logs and counts that, but a program that does not read sees no 503.
-If the host's refusal is lost in a failover or a handover, or a call that 512 others have overtaken meets a child that was restored meanwhile, the call is in doubt and is not offered again.
-Below format level 3 that holds for every call that 512 others have overtaken: of 3,840 that had waited out an outage, 1,236 arrived there (1,108 before this fix), and all at level 3.
+Moves, handovers and long outages still lost such calls: see [the next fix](closed-calls-were-lost-in-moves-and-handovers.md), and what is left after it.

@@ -20,16 +20,16 @@ use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{ProgramId, Target, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::offers;
-use super::unsent::Reach;
+use super::offers::{self, AtChild};
+use super::unsent::{Reach, WAITING_MAX};
 use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
 use crate::session::Session;
-use crate::switchboard::{Refusal, Stream, Unseen};
+use crate::switchboard::Refusal;
 use crate::wire::Wire;
 use crate::{OutsideTcp, ingress, relay};
 
@@ -75,7 +75,7 @@ struct Directory {
 /// What becomes of a request.
 pub enum Handled {
     /// It is to be sent on this connection, as these bytes.
-    Call { wire: Wire, rewritten: Bytes, verdict: watch::Receiver<Option<Unseen>> },
+    Call { wire: Wire, rewritten: Bytes, at_child: AtChild },
     /// This is the whole answer.
     Done(&'static [u8]),
 }
@@ -109,9 +109,7 @@ pub async fn handle(
     port.hub.upstreams.unsent.narrow(port, reach(name.into()));
     if refusals > 0 {
         offers::pause(port, refusals).await;
-    } else if port.hub.upstreams.unsent.is_full(port)
-        && port.hub.children.remembered(&FullName::new(port, app, name), key).is_none()
-    {
+    } else if is_one_too_many(port, &FullName::new(port, app, name), key) {
         let message = "too many of this program's requests wait for a controller";
         return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
     }
@@ -138,13 +136,23 @@ pub async fn handle(
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             ingress::remove_own_headers(&mut head.headers);
-            let (wire, verdict) = connect(port, &full_name, key, opening).await?;
+            port.hub.upstreams.unsent.wait_for_older(port, to, name, key).await;
+            let (wire, at_child) = connect(port, &full_name, key, opening).await?;
             let rewritten = [&head.encode(), body].concat().into();
-            return Ok(Handled::Call { wire, rewritten, verdict });
+            return Ok(Handled::Call { wire, rewritten, at_child });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
+}
+
+/// Whether a request would have to wait, and has no room to.
+fn is_one_too_many(port: &Port, full_name: &FullName, key: &str) -> bool {
+    let Some(child) = port.hub.children.remembered(full_name, key) else {
+        return port.hub.upstreams.unsent.is_full(port);
+    };
+    let switchboard = port.hub.switchboard();
+    !switchboard.is_attached(child) && switchboard.dials(port.slot()) > WAITING_MAX
 }
 
 fn read_start(body: &[u8]) -> Result<Start, Notice> {
@@ -166,11 +174,11 @@ async fn connect(
     full_name: &FullName,
     key: &str,
     opening: Option<Opening>,
-) -> Result<(Wire, watch::Receiver<Option<Unseen>>), Notice> {
+) -> Result<(Wire, AtChild), Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
     let mut is_crowded = false;
-    let (slot, verdict) = loop {
+    let (slot, at_child) = loop {
         if std::mem::take(&mut is_crowded) {
             sleep(offers::PAUSE).await;
             let is_awaited = !port.with(|stream| stream.is_closed_by_program());
@@ -190,7 +198,7 @@ async fn connect(
         let mut switchboard = hub.switchboard();
         match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
             None => {}
-            Some(Ok(slot)) => break (slot, switchboard.with(slot, Stream::watch_admission)),
+            Some(Ok(slot)) => break (slot, switchboard.with(slot, AtChild::watch)),
             // The name may have been given to another since.
             Some(Err(Refusal::Ended)) if remembered.take().is_some() => {}
             Some(Err(Refusal::TooManyConnections)) => is_crowded = true,
@@ -202,7 +210,7 @@ async fn connect(
         Notice::new(StatusCode::SERVICE_UNAVAILABLE, format!("cannot connect: {error}"))
     })?;
     relay::start(child, Wire::plain(far), Session::raw());
-    Ok((Wire::plain(near), verdict))
+    Ok((Wire::plain(near), at_child))
 }
 
 impl Children {

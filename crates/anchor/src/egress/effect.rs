@@ -29,7 +29,7 @@ use tokio::time::{sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
-use super::offers::Offer;
+use super::offers::{Offer, Offers};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
@@ -43,7 +43,7 @@ use crate::handover::Task;
 use crate::hub::Port;
 use crate::metrics::FAILED_EFFECTS;
 use crate::outside;
-use crate::switchboard::{Demand, Output, Stream};
+use crate::switchboard::{Demand, Output, Stream, Unseen};
 use crate::wire::Wire;
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
@@ -54,6 +54,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
 const ABANDONED_GRACE: Duration = Duration::from_secs(1);
+/// The kernel has no event for a send queue that has emptied.
+const DELIVERY_CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A guest that closes this soon after its request never meant to wait for an answer.
 const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
@@ -71,6 +73,9 @@ pub struct Effect {
     interface: FormatLevel,
     follow_up: Option<FollowUp>,
     stage: Stage,
+    /// They are handed over apart: an anchor of level 2 could not read them.
+    #[serde(skip)]
+    pub offers: Offers,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,8 +99,11 @@ enum Stage {
 }
 
 impl Stage {
-    fn is_before_sending(&self) -> bool {
-        matches!(self, Self::Receiving { .. } | Self::Dialling { .. })
+    fn key_if_unsent(&self) -> Option<&str> {
+        match self {
+            Self::Receiving { key, .. } | Self::Dialling { key, .. } => Some(key),
+            Self::Asking(_) | Self::Answering(_) | Self::BackingOff => None,
+        }
     }
 }
 
@@ -121,6 +129,7 @@ impl Effect {
             interface,
             follow_up,
             stage: Stage::Receiving { key, outgoing: Box::default() },
+            offers: Offers::default(),
         }
     }
 
@@ -132,10 +141,10 @@ impl Effect {
 /// Carries the effect on from its present stage.
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
     // Before the task starts, since tasks start in any order. A follow-up can undo nothing.
-    let is_unsent = effect.follow_up.is_none() && effect.stage.is_before_sending();
-    let turn = is_unsent.then(|| port.hub.upstreams.unsent.add(&port, effect.rule.to.clone()));
+    let key = effect.stage.key_if_unsent().filter(|_| effect.follow_up.is_none());
+    let turn = key.map(|key| port.hub.upstreams.unsent.add(&port, effect.rule.to.clone(), key));
     port.hub.clone().scheduler.spawn(async move {
-        let Effect { rule, attempt, interface, follow_up, stage } = &mut effect;
+        let Effect { rule, attempt, interface, follow_up, stage, offers } = &mut effect;
         let attempt = Attempt {
             port: &port,
             rule,
@@ -143,6 +152,7 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             interface: *interface,
             follow_up: follow_up.as_ref(),
             server: Mutex::default(),
+            offers: Mutex::new(offers),
         };
         // What an earlier stream or process has seen of the server is not known here.
         if attempt.number > 1 || !matches!(stage, Stage::Receiving { .. }) {
@@ -151,7 +161,7 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             server.may_have_accepted = true;
         }
         let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
-        if stage.is_before_sending() {
+        if stage.key_if_unsent().is_some() {
             port.hub.upstreams.unsent.remove(&port);
         }
         if ended.is_none() {
@@ -167,6 +177,7 @@ struct Attempt<'a> {
     interface: FormatLevel,
     follow_up: Option<&'a FollowUp>,
     server: Mutex<Observed>,
+    offers: Mutex<&'a mut Offers>,
 }
 
 /// What this process has seen of the server.
@@ -178,7 +189,6 @@ struct Observed {
     resumption: Option<(Bytes, RequestInfo)>,
     /// It may have acted on that request, and taken the answer off an earlier stream that is still open.
     may_have_accepted: bool,
-    call: Option<Box<Offer>>,
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -223,16 +233,16 @@ impl Attempt<'_> {
                 }
                 Stage::Asking(question) => {
                     let next = self.unless_cut(self.ask(question, wire)).await?;
-                    let call = &mut self.server.lock().call;
+                    let call = &mut self.offers.lock().open;
                     call.take_if(|_| !matches!(next, Stage::BackingOff));
-                    if !call.as_ref().is_some_and(|it| it.is_turned_away()) {
+                    if call.as_ref().is_none_or(|it| it.unseen().is_none()) {
                         drop(turn.take());
                     }
                     next
                 }
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
                 Stage::BackingOff => {
-                    let call = self.server.lock().call.take();
+                    let call = self.offers.lock().open.clone();
                     match call {
                         Some(call) => {
                             self.unless_cut(Box::pin(self.offer_again(*call, &mut turn))).await?
@@ -305,20 +315,23 @@ impl Attempt<'_> {
         info: &mut RequestInfo,
         failures: u8,
     ) -> Option<Wire> {
-        let (attempt, interface) = (self.number, self.interface);
-        let opening = (self.rule.retry != Retry::Never || attempt > 1)
-            .then(|| Opening::FromParent { key: key.to_owned(), attempt, interface });
+        let attempt = self.number.saturating_add(self.offers.lock().are_repeats.into());
+        let opening = self.is_keyed().then(|| Opening::FromParent {
+            key: key.to_owned(),
+            attempt,
+            interface: self.interface,
+        });
         let handled = tokio::select! {
             biased;
             // A child is never down. The wait is Driftwood's own, and must not lose a request.
-            () = self.until_cancelled(false), if attempt > 1 => return None,
+            () = self.until_cancelled(false), if self.number > 1 => return None,
             handled = children::handle(self.port, &self.rule.to, app, key, opening, request, failures) => handled,
         };
         match handled {
-            Ok(Handled::Call { wire, rewritten, verdict }) => {
+            Ok(Handled::Call { wire, rewritten, at_child }) => {
                 let (key, number) = (key.to_owned(), failures.saturating_add(1));
-                let offer = Offer { key, request: request.clone(), info: *info, number, verdict };
-                self.server.lock().call = Some(Box::new(offer));
+                let offer = Offer { key, request: request.clone(), info: *info, number, at_child };
+                self.offers.lock().open = Some(Box::new(offer));
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
             }
@@ -327,9 +340,26 @@ impl Attempt<'_> {
         }
     }
 
+    /// Whether a child's host is given the call's key, by which it knows a repeat.
+    fn is_keyed(&self) -> bool {
+        self.rule.retry != Retry::Never || self.number > 1
+    }
+
+    /// Lets a call that has been closed wait for its child.
+    fn keep_closed_call(&self) {
+        if self.port.with(|stream| stream.is_closed_by_program())
+            && let Some(call) = &self.offers.lock().open
+        {
+            call.at_child.be_patient(&self.port.hub);
+        }
+    }
+
     async fn offer_again(&self, mut call: Offer, turn: &mut Option<Turn>) -> Option<Stage> {
-        match call.needs_another(self.port).await {
-            Ok(true) => {}
+        self.keep_closed_call();
+        let is_needed = call.needs_another(self.port, self.is_keyed()).await;
+        self.offers.lock().open = None;
+        match is_needed {
+            Ok(true) => self.offers.lock().are_repeats |= call.unseen() == Some(Unseen::Forgotten),
             Ok(false) if self.is_last() => {
                 let message = format!("{} gave no answer to attempt {}", self.rule.to, self.number);
                 return self.explain(&bad_gateway(message), self.in_doubt(), call.info.for_head);
@@ -338,18 +368,18 @@ impl Attempt<'_> {
             Err(notice) => return self.refuse(&notice, call.info.for_head),
         }
         let unsent = &self.port.hub.upstreams.unsent;
-        *turn = Some(unsent.put_back(self.port, self.rule.to.clone(), turn.take()));
+        *turn = Some(unsent.put_back(self.port, self.rule.to.clone(), &call.key, turn.take()));
         let Offer { key, request, info, number, .. } = call;
         Some(Stage::Dialling { key, request, info, failures: number })
     }
 
     /// Lets go of the copy of a call once its child has taken it, since the answer may take hours.
     async fn forget_taken_call<T>(&self) -> T {
-        let verdict = self.server.lock().call.as_ref().map(|it| it.verdict.clone());
-        if let Some(mut verdict) = verdict
-            && Box::pin(verdict.wait_for(Option::is_some)).await.is_err()
+        let at_child = self.offers.lock().open.as_ref().map(|it| it.at_child.clone());
+        if let Some(mut at_child) = at_child
+            && Box::pin(at_child.verdict()).await.is_none()
         {
-            self.server.lock().call = None;
+            self.offers.lock().open = None;
         }
         pending().await
     }
@@ -471,7 +501,7 @@ impl Attempt<'_> {
         if self.resumed().is_some() {
             return self.handle_setback(setback, &message);
         }
-        if self.is_last() && self.server.lock().call.is_none() {
+        if self.is_last() && self.offers.lock().open.is_none() {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)
@@ -602,6 +632,15 @@ impl Attempt<'_> {
             biased;
             head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
             () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
+        }
+        // A child is never down, and the kernel would not keep the rest for long after a close.
+        let is_for_child = self.rule.to.app().is_some();
+        self.keep_closed_call();
+        while is_for_child && !question.upload.has_failed() && !question.upload.is_delivered(wire) {
+            let head = poll_fn(|cx| self.poll_head(question, wire, cx));
+            if let Ok(head) = timeout(DELIVERY_CHECK_EVERY, head).await {
+                return Some(head);
+            }
         }
         let uploading = poll_fn(|cx| match self.poll_head(question, wire, cx) {
             Poll::Pending if question.upload.is_over() => Poll::Ready(None),

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use driftwood_net::watch;
+use driftwood_protocol::egress::split_key;
 use driftwood_protocol::{ProgramId, Target};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -17,15 +18,20 @@ use crate::hub::Port;
 use crate::switchboard::{STREAMS_PER_PROGRAM_MAX, Slot};
 
 /// Closed requests must leave their program as many streams as its guest can have open.
-const WAITING_MAX: usize = STREAMS_PER_PROGRAM_MAX - 256;
+pub const WAITING_MAX: usize = STREAMS_PER_PROGRAM_MAX - 256;
+/// By how many effects a closed call may get ahead of another to the same child. A host remembers 512 keys, beside
+/// 256 open calls, and cannot always tell an older call from a repeat.
+const LEAD_MAX: u64 = 128;
 
-/// The requests that have no connection yet. This is locked before the switchboard.
+/// The requests that have no connection yet, oldest first. This is locked before the switchboard.
 #[derive(Default)]
 pub struct Unsent(Mutex<BTreeMap<ProgramId, Vec<Entry>>>);
 
 struct Entry {
     slot: Slot,
     to: Target,
+    /// Which of the program's effects it is.
+    number: u64,
     turn: Turn,
 }
 
@@ -39,20 +45,35 @@ pub enum Reach {
     None,
 }
 
+impl Reach {
+    fn child(&self) -> Option<&str> {
+        match self {
+            Self::Child(name) | Self::FullChild(name) => Some(name),
+            Self::All | Self::None => None,
+        }
+    }
+}
+
+fn number_of(key: &str) -> u64 {
+    split_key(key).map_or(0, |(_, number)| number)
+}
+
 /// Requests that wait behind this one go on when it is dropped, or turns out not to reach them.
 pub type Turn = Arc<watch::Sender<Reach>>;
 
 impl Unsent {
     /// It must be [removed](Self::remove) before `port` is dropped.
-    pub fn add(&self, port: &Port, to: Target) -> Turn {
-        self.put_back(port, to, None)
+    pub fn add(&self, port: &Port, to: Target, key: &str) -> Turn {
+        self.put_back(port, to, key, None)
     }
 
     /// The same for a request that may have `kept` its turn, and whoever waits behind it.
-    pub fn put_back(&self, port: &Port, to: Target, kept: Option<Turn>) -> Turn {
+    pub fn put_back(&self, port: &Port, to: Target, key: &str, kept: Option<Turn>) -> Turn {
         let turn = kept.unwrap_or_else(|| Turn::new(watch::channel(Reach::All).0));
-        let entry = Entry { slot: port.slot(), to, turn: turn.clone() };
-        self.with(port, |entries| entries.push(entry));
+        let entry = Entry { slot: port.slot(), to, number: number_of(key), turn: turn.clone() };
+        self.with(port, |entries| {
+            entries.insert(entries.partition_point(|it| it.number <= entry.number), entry);
+        });
         turn
     }
 
@@ -71,7 +92,46 @@ impl Unsent {
     }
 
     pub fn remove(&self, port: &Port) {
-        self.with(port, |entries| entries.retain(|it| it.slot != port.slot()));
+        self.with(port, |entries| {
+            let removed = entries.extract_if(.., |it| it.slot == port.slot());
+            removed.for_each(|it| it.turn.send_modify(|_| {}));
+        });
+    }
+
+    /// Keeps a closed call from getting far ahead of the closed ones that wait for the same child. Cancel safe.
+    pub async fn wait_for_older(&self, port: &Port, to: &Target, child: &str, key: &str) {
+        if !port.with(|stream| stream.is_closed_by_program()) {
+            return;
+        }
+        let before = number_of(key).saturating_sub(LEAD_MAX);
+        let mut is_full = false;
+        while let Some(mut older) = self.latest_closed(port, to, child, before) {
+            if !is_full && matches!(*older.borrow(), Reach::FullChild(_)) {
+                is_full = true;
+                self.narrow(port, Reach::FullChild(child.into()));
+            }
+            _ = older.changed().await;
+        }
+    }
+
+    fn latest_closed(
+        &self,
+        port: &Port,
+        to: &Target,
+        child: &str,
+        before: u64,
+    ) -> Option<watch::Receiver<Reach>> {
+        let mut found = None;
+        self.with(port, |entries| {
+            let mut older = entries.iter().rev().filter(|it| it.number < before && it.to == *to);
+            let latest = older.find(|entry| {
+                let is_for_child = entry.turn.borrow().child() == Some(child);
+                is_for_child
+                    && port.hub.switchboard().with(entry.slot, |it| it.is_closed_by_program())
+            });
+            found = latest.map(|it| it.turn.subscribe());
+        });
+        found
     }
 
     /// Waits for the program's closed requests to the same server or child. One that is closed itself

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! From level 3 on, a `State` is followed by the version of its secrets and logins, by those logins' keys,
-//! by how much each TLS key has been used, and by whether each session takes chunks apart.
+//! by how much each TLS key has been used, by whether each session takes chunks apart, and by each effect's offers to a child.
 //!
 //! As with messages, these types are the format, with all that they contain, and the fixtures notice
 //! any change to them. It is written at the newest level that both processes know.
@@ -41,6 +41,10 @@ impl State {
             Task::Dial(_) | Task::Effect(_) => None,
         })
     }
+
+    fn offers(&mut self) -> impl Iterator<Item = &mut egress::Offers> {
+        self.connections.iter_mut().filter_map(|it| it.task.offers())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +64,13 @@ pub enum Task {
 }
 
 impl Task {
+    pub fn offers(&mut self) -> Option<&mut egress::Offers> {
+        match self {
+            Self::Effect(effect) => Some(&mut effect.offers),
+            Self::Relay(_) | Self::Dial(_) => None,
+        }
+    }
+
     pub fn needs_socket(&self) -> bool {
         match self {
             Self::Relay(_) => true,
@@ -83,7 +94,8 @@ pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) ->
     let uses = Vec::from_iter(all.map(|it| it.key_use()));
     if level >= FormatLevel::V3 {
         let unchunking = Vec::from_iter(state.sessions().map(|it| it.unchunks));
-        encode(level, &(state, more, uses, unchunking))
+        let offers = Vec::from_iter(state.offers().map(|it| it.clone()));
+        encode(level, &(state, more, uses, unchunking, offers))
     } else {
         state.sessions().for_each(Session::give_up_unchunking);
         encode(level, state)
@@ -91,14 +103,15 @@ pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) ->
 }
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
-    let (mut state, more, uses, unchunking): (State, _, Vec<u64>, Vec<bool>) =
+    let (mut state, more, uses, unchunking, offers): (State, _, Vec<u64>, Vec<bool>, Vec<_>) =
         match is_from_level_3_on(bytes) {
             true => decode(bytes)?,
-            false => (decode(bytes)?, Default::default(), Vec::new(), Vec::new()),
+            false => (decode(bytes)?, Default::default(), Vec::new(), Vec::new(), Vec::new()),
         };
     let all = state.connections.iter_mut().filter_map(|it| it.tls.as_mut());
     all.enumerate().for_each(|(index, it)| it.set_key_use(uses.get(index).copied()));
     state.sessions().zip(unchunking).for_each(|(it, unchunks)| it.unchunks = unchunks);
+    state.offers().zip(offers).for_each(|(it, offers)| *it = offers);
     Ok((state, more))
 }
 

@@ -81,7 +81,10 @@ impl Handover {
         self.0.key_sets.load(key_sets);
         settings.into_iter().for_each(|settings| self.0.adopt(settings, version));
         let mut sockets = sockets.into_iter();
-        let park = |Connection { slot, has_socket, tls, task }| {
+        let park = |Connection { slot, has_socket, tls, mut task }| {
+            if let Some(offer) = task.offers().and_then(|it| it.open.as_mut()) {
+                offer.at_child.watch_again(&self.0);
+            }
             let socket = if has_socket { sockets.next() } else { None };
             let wire = socket.map(|socket| Wire::new(socket, tls));
             Parked { port: Port::new(self.0.clone(), slot), wire, task }

@@ -100,7 +100,7 @@ impl Switchboard {
                     self.announce(link, slot);
                     continue;
                 }
-                None => self.streams[slot.0].orphan(),
+                None => self.streams[slot.0].handle_forgotten(),
             }
             self.after_change(slot);
         }

@@ -474,6 +474,21 @@ impl Switchboard {
         result
     }
 
+    /// Acts on another task's stream, unless its program is done with it.
+    pub fn with_serial<T>(
+        &mut self,
+        (id, serial): (ProgramId, Serial),
+        act: impl FnOnce(&mut Stream) -> T,
+    ) -> Option<T> {
+        let slot = *self.programs.get(&id)?.streams.get(&serial)?;
+        Some(self.with(slot, act))
+    }
+
+    /// How many streams of its own the program that has this one has here.
+    pub fn dials(&self, slot: Slot) -> usize {
+        self.programs.get(&self.streams[slot.0].program).map_or(0, |program| program.dials)
+    }
+
     /// Sets how many bytes of a request the slot's owner holds, unless that is more than its share.
     pub fn charge(&mut self, slot: Slot, bytes: usize) -> bool {
         let stream = &mut self.streams[slot.0];
@@ -510,8 +525,7 @@ impl Switchboard {
 
     /// How far ahead of its program an answer may be read. One that asks much at once gets less.
     pub fn read_ahead_bytes(&self, slot: Slot) -> usize {
-        let program = self.programs.get(&self.streams[slot.0].program);
-        let share = 8 * READ_AHEAD_BYTES_MAX / program.map_or(1, |program| program.dials.max(1));
+        let share = 8 * READ_AHEAD_BYTES_MAX / self.dials(slot).max(1);
         share.clamp(WINDOW_BYTES, READ_AHEAD_BYTES_MAX)
     }
 

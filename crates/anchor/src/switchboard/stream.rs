@@ -38,10 +38,12 @@ pub enum Demand {
 }
 
 /// Why a stream has ended before the guest could see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unseen {
     NoRoom,
     NotAttached,
+    /// What the host said of it was lost with a link. Most likely that was a refusal.
+    Forgotten,
 }
 
 /// What becomes of a user's connection when its socket is lost.
@@ -106,6 +108,9 @@ pub struct Stream {
     /// Only one task waits for this, so the order in which Tokio wakes them does not matter.
     #[serde(skip)]
     turned_away: Option<watch::Sender<Option<Unseen>>>,
+    /// Whether it is a parent's closed call, which waits for its program to attach however long that takes.
+    #[serde(skip)]
+    pub is_patient: bool,
     is_draining: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
@@ -124,6 +129,10 @@ impl Stream {
         self.program
     }
 
+    pub fn serial(&self) -> Serial {
+        self.serial
+    }
+
     /// Wakes `waker` at the next frame from the program.
     pub fn watch(&mut self, waker: &Waker) {
         if !self.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
@@ -133,7 +142,9 @@ impl Stream {
 
     /// Says so if the stream ends unseen, and closes once that cannot happen.
     pub fn watch_admission(&mut self) -> watch::Receiver<Option<Unseen>> {
-        self.turned_away.insert(watch::Sender::new(None)).subscribe()
+        let (sender, receiver) = watch::channel(None);
+        self.turned_away = (!self.is_admitted).then_some(sender);
+        receiver
     }
 
     /// Whether there is room for input, if `limit_bytes` may await acknowledgement.
@@ -357,6 +368,7 @@ impl Stream {
             first_asked: None,
             is_admitted: false,
             turned_away: None,
+            is_patient: false,
             is_draining: false,
             orphaned: false,
             hung_up: false,
@@ -462,6 +474,14 @@ impl Stream {
         self.orphaned = true;
         self.input.handle_stop();
         self.wake();
+    }
+
+    /// The program has attached again, and no longer has it.
+    pub(super) fn handle_forgotten(&mut self) {
+        if let Some(turned_away) = self.turned_away.take() {
+            turned_away.send_replace(Some(Unseen::Forgotten));
+        }
+        self.orphan();
     }
 
     pub(super) fn has_pending_frames(&self) -> bool {

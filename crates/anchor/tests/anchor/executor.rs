@@ -125,6 +125,12 @@ impl Executor {
         }
     }
 
+    /// Counts a user as turned away, whose `Open` the test has taken from [`Self::next`].
+    pub fn count_refusal(&mut self) {
+        self.announced += 1;
+        self.accepted += 1;
+    }
+
     pub fn retire(&mut self) {
         self.send(ToAnchor::Retire(Retirement { program: self.program, epoch: self.epoch }));
     }

@@ -121,15 +121,16 @@ impl Rig {
         Self::around(anchor, network, settings()).await
     }
 
-    /// For an anchor on pipes that has no connections. Its successor has other ports.
+    /// For an anchor on pipes. Its successor has other ports.
     pub async fn replace_anchor(&mut self) {
         let network = self.network.clone();
         let listen = async || network.listen(ANY_PORT).await.unwrap();
         let listeners = Listeners { users: listen().await, links: listen().await };
         let (config, options) = config(network.clone(), network.clone(), Trust::nobody());
         let mut anchor = Anchor::succeed(listeners, config, options).unwrap();
-        let state = self.handover.freeze().await.state(FormatLevel::NEWEST);
-        anchor.take_over(anchor.handover().load(&state, Vec::new()).unwrap());
+        let frozen = self.handover.freeze().await;
+        let (state, (sockets, _)) = (frozen.state(FormatLevel::NEWEST), frozen.commit());
+        anchor.take_over(anchor.handover().load(&state, sockets).unwrap());
         *self = Self::around(anchor, network, self.settings.clone()).await;
     }
 
