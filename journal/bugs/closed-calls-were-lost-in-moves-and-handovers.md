@@ -9,6 +9,7 @@
 | Of 1,500 calls that waited for a full child, some were lost when it moved. | They got room in any order. A restored host, or one below level 3, takes a call that 512 others have overtaken for a repeat. | A closed call waits for those to the same child that are over 128 effects older (`egress/unsent.rs`). |
 | A call of some megabytes was lost if its child was away for 60 s. | It had a server's time to be read. | A child has no limit. The anchor closes only once its kernel has delivered all. |
 | After an outage of 130 s, a write that had timed out came after a later one. | It was cut after 120 s, as a user is, and offered again at the back. | A closed call keeps its place. The wait for its verdict runs only while the child is attached. |
+| With 3,840 calls at one full child, its parent could start no other. | They counted as waiting for a controller. | They are counted apart. |
 
 **Rejected on paper.** Letting only the oldest 128 calls be offered bounds nothing: one of them can be unlucky any number of times.
 Waiting until an older call is known to be taken would pass 128 effects a second, since a host says nothing of a call that it takes. A busier parent would never catch up.

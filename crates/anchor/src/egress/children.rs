@@ -136,7 +136,9 @@ pub async fn handle(
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             ingress::remove_own_headers(&mut head.headers);
-            port.hub.upstreams.unsent.wait_for_older(port, to, name, key).await;
+            if !port.hub.upstreams.unsent.wait_for_older(port, to, name, key).await {
+                return Err(offers::too_many_wait());
+            }
             let (wire, at_child) = connect(port, &full_name, key, opening).await?;
             let rewritten = [&head.encode(), body].concat().into();
             return Ok(Handled::Call { wire, rewritten, at_child });
@@ -146,13 +148,14 @@ pub async fn handle(
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
 }
 
-/// Whether a request would have to wait, and has no room to.
+/// Whether a request would have to wait for a controller, and too many do.
 fn is_one_too_many(port: &Port, full_name: &FullName, key: &str) -> bool {
+    let (for_room, others) = port.hub.upstreams.unsent.counts(port);
     let Some(child) = port.hub.children.remembered(full_name, key) else {
-        return port.hub.upstreams.unsent.is_full(port);
+        return others > WAITING_MAX;
     };
     let switchboard = port.hub.switchboard();
-    !switchboard.is_attached(child) && switchboard.dials(port.slot()) > WAITING_MAX
+    !switchboard.is_attached(child) && switchboard.dials(port.slot()) > WAITING_MAX + for_room
 }
 
 fn read_start(body: &[u8]) -> Result<Start, Notice> {

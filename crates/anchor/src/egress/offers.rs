@@ -125,12 +125,16 @@ impl Offer {
         } else if is_awaited && self.number >= QUICK_OFFERS {
             Err(stays_full())
         } else if !is_charged || self.number == 1 && port.hub.upstreams.unsent.is_full(port) {
-            let message = "the child is full, and too many of this program's requests wait";
-            Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message))
+            Err(too_many_wait())
         } else {
             Ok(true)
         }
     }
+}
+
+pub fn too_many_wait() -> Notice {
+    let message = "the child is full, and too many of this program's requests wait";
+    Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)
 }
 
 pub fn stays_full() -> Notice {

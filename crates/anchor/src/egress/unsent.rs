@@ -83,6 +83,16 @@ impl Unsent {
         count > WAITING_MAX
     }
 
+    /// How many of the program's requests wait for a child's room, and how many for anything else.
+    pub fn counts(&self, port: &Port) -> (usize, usize) {
+        let (mut for_room, mut all) = (0, 0);
+        self.with(port, |entries| {
+            let waits = |it: &&Entry| matches!(*it.turn.borrow(), Reach::FullChild(_));
+            (for_room, all) = (entries.iter().filter(waits).count(), entries.len());
+        });
+        (for_room, all - for_room)
+    }
+
     pub fn narrow(&self, port: &Port, reach: Reach) {
         self.with(port, |entries| {
             if let Some(entry) = entries.iter().find(|it| it.slot == port.slot()) {
@@ -98,20 +108,33 @@ impl Unsent {
         });
     }
 
-    /// Keeps a closed call from getting far ahead of the closed ones that wait for the same child. Cancel safe.
-    pub async fn wait_for_older(&self, port: &Port, to: &Target, child: &str, key: &str) {
+    /// Keeps a closed call from getting far ahead of the closed ones that wait for the same child. Returns false if
+    /// it would have to wait, and too many do. Cancel safe.
+    pub async fn wait_for_older(&self, port: &Port, to: &Target, child: &str, key: &str) -> bool {
         if !port.with(|stream| stream.is_closed_by_program()) {
-            return;
+            return true;
         }
         let before = number_of(key).saturating_sub(LEAD_MAX);
         let mut is_full = false;
         while let Some(mut older) = self.latest_closed(port, to, child, before) {
+            if self.is_surplus(port) {
+                return false;
+            }
             if !is_full && matches!(*older.borrow(), Reach::FullChild(_)) {
                 is_full = true;
                 self.narrow(port, Reach::FullChild(child.into()));
             }
             _ = older.changed().await;
         }
+        true
+    }
+
+    fn is_surplus(&self, port: &Port) -> bool {
+        let mut is_surplus = false;
+        self.with(port, |entries| {
+            is_surplus = entries.iter().skip(WAITING_MAX).any(|it| it.slot == port.slot());
+        });
+        is_surplus
     }
 
     fn latest_closed(

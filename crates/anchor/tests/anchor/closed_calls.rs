@@ -279,3 +279,19 @@ async fn no_closed_call_is_refused_however_many_wait() {
     let refusal = timeout(Duration::from_secs(1), executor.read_to_end(call)).await;
     assert!(refusal.is_err(), "a known issue");
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_wait_for_a_full_child_keep_no_other_from_being_started() {
+    let mut rig = Rig::on_pipes().await;
+    let mut executor = rig.executor().await;
+    notify_child(&mut executor).await;
+    for _ in 0..60 {
+        turn_away(&mut rig, &mut executor).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    for _ in 0..3_840 {
+        send_and_close(&mut executor, effect(600, false), 0).await;
+    }
+    let answer = answer_while_full(&mut rig, &mut executor, "PUT /b").await;
+    assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
+}
