@@ -18,3 +18,6 @@ Checkpoints keep it in a third variant of what was the route's `Option`, whose t
 **Test.** `users_cannot_take_the_streams_that_an_alarms_handler_needs`.
 
 **Cost.** A program's streams can buffer twice as much, 640 MiB at worst. Until `raise-format` the bug stays: an executor of 0.4.0 must be able to replay the 503.
+
+**A case that this missed.** An independent review found that 130 of a program's own calls still made a burst of users wait for 10 s, as if those took half the users' room.
+That count now leaves them out (`a_programs_own_streams_do_not_make_a_burst_of_users_wait`). It decides only what is recorded.

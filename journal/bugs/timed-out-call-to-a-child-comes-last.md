@@ -18,7 +18,9 @@ It is left, by a record, only once it drains, dies or falls silent. Nothing is d
 At first it was also left as soon as it lost its link. An independent review showed that an anchor which is replaced in place does that, so old writes came last again with no fault.
 A call that is made in the 1.5 s before an anchor counts as silent now waits for it (`calls_to_children_stay_with_an_anchor_that_is_being_replaced`).
 
-The anchor that started a child also knows it. So in the case above neither call needs a controller any more, and both succeed.
+The same review showed a regression: every parent kept to that anchor for good, so a turn through a sound anchor waited up to 35 s when the other fell silent.
+Now the anchor is kept only while a call there is unanswered, or once one has been closed so (`calls_to_children_follow_the_user_while_all_have_been_answered`).
+Binding only at the close would not do: two open calls at two anchors could both time out.
 
 **Rejected on paper.**
 
@@ -29,5 +31,5 @@ The anchor that started a child also knows it. So in the case above neither call
 
 **Tests.** `calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait`, `calls_stay_with_the_anchor_that_knows_the_child_though_the_user_and_the_code_change`.
 
-**Cost, and what is left.** A turn that calls a child may depend on two anchors, its user's and this one. The fix waits for `raise-format`.
+**Cost, and what is left.** After a closed call, a turn that calls a child may depend on two anchors, its user's and this one. The fix waits for `raise-format`.
 A closed call that still waits at an anchor which has been left can come late, [as one to a server can](cancelled-request-waited-in-a-stalled-anchor.md).

@@ -126,6 +126,13 @@ func carryOut(verb, argument string) (answer string, err error) {
 		if response, err = http.Post(url, "", bytes.NewReader(make([]byte, mebibytes<<20))); err == nil {
 			answer = strconv.Itoa(response.StatusCode)
 		}
+	case "notify":
+		host, path, _ := strings.Cut(strings.TrimPrefix(argument, "http://"), "/")
+		var call net.Conn
+		if call, err = net.Dial("tcp", host+":80"); err == nil {
+			_, err = fmt.Fprintf(call, "POST /%s HTTP/1.1\r\nContent-Length: 0\r\n\r\n", path)
+			call.Close()
+		}
 	case "later":
 		go post(argument, "")
 	case "posted":

@@ -115,7 +115,10 @@ fn calls_stay_with_the_anchor_that_knows_the_child_though_the_user_and_the_code_
     let cluster = cluster_with_helpers()?;
     let parent = cluster.start("probe", "a", &[])?;
     let start = format!("send PUT {HELPERS}/kid");
-    assert_eq!(User::connect(&parent, "anchor-0")?.ask(&start)?, "204 ");
+    let mut first = User::connect(&parent, "anchor-0")?;
+    assert_eq!(first.ask(&start)?, "204 ");
+    first.ask(&format!("notify {HELPERS}/kid/show"))?;
+    drop(first);
     let mut user = User::connect(&parent, "anchor-1")?;
     deploy(&cluster, &format!("env.VERSION = '2'\n[[egress]]\nto = '{HELPERS}'"))?;
     cluster.cli(&["upgrade", "a"])?;

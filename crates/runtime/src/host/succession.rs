@@ -58,7 +58,7 @@ impl Host {
             stored::Predecessor { serials, console_start, console: bytes.into() },
             times,
         ));
-        if let Some(Boot(anchor)) = self.net.streams.childrens_anchor() {
+        if let Some(Boot(anchor)) = self.net.streams.closed_calls_anchor() {
             encoded.extend(format::encode(&anchor));
         }
         encoded
@@ -75,7 +75,7 @@ impl Host {
         let anchor = (!rest.is_empty()).then(|| format::decode_whole(rest)).transpose()?;
         let (bytes, times) = (console.into(), Convert::load(times)?);
         self.net.streams.set_serials(Convert::load(serials)?);
-        self.net.streams.set_childrens_anchor(anchor.map(Boot));
+        self.net.streams.inherit_closed_calls(anchor.map(Boot));
         self.console.follow(Excerpt { bytes, times, ..Excerpt::empty(Offset(console_start)) });
         self.net.regrant(&self.grants);
         Ok(())

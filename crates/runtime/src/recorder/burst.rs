@@ -34,7 +34,7 @@ impl Recorder {
         // Until the guest rests, a burst leaves half the streams to the turns of its first users.
         // Users are admitted in the order of their serials, so none may pass one that waits.
         let must_wait = !waiting.is_empty()
-            || (since.is_some() && host.net.streams.is_half_full()
+            || (since.is_some() && host.net.streams.is_half_full_for_users()
                 || host.net.streams.is_backlog_full())
                 && !*is_given_up
                 && host.exit_code().is_none()

@@ -74,3 +74,26 @@ fn calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait() {
         guest.replay_on(&guest.code).unwrap();
     }
 }
+
+#[test]
+fn calls_to_children_follow_the_user_while_all_have_been_answered() {
+    for disruption in DISRUPTIONS {
+        let mut spec = spec();
+        spec.egress.push(EgressRule::new("http://kid.app.driftwood".parse().unwrap()));
+        let guest = &mut ScriptedGuest::with(spec, disruption);
+        guest.world.set_format_level(FormatLevel::V3);
+        notify(guest, "model:80");
+        for route in [ANCHOR, OTHER_ANCHOR, ANCHOR] {
+            guest.program.deliver(Input::Route(Some(route)));
+            let before = Vec::from_iter(guest.peers.keys().copied());
+            let fd = guest.connect("kid.app.driftwood:80").unwrap();
+            guest.write(fd, REQUEST).unwrap();
+            let stream = *guest.peers.keys().find(|it| !before.contains(it)).unwrap();
+            assert_eq!((stream.anchor, guest.peer(stream).read()), (route, REQUEST.into()));
+            guest.peer(stream).sender.write(b"HTTP/1.1 204 No Content\r\n\r\n");
+            guest.run_until_idle();
+            guest.close(fd);
+        }
+        guest.replay_on(&guest.code).unwrap();
+    }
+}

@@ -60,6 +60,11 @@ pub(crate) enum OutgoingStreams {
         route: Option<u64>,
         childrens_anchor: Option<u64>,
     },
+    /// The same, if a closed call may wait at the children's anchor.
+    WithClosedCalls {
+        route: Option<u64>,
+        anchor: u64,
+    },
 }
 
 impl From<v1::Streams> for Streams {

@@ -151,6 +151,10 @@ impl Streams {
         self.all.len() >= MAX_STREAMS / 2
     }
 
+    pub fn is_half_full_for_users(&self) -> bool {
+        self.incoming_load() >= MAX_STREAMS / 2
+    }
+
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
         self.outdate_answer();
         if !self.are_outgoing_apart() {
@@ -257,6 +261,7 @@ impl Streams {
         stream.closed = true;
         stream.sender.end(Ending::Clean);
         stream.receiver.stop();
+        self.note_closed_call(key);
         self.drop_if_abandoned(key);
         self.collect(key);
     }

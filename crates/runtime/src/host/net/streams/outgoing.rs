@@ -1,15 +1,15 @@
 //! The streams that a program opens: how many there may be, and which anchor gets each.
 //!
 //! From format level 3 on they are set apart from users' connections, by a record, since both answers are replayed.
-//! They then have room of their own. And calls to children no longer follow users from anchor to anchor: a closed
-//! one may wait at its anchor long after the host has forgotten it, and only that anchor can keep later ones behind it.
+//! They then have room of their own. And calls to children stop following users from anchor to anchor once
+//! one has been closed unanswered. That may wait at its anchor long after the host has forgotten it, and only that anchor can keep later ones behind it.
 
 use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{Boot, Serial, StreamId};
 
 use super::{Key, MAX_STREAMS, Streams};
 use crate::format::{Convert, Malformed, stored};
-use crate::host::net::stream::Place;
+use crate::host::net::stream::{Place, Stream};
 
 #[derive(Default)]
 pub(super) struct Outgoing {
@@ -18,13 +18,23 @@ pub(super) struct Outgoing {
     is_apart: bool,
     /// Where the last request to a child went, unless that anchor has since been left.
     childrens_anchor: Option<Boot>,
+    /// Whether a closed one may still wait there.
+    has_closed_call: bool,
 }
 
 impl Outgoing {
+    fn closed_calls_anchor(&self) -> Option<Boot> {
+        self.childrens_anchor.filter(|_| self.has_closed_call)
+    }
+
     pub fn forget_anchors(&mut self, is_lost: impl Fn(&mut Boot) -> bool) {
         self.route.take_if(&is_lost);
         self.childrens_anchor.take_if(is_lost);
     }
+}
+
+fn is_for_child(stream: &Stream) -> bool {
+    matches!(stream.opening.as_deref(), Some(Opening::Effect { rule, .. }) if rule.to.app().is_some())
 }
 
 impl Streams {
@@ -42,6 +52,31 @@ impl Streams {
 
     pub(in crate::host) fn set_childrens_anchor(&mut self, anchor: Option<Boot>) {
         self.outgoing.childrens_anchor = anchor.filter(|_| self.outgoing.is_apart);
+        self.outgoing.has_closed_call = false;
+    }
+
+    pub(in crate::host) fn closed_calls_anchor(&self) -> Option<Boot> {
+        self.outgoing.closed_calls_anchor()
+    }
+
+    pub(in crate::host) fn inherit_closed_calls(&mut self, anchor: Option<Boot>) {
+        self.set_childrens_anchor(anchor);
+        self.outgoing.has_closed_call = true;
+    }
+
+    pub(super) fn note_closed_call(&mut self, key: Key) {
+        let stream = self.get(key);
+        self.outgoing.has_closed_call |= stream.closed && self.is_unanswered_call(stream);
+    }
+
+    fn is_unanswered_call(&self, stream: &Stream) -> bool {
+        is_for_child(stream) && !stream.has_received() && stream.anchor() == self.childrens_anchor()
+    }
+
+    /// The anchor that the next call to a child must keep to. An open call may yet be closed there.
+    fn kept_anchor(&self) -> Option<Boot> {
+        let has_open_call = || self.all.values().any(|it| self.is_unanswered_call(it));
+        self.childrens_anchor().filter(|_| self.outgoing.has_closed_call || has_open_call())
     }
 
     /// How many streams count against one more that comes in.
@@ -62,14 +97,11 @@ impl Streams {
     }
 
     pub(super) fn place(&mut self, key: Key) {
+        let is_for_child = self.all.get(&key).is_some_and(is_for_child);
+        let kept = is_for_child.then(|| self.kept_anchor()).flatten();
         let route = self.outgoing.route.filter(|_| !self.is_held);
         let (Some(route), Some(stream)) = (route, self.all.get_mut(&key)) else { return };
         let Place::Unrouted { avoid } = stream.place else { return };
-        let is_for_child = matches!(
-            stream.opening.as_deref(),
-            Some(Opening::Effect { rule, .. }) if rule.to.app().is_some()
-        );
-        let kept = self.outgoing.childrens_anchor.filter(|_| is_for_child);
         let Some(anchor) = kept.into_iter().chain([route]).find(|it| Some(*it) != avoid) else {
             return;
         };
@@ -79,14 +111,18 @@ impl Streams {
         stream.place = Place::At(id);
         self.placed.insert(id, key);
         self.touched.insert(id);
-        if is_for_child {
+        if is_for_child && kept != Some(anchor) {
             self.set_childrens_anchor(Some(anchor));
         }
+        self.note_closed_call(key);
     }
 }
 
 impl Convert<stored::OutgoingStreams> for Outgoing {
     fn store(&self) -> stored::OutgoingStreams {
+        if let Some(Boot(anchor)) = self.closed_calls_anchor() {
+            return stored::OutgoingStreams::WithClosedCalls { route: self.route.store(), anchor };
+        }
         match (self.is_apart, self.route.store()) {
             (false, None) => stored::OutgoingStreams::Unrouted,
             (false, Some(route)) => stored::OutgoingStreams::Routed(route),
@@ -98,13 +134,22 @@ impl Convert<stored::OutgoingStreams> for Outgoing {
     }
 
     fn load(stored: stored::OutgoingStreams) -> Result<Self, Malformed> {
+        let has_closed_call = matches!(stored, stored::OutgoingStreams::WithClosedCalls { .. });
         let (is_apart, route, children) = match stored {
+            stored::OutgoingStreams::WithClosedCalls { route, anchor } => {
+                (true, route, Some(anchor))
+            }
             stored::OutgoingStreams::Unrouted => (false, None, None),
             stored::OutgoingStreams::Routed(route) => (false, Some(route), None),
             stored::OutgoingStreams::Apart { route, childrens_anchor } => {
                 (true, route, childrens_anchor)
             }
         };
-        Ok(Self { route: route.map(Boot), is_apart, childrens_anchor: children.map(Boot) })
+        Ok(Self {
+            route: route.map(Boot),
+            is_apart,
+            childrens_anchor: children.map(Boot),
+            has_closed_call,
+        })
     }
 }

@@ -467,6 +467,18 @@ mod tests {
     }
 
     #[test]
+    fn a_programs_own_streams_do_not_make_a_burst_of_users_wait() {
+        let mut streams = Streams::default();
+        streams.set_outgoing_apart();
+        let rule = driftwood_protocol::EgressRule::new("tcp://cache:1".parse().unwrap());
+        let opening = driftwood_protocol::stream::Opening::Raw(rule);
+        (0..130).for_each(|_| _ = streams.open(opening.clone(), None));
+        assert!(!streams.is_half_full_for_users());
+        (1..130).for_each(|user| _ = connect(&mut streams, user, user));
+        assert!(streams.is_half_full_for_users());
+    }
+
+    #[test]
     fn a_user_who_has_just_left_outlasts_answers_that_nobody_has_fetched() {
         for is_level_3 in [true, false] {
             let mut streams = Streams::default();
