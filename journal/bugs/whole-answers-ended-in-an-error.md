@@ -31,8 +31,10 @@ and `an_event_that_is_too_long_to_hold_may_end_an_answer_or_be_the_first_of_its_
 **Cost.** The clean end comes 6 s late from a server that hangs up, and 30 to 60 s late from one that holds the `GET`. No event is delayed by that. A server that primes is asked three times instead of twice.
 One that has forgotten the answer, and only primes, gives its error after 30 s instead of 6, or after half an hour if it sends `retry:`. A long event after a cut is still an error if its number comes after its first 4 MiB.
 
+The next review showed that the second row's question can confirm a cut, so it was [undone, and the first row's narrowed](resumed-calls-of-mcp-ended-wrongly.md#the-same-review-with-mocks).
+
 ## What no fix can do
 
-Take a server whose bodies end with their connection, whose events have no last word, and which holds every `GET` open. Its whole answer is byte for byte one that a proxy has cut before an event that takes
+Take a server whose bodies end with their connection, whose events have no last word, and which holds the `GET` for more open. Its whole answer is byte for byte one that a proxy has cut before an event that takes
 longer than the anchor waits. So either the first ends in an error or the second ends cleanly, and guarantee B decides. The program has had every event by then.
-`a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request_open` is expected to fail. The same holds for a server that hangs up on `OPTIONS` too.
+`a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request_open` is expected to fail. The same holds for a server that hangs up on `OPTIONS` too, or grants it.

@@ -133,6 +133,20 @@ impl Effect {
         }
     }
 
+    /// What it knows of a call of MCP, which is handed over apart.
+    pub fn mcp_flags(&mut self) -> Vec<&mut bool> {
+        match &mut self.stage {
+            Stage::Receiving { outgoing, .. } => vec![&mut outgoing.is_mcp_call],
+            Stage::Dialling { info, .. } | Stage::Asking(Question { info, .. }) => {
+                vec![&mut info.is_mcp_call]
+            }
+            Stage::Answering(reply) => {
+                reply.events.iter_mut().flat_map(|it| it.mcp_flags()).collect()
+            }
+            Stage::BackingOff => Vec::new(),
+        }
+    }
+
     pub fn needs_socket(&self) -> bool {
         matches!(self.stage, Stage::Asking(_) | Stage::Answering(_))
     }
@@ -487,7 +501,7 @@ impl Attempt<'_> {
                 return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
             }
             Some(Err(AttemptError::Lost(error))) => match error.kind() {
-                io::ErrorKind::TimedOut => (Box::pin(self.examine_silence()).await, error),
+                io::ErrorKind::TimedOut => (Setback::Silence, error),
                 _ => (Box::pin(self.examine_hang_up()).await, error),
             },
             None => {
@@ -560,7 +574,7 @@ impl Attempt<'_> {
             Break::BlankOffer(name) => {
                 self.handle_setback(Setback::BlankOffer(name.clone()), STRAYS)
             }
-            Break::Cut if events.is_primed() && !has_advanced => self
+            Break::Cut if events.priming().is_some() && !has_advanced => self
                 .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
             Break::Cut => {
                 self.server.lock().asked_pause = asked_pause;
@@ -579,8 +593,8 @@ impl Attempt<'_> {
     }
 
     fn note_priming(&self, reply: &Reply) {
-        if reply.events.as_ref().is_some_and(|it| it.is_primed()) {
-            self.server.lock().evidence.handle_priming();
+        if let Some(name) = reply.events.as_ref().and_then(|it| it.priming()) {
+            self.server.lock().evidence.handle_left_out(name);
         }
     }
 
@@ -706,10 +720,9 @@ impl Attempt<'_> {
                     let grace = || shows_life && !std::mem::replace(&mut has_had_grace, true);
                     if !Box::pin(self.is_in_progress()).await.unwrap_or_else(grace) {
                         self.note_priming(reply);
-                        let setback = Box::pin(self.examine_silence()).await;
                         *wire = None;
                         let why = "the server neither goes on nor ends, so it may not be whole";
-                        return self.handle_setback(setback, why);
+                        return self.handle_setback(Setback::Silence, why);
                     }
                 }
             }
@@ -748,21 +761,12 @@ impl Attempt<'_> {
     }
 
     async fn examine_hang_up(&self) -> Setback {
-        let is_alive =
-            self.closed_answer().is_some() && self.inquire(inquiries::is_alive).await == Some(true);
+        let may_be_whole = self.rule.resume == Some(Resume::LastEventId)
+            && self
+                .resumed()
+                .is_some_and(|(_, at)| self.server.lock().evidence.may_be_whole(at.stage));
+        let is_alive = may_be_whole && self.inquire(inquiries::is_alive).await == Some(true);
         if is_alive { Setback::Stumble } else { Setback::Outage }
-    }
-
-    async fn examine_silence(&self) -> Setback {
-        let Some((first, at)) = self.closed_answer() else { return Setback::Silence };
-        let replay = |request, wire| inquiries::ends_there_again(request, wire, first, &at.event);
-        if self.inquire(replay).await == Some(true) { Setback::Refusal } else { Setback::Silence }
-    }
-
-    /// As [`Self::resumed`], if the answer ended with its connection, and its server may yet stand by that.
-    fn closed_answer(&self) -> Option<(&str, Cursor)> {
-        self.rule.resume.filter(|it| *it == Resume::LastEventId)?;
-        self.resumed().filter(|(_, at)| self.server.lock().evidence.may_be_whole(at.stage))
     }
 
     async fn inquire<F>(&self, inquiry: impl FnOnce(Request, Wire) -> F) -> Option<bool>

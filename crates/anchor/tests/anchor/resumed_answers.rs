@@ -273,9 +273,12 @@ async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
 #[tokio::test(start_paused = true)]
 async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_lives() {
     let (start, alive) = (ids("1 2"), "HTTP/1.1 501 Not Implemented\r\n\r\n");
-    for (reply, times, is_whole) in
-        [(alive, 8, true), (alive, 7, false), ("HTTP/1.1 502 Bad Gateway\r\n\r\n", 8, false)]
-    {
+    for (reply, times, is_whole) in [
+        (alive, 8, true),
+        (alive, 7, false),
+        ("HTTP/1.1 204 No Content\r\n\r\n", 8, false),
+        ("HTTP/1.1 502 Bad Gateway\r\n\r\n", 8, false),
+    ] {
         let streams = [vec![&*start], ["HTTP", reply].repeat(times), vec!["HTTP"; 20]].concat();
         assert_eq!(answer(LastEventId, &streams).await, (start.clone(), is_whole), "{streams:?}");
     }
@@ -284,28 +287,49 @@ async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_liv
 }
 
 #[tokio::test(start_paused = true)]
-async fn silence_confirms_a_close_only_if_a_replay_ends_at_the_same_event() {
+async fn a_server_that_closes_after_what_it_has_so_far_does_not_end_the_answer() {
     let (start, replay) = (ids("1 2 3"), ids("2 3"));
     for silence in [&["$"][..], &["HTTP$"], &[":\n\n$"], &["id: x\n\n$", "id: y\n\n$"]] {
-        for (replay, is_whole) in [
-            (replay.clone(), true),
-            (sized(&replay, 0), true),
-            (sized(&replay, 1), false),
-            (replay.clone() + "$", false),
-            (replay.clone() + "id: 4", false),
-            (ids("2 3 4"), false),
-            (ids("2"), false),
-            (String::new(), false),
-        ] {
-            let (text, got) =
-                answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await;
-            assert_eq!(
-                (text.replace(":\n\n", ""), got),
-                (start.clone(), is_whole),
-                "{silence:?} {replay}"
-            );
+        assert!(!answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await.1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blank_event_of_any_name_is_left_out_unless_its_id_repeats() {
+    let [b, c, d] = ["b", "c", "d"].map(|it| format!("id: {it}\nevent: hello\nretry: 500\n\n"));
+    for start in [ids("a"), sized(&ids("a"), 1)] {
+        for text in [ids("z"), "id: m\ndata:\n\n".to_owned() + &ids("z")] {
+            let rest = sized(&text, 0);
+            let got = answer(LastEventId, &[&start, &b, &c, &d, &rest, &rest]).await;
+            assert_eq!(got, (ids("a") + &text, true));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchors_successor_knows_that_a_call_of_mcp_has_had_no_response() {
+    let mut rig = Rig::on_pipes().await;
+    let (mut executor, (mut server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
+    rule.resume = Some(LastEventId);
+    let call = crate::effects::open(&mut executor, &rule, 1);
+    executor.write(call, "POST / HTTP/1.1\r\nMcp-Protocol-Version: 2025-11-25\r\n\r\n");
+    executor.end(call);
+    let mut peer = executor.during(server.accept()).await;
+    peer.read_head().await;
+    peer.write(HEAD.to_owned() + &ids("a")).await;
+    executor.during(sleep(Duration::from_secs(1))).await;
+    rig.replace_anchor().await;
+    executor.resume(rig.link().await).await;
+    drop(peer);
+    let (mut pieces, _) = executor.read_bytes_to_end(call).await;
+    let mut cursors = Vec::new();
+    while let Some((piece, length)) = Piece::decode(&pieces).unwrap() {
+        if let Piece::Events { cursor, .. } = piece {
+            cursors.extend(cursor.map(str::to_owned));
+        }
+        pieces.drain(..length);
+    }
+    assert_eq!(cursors, ["ra"], "it may pass for finished");
 }
 
 #[tokio::test(start_paused = true)]
@@ -319,6 +343,8 @@ async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_cal
         assert_eq!(answer_at("/mcp", LastEventId, streams, "").await, (all.clone(), true));
     }
     assert_eq!(answer_at("/mcp", LastEventId, &[&start, NOT_FOUND], "").await, (start, false));
+    let more = all.clone() + &ids("3");
+    assert_eq!(answer_at("/mcp", LastEventId, &[&more], "").await, (more, true));
     // Other protocols send many results.
     assert_eq!(answer(LastEventId, &[&all]).await, (all, false));
 }

@@ -181,10 +181,8 @@ pub fn is_last_word(data: &[u8], is_mcp_call: bool) -> bool {
     data == b"[DONE]" || is_mcp_call && serde_json::from_slice(data).is_ok_and(is_response)
 }
 
-/// Whether an event tells its reader nothing but an id. A server of MCP may name it `prime`.
 pub fn is_blank(event: &[u8]) -> bool {
     sse::data(event).is_none_or(|it| it.is_empty())
-        && sse::values(event, "event").all(|it| matches!(it, b"message" | b"prime"))
 }
 
 pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {

@@ -6,7 +6,7 @@ use driftwood_http::{Request, Response};
 use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
 
-use super::{EVENT_BYTES_MAX, dialect, sse};
+use super::{EVENT_BYTES_MAX, dialect};
 use crate::outside;
 use crate::wire::Wire;
 
@@ -24,30 +24,11 @@ pub async fn is_in_progress(mut request: Request, mut wire: Wire) -> Option<bool
 }
 
 /// Tells a server that hangs up on such requests from a proxy that does so because its server is dead.
+/// Only a refusal counts, as it would for the `GET`: a proxy that does CORS grants `OPTIONS` itself.
 pub async fn is_alive(mut request: Request, mut wire: Wire) -> Option<bool> {
     request.method = "OPTIONS".into();
     request.headers.remove("last-event-id");
-    Some(ask(&request, &mut wire).await?.0.status < 502)
-}
-
-/// Tells a server that has no more from one whose next event is slow. Asked for all that follows the event
-/// `first`, it ends once more with the event `last`, so the first end was no accident.
-pub async fn ends_there_again(
-    mut request: Request,
-    mut wire: Wire,
-    first: &str,
-    last: &str,
-) -> Option<bool> {
-    http::HeaderValue::try_from(first).ok()?;
-    request.headers.set("Last-Event-ID", first.to_owned());
-    let (mut splitter, mut is_at_last) = (sse::Splitter::default(), false);
-    splitter.push(&fetch(&request, "text/event-stream", &mut wire).await?);
-    while let Some(event) = splitter.poll_event() {
-        if sse::has_fields(event.bytes) {
-            is_at_last = sse::values(event.bytes, "id").last() == Some(last.as_bytes());
-        }
-    }
-    Some(is_at_last && !sse::has_fields(splitter.take_unfinished()))
+    Some(matches!(ask(&request, &mut wire).await?.0.status, 400..502))
 }
 
 /// Returns the answer's head, and what has come of its body.

@@ -50,7 +50,7 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
-    /// These are not handed over: an anchor of level 2 could not read them.
+    /// These are handed over apart, if at all: an anchor of level 2 could not read them.
     #[serde(skip)]
     seam: Option<Seam>,
     #[serde(skip)]
@@ -199,6 +199,10 @@ impl Events {
         Self { is_mcp_call, ..self }
     }
 
+    pub fn mcp_flags(&mut self) -> [&mut bool; 2] {
+        [&mut self.is_mcp_call, &mut self.seems_last]
+    }
+
     /// For the rest of one. `evidence` has what the same request has [just brought](Break::Offer).
     pub fn resume(dialect: Resume, id: String, cursor: Cursor, evidence: &Evidence) -> Self {
         let proof = if dialect == Resume::LastEventId {
@@ -211,7 +215,7 @@ impl Events {
             cursor: cursor.clone(),
             doubt: None,
             proof,
-            priming: if evidence.expects_priming() { Priming::Expected } else { Priming::Unknown },
+            priming: evidence.priming(),
         });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
@@ -229,9 +233,10 @@ impl Events {
         self.has_advanced
     }
 
-    /// Whether this stream began with an event that was [left out](Priming).
-    pub fn is_primed(&self) -> bool {
-        self.seam.as_ref().is_some_and(|it| it.priming == Priming::LeftOut)
+    /// The event with which this stream began, if it was [left out](Priming).
+    pub fn priming(&self) -> Option<&str> {
+        let Priming::LeftOut(name) = &self.seam.as_ref()?.priming else { return None };
+        Some(name)
     }
 
     /// Whether the last piece is out. The body may go on.
@@ -296,7 +301,8 @@ impl Events {
             if self.dialect == Resume::LastEventId {
                 self.retry = sse::retry(event.bytes).unwrap_or(self.retry);
                 if let Some(data) = sse::data(event.bytes) {
-                    self.seems_last = dialect::is_last_word(&data, self.is_mcp_call);
+                    self.seems_last &= self.is_mcp_call;
+                    self.seems_last |= dialect::is_last_word(&data, self.is_mcp_call);
                 }
             }
             self.handle_event(meaning, event.bytes)?;
@@ -348,7 +354,8 @@ impl Events {
         self.settle_doubt()?;
         let has_tail = rest.unfinished().is_some_and(sse::has_fields);
         if self.is_after_close() && !has_tail {
-            return Err(Break::Splice);
+            let is_put_off = self.priming().is_some() && !self.retry.is_zero();
+            return Err(if is_put_off { Break::Cut } else { Break::Splice });
         }
         let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
         let may_be_cut = end == End::Closed || self.is_rest_of_mcp_call();
@@ -454,11 +461,10 @@ impl Events {
         {
             match seam.handle_first(name, id) {
                 Err(Break::Offer(name)) if dialect::is_blank(bytes) => {
-                    if !seam.take_for_priming() {
-                        return Err(Break::BlankOffer(name));
+                    if seam.take_for_priming(name)? {
+                        self.is_at_seam = true;
+                        return Ok(());
                     }
-                    self.is_at_seam = true;
-                    return Ok(());
                 }
                 outcome => outcome?,
             }

@@ -17,12 +17,12 @@ pub struct Seam {
 
 /// An MCP server begins each stream with a new id and no data. An event of the answer may look the same, but
 /// has the same id whenever it is asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Priming {
     Unknown,
-    /// The same request has brought another id first.
-    Expected,
-    LeftOut,
+    /// The same request has brought another id first. With the last that was left out.
+    Expected(Option<String>),
+    LeftOut(String),
 }
 
 /// Whether the server goes on with the same answer, where no event names that. One that does goes on with the
@@ -63,13 +63,19 @@ impl Seam {
         Ok(())
     }
 
-    /// Whether a blank event that has proved nothing is to be left out.
-    pub fn take_for_priming(&mut self) -> bool {
-        let is_priming = self.priming == Priming::Expected;
-        if is_priming {
-            (self.priming, self.doubt) = (Priming::LeftOut, None);
+    /// Whether a blank event that was not the offer is to be left out.
+    pub fn take_for_priming(&mut self, name: String) -> Result<bool, Break> {
+        match &self.priming {
+            Priming::Unknown => return Err(Break::BlankOffer(name)),
+            Priming::Expected(last) if last.as_ref() == Some(&name) => {
+                self.proof = Proof::Given;
+                return Ok(false);
+            }
+            Priming::Expected(_) => self.priming = Priming::LeftOut(name),
+            Priming::LeftOut(_) => {}
         }
-        is_priming
+        self.doubt = None;
+        Ok(true)
     }
 
     fn doubt_about(&self, name: &str, first_name: &str) -> Option<Doubt> {

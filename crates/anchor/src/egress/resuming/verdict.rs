@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use driftwood_protocol::Resume;
 
+use super::seam::Priming;
 use super::{Stage, dialect};
 
 /// With their pauses, so many requests outlast a restart behind a proxy.
@@ -62,6 +63,7 @@ pub struct Evidence {
     offer: Option<String>,
     has_offered_blank: bool,
     primes_streams: bool,
+    left_out: Option<String>,
 }
 
 impl Evidence {
@@ -74,12 +76,20 @@ impl Evidence {
         self.offer.clone()
     }
 
-    pub fn expects_priming(&self) -> bool {
-        self.primes_streams || self.offer.is_some()
+    pub(super) fn priming(&self) -> Priming {
+        match self.primes_streams || self.offer.is_some() {
+            true => Priming::Expected(self.left_out.clone()),
+            false => Priming::Unknown,
+        }
     }
 
-    /// A stream began with an event that is no part of the answer. So did the one before it.
-    pub fn handle_priming(&mut self) {
+    pub fn handle_left_out(&mut self, name: &str) {
+        self.left_out = Some(name.into());
+        self.handle_priming();
+    }
+
+    /// The first stream began with an event that is no part of the answer.
+    fn handle_priming(&mut self) {
         if !std::mem::replace(&mut self.primes_streams, true) {
             self.offer = None;
         }
@@ -117,14 +127,14 @@ impl Evidence {
                     _ => Verdict::Whole,
                 }
             }
-            Setback::Deferral(asked) if !seems_over => {
+            Setback::Deferral(asked) => {
                 let limit = if asked.is_zero() { UNTIMED_DEFERRAL_MAX } else { DEFERRAL_MAX };
                 let pause = asked.clamp(DEFERRAL_PAUSE_MIN, ASKED_PAUSE_MAX);
                 self.deferred_for += pause;
                 if self.deferred_for <= limit { Verdict::Poll(pause) } else { Verdict::Broken }
             }
             Setback::Silence if !seems_over => Verdict::NextAttempt,
-            Setback::Stumble | Setback::Outage | Setback::Deferral(_) => Verdict::NextAttempt,
+            Setback::Stumble | Setback::Outage => Verdict::NextAttempt,
             Setback::Refusal
             | Setback::Silence
             | Setback::Offer(_)
