@@ -443,6 +443,7 @@ The independent reviews that found these were made by models.
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
 - [A Node script that had its answer waited until the program had read its request](script-waited-for-its-request-to-be-read.md)
 - [An SDK's repeat went out with its old key and a new rule's headers](sdks-repeat-had-its-old-key-and-new-headers.md)
+- [Four seeds of the simulation stall a user](seeds-that-stall.md)
 - [A server's silent address hid its others](silent-address-hid-the-others.md)
 - [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
 - [Slow commits passed for an outage, and every command failed](slow-commits-passed-for-an-outage.md)

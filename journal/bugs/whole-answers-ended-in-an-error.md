@@ -53,6 +53,8 @@ A third review tried the second version. Its `HEAD` had no `Last-Event-ID`, so a
 | A cut call of MCP ends cleanly if its anchor has been replaced, and the server gives a 404. | That it is such a call is not handed over. "Take no cut answer for whole on a reply that has two meanings", which is only in history, has a fix. |
 | A call of MCP that is cut after its response ends in an error, if a log message follows. | That it has had its response is not kept from one stream to the next. |
 | A whole answer ends in an error if its server greets each `GET` with a fresh id and `retry:`. | A server that polls sends the same bytes. 0.4.0 ended both cleanly. |
+| A resumed call to the Python server of MCP never ends if its response has over 4 MiB. | An event that is passed on in parts is not recognised as the response. |
+| A silent call to that server breaks if it is moved off a paused anchor. | The server still has the first stream, so each `GET` is empty. Eight use up the tries, and it does not go back. |
 | A 409 or a 503 makes a moved answer let go of its first stream. | Only a plain refusal sends it back. |
 
 ## What no fix can do
