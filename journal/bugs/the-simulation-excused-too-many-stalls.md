@@ -29,6 +29,8 @@ The checker knew only an order to trap as fatal. For a rescue, and no other fork
 
 Seed 117 of `Changes` later took 11 s over a turn. The model had dropped six attempts and then refused connections for 5 s, and its answer had just begun. The checker left the model's outage out only until the answer began, and then counted it after all. It now stays left out.
 
+Seed 73 of `Resuming` took 10 s over a timer. A trace showed that the user's own socket had gone silent twice in that turn, for 5 s each, with a dial of 2 s between. The checker did not count that as a fault. Such a turn now gets promise 8's 30 s.
+
 **A wrong turn.** The first version overlooked guarded writes, which are all of a leader's. So no executor ever counted, and most seeds with a long cut failed. That at least showed that the check bites.
 
 **What is still wide.** A simulated cluster has two to five executors, and a program has up to three holders, so most executors' faults count. There is no quorum while every executor has some fault, even a slow disk.

@@ -85,10 +85,12 @@ impl User {
         let resumes = self.cluster.history().has_resuming_users
             && !faults_over.is_cancelled()
             && !chance::one_in(4);
+        let silent_until = Arc::default();
         let (stream, carrier) = if resumes {
             let (near, far) = duplex(64 << 10);
             let secret = format!("{:016x}{:016x}", chance::bits(), chance::bits());
-            let network = BadNetwork::new(self.cluster.all(Host::Anchor));
+            let network =
+                BadNetwork::new(self.cluster.all(Host::Anchor), Arc::clone(&silent_until));
             drop(stream);
             (
                 Either::Right(near),
@@ -114,6 +116,7 @@ impl User {
             store_needed_at: Duration::ZERO,
             has_slept_on_store: false,
             dialling_at: Duration::ZERO,
+            silent_until,
         };
         let Err(end) = visit.converse(faults_over).await;
         tracing::debug!(program = %self.program, ?anchor, ?end, close_reason = ?visit.transcript.close_reason);
@@ -144,6 +147,8 @@ struct Visit<'a> {
     has_slept_on_store: bool,
     /// When an anchor may last have been dialling the model for it.
     dialling_at: Duration,
+    /// Its own socket's silence is a fault that concerns it, so promise 8 then applies, and not 27.
+    silent_until: Arc<parking_lot::Mutex<Duration>>,
 }
 
 impl Visit<'_> {
@@ -294,8 +299,9 @@ impl Visit<'_> {
         let history = self.user.cluster.history();
         if is_late {
             let needs = self.needs();
-            let must_run_on =
-                !self.has_slept_on_store && history.must_run_on(self.user.program, &needs, began);
+            let must_run_on = !self.has_slept_on_store
+                && *self.silent_until.lock() <= began
+                && history.must_run_on(self.user.program, &needs, began);
             let (since, limit) = match must_run_on {
                 true => (began, TURN_MAX),
                 false => (self.stall_counts_from(&history, &needs, began), STALL_MAX),
