@@ -405,6 +405,7 @@ The independent reviews that found these were made by models.
 - [Pauses of single journal nodes added up in a metadata outage](pauses-of-journal-nodes-used-up-the-ledgers.md)
 - [A request that was pipelined before a WebSocket's turned the anchor's pongs off](pipelined-request-turned-pongs-off.md)
 - [A plain layer that was put on an executor's disk was accepted](planted-plain-layer-was-accepted.md)
+- [A provider that skips events and numbers none is not caught](a-provider-skips-events-and-numbers-none.md)
 - [A Python build packed whatever a link led to, and choked on Windows' files](python-build-followed-links-out.md)
 - [Python connected to a closed port](python-connected-to-a-closed-port.md)
 - [Python died of a reset that it catches natively](python-died-of-a-reset.md)
@@ -478,6 +479,7 @@ The independent reviews that found these were made by models.
 - [Users of HTTP/1.0 got chunks](users-of-http-1-0-got-chunks.md)
 - [Users waited for ever, though a sound executor reached their anchor](users-waited-beside-an-executor-that-reached-their-anchor.md)
 - [What a rescue needed had one copy, and was given up](what-a-rescue-needed-had-one-copy.md)
+- [What was known of an answer did not outlive its stream or its anchor](what-was-known-of-an-answer-was-forgotten.md)
 - [Whole answers ended in an error under `resume`, and empty events were dropped](whole-answers-ended-in-an-error.md)
 - [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
