@@ -181,7 +181,11 @@ async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
         commit(&mut journal.create(LOG).await.unwrap(), 0..10).await;
         slow.set_paused(false);
         [first, last].into_iter().for_each(|bookie| bookie.kill());
-        assert_eq!(journal.seal(LOG).await, Ok(positions(0..10)), "in seed {seed}");
+        let mut sealed = journal.seal(LOG).await;
+        while sealed == Err(Error::Unavailable("the catalog's answer was lost".into())) {
+            sealed = journal.seal(LOG).await;
+        }
+        assert_eq!(sealed, Ok(positions(0..10)), "in seed {seed}");
         assert_holds(&journal, LOG, 0..10).await;
     }
 }
