@@ -77,6 +77,13 @@ impl Ledgers for BookKeeper {
         }
     }
 
+    async fn peek(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        match self.0.peek(number(id), entries).await {
+            Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     async fn read_checked(
         &self,
         id: LedgerId,

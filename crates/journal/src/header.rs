@@ -28,7 +28,7 @@ pub const FIRST_ENTRY: Range<u64> = ENTRIES..ENTRIES + 1;
 pub async fn read(journal: &Journal, id: LedgerId) -> Result<Option<Position>, Error> {
     let Journal { ledgers, keys, .. } = journal;
     let (header, first) =
-        futures::join!(ledgers.read(id, 0..ENTRIES), ledgers.read(id, FIRST_ENTRY));
+        futures::join!(ledgers.read(id, 0..ENTRIES), ledgers.peek(id, FIRST_ENTRY));
     let Some(mut header) = header?.pop() else { return Ok(None) };
     let is_plausible = match (format::decode_header(&header), first.unwrap_or_default().pop()) {
         (Ok(start), Some(first)) => {

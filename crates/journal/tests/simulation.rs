@@ -155,6 +155,29 @@ async fn a_header_that_is_forged_on_one_bookie_misleads_no_read_and_no_seal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_seal_waits_for_a_silent_bookie_whether_or_not_an_entry_follows_the_header() {
+    // What a read grants the last bookie. Simulated latencies add to some seals, so the quickest tells.
+    let wait = Duration::from_millis(40);
+    for (end, silent) in [0, 10].into_iter().flat_map(|end| (0..3).map(move |it| (end, it))) {
+        let mut quickest = Duration::MAX;
+        for (seed, level) in (0..40).zip([FormatLevel::V1, FormatLevel::V2].into_iter().cycle()) {
+            let (cluster, [journal, sealer]) = in_three_zones(3, seed);
+            journal.set_format_level(level);
+            let mut writer = journal.create(LOG).await.unwrap();
+            append(&mut writer, 0..end);
+            sleep(Duration::from_secs(1)).await;
+            drop(writer);
+            cluster.bookies()[silent].set_paused(true);
+            let began = Instant::now();
+            assert_eq!(in_time("a seal", seal(sealer)).await, positions(0..end), "in seed {seed}");
+            assert!(began.elapsed() < Duration::from_secs(1), "a request timed out in seed {seed}");
+            quickest = quickest.min(began.elapsed());
+        }
+        assert!(quickest < wait, "{end} entries without bookie {silent} took {quickest:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
 async fn a_bookie_that_renumbers_an_entry_to_fit_its_forged_header_misleads_no_seal() {
     for (seed, forger) in (0..12).zip((0..3).cycle()) {
