@@ -237,6 +237,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 ## Upgrades and forks
 
 - [An upgrade read the program's files again at each try, and never finished](upgrade-read-its-files-again-for-ever.md)
+- [An upgrade froze users for 15 s in an outage of the store](an-upgrade-froze-users-in-a-store-outage.md)
 - [A fork of a program that was being removed had no past](fork-of-a-removed-program-had-no-past.md)
 - [New code that answered early got only part of the state](new-code-got-part-of-the-state.md)
 - [A rescue silently made a fork without the state](rescue-went-back-too-far.md)
@@ -354,6 +355,7 @@ The independent reviews that found these were made by models.
 - [A `node:http` handler that flushed its whole answer lost the upload](flushed-answer-lost-the-upload.md)
 - [A follower that could not have taken over counted as up](follower-that-could-not-lead-counted-as-up.md)
 - [One forged copy of a journal entry hid the good ones](forged-entry-hid-its-good-copies.md)
+- [One node's forged header failed a seal, or cut a log off](forged-header-misled-a-seal.md)
 - [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
 - [A fork inherited its parent's unseen damage](fork-inherited-unseen-damage.md)
 - [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
@@ -444,7 +446,7 @@ The independent reviews that found these were made by models.
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
 - [A Node script that had its answer waited until the program had read its request](script-waited-for-its-request-to-be-read.md)
 - [An SDK's repeat went out with its old key and a new rule's headers](sdks-repeat-had-its-old-key-and-new-headers.md)
-- [Four seeds of the simulation stall a user](seeds-that-stall.md)
+- [Four seeds of the simulation stalled a user](seeds-that-stall.md)
 - [A server's silent address hid its others](silent-address-hid-the-others.md)
 - [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
 - [Slow commits passed for an outage, and every command failed](slow-commits-passed-for-an-outage.md)
