@@ -290,6 +290,8 @@ impl Supervisor {
         vitals.unsteady = self.connections.unsteady(now);
         vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
+        let downloading = self.preparations.iter().filter(|(_, it)| it.progress().is_downloading());
+        vitals.downloading = downloading.map(|(program, _)| *program).collect();
         vitals.memory_bytes = 0;
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
         self.active.retain(|program| {

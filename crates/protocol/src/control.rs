@@ -497,6 +497,9 @@ pub struct Vitals {
     /// How many of them it is connected to, besides the leader. 0.4.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub followers: Option<u8>,
+    /// The programs of whose replicas here layers are arriving just now. 0.4.0 does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub downloading: Vec<ProgramId>,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
     /// How late its own tasks and its workers have lately got their turns on a core, on average. Many
