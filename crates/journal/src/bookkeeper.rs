@@ -113,8 +113,8 @@ impl Ledgers for BookKeeper {
         self.0.reaches(servers).await
     }
 
-    async fn is_in_reach(&self) -> bool {
-        self.0.reach(|all| all / 2 + 1).await.is_ok()
+    async fn is_in_reach(&self, enough: fn(usize) -> usize) -> bool {
+        self.0.reach(enough).await.is_ok()
     }
 
     async fn warm_up(&self, nonce: u64) {

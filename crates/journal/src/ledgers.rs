@@ -113,8 +113,8 @@ pub trait Ledgers: Send + Sync + 'static {
         true
     }
 
-    /// Whether most of the servers answer, if there are any.
-    async fn is_in_reach(&self) -> bool {
+    /// Whether so many servers answer as are `enough` of all, if there are any.
+    async fn is_in_reach(&self, _enough: fn(usize) -> usize) -> bool {
         true
     }
 
