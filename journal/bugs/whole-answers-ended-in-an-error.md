@@ -45,7 +45,7 @@ One that has forgotten the answer, and only primes, gives its error after 30 s i
 ## The third review
 
 It tried the second version. Its `HEAD` had no `Last-Event-ID`, so a server that routes `HEAD` to its `GET` began eight new answers. It now keeps that header.
-Seven of its eight other finds [are fixed](what-was-known-of-an-answer-was-forgotten.md). The last is the second case below.
+Six of its eight other finds [are fixed](what-was-known-of-an-answer-was-forgotten.md), and the fix of a seventh was undone. The last is the second case below.
 
 ## What no fix can do
 

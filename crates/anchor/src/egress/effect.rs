@@ -213,18 +213,6 @@ struct Observed {
     resumption: Option<(Bytes, RequestInfo)>,
     /// It may have acted on that request, and taken the answer off an earlier stream that is still open.
     may_have_accepted: bool,
-    /// How often it has declined that request.
-    declines: u8,
-}
-
-impl Observed {
-    /// Counts a request as the program would an attempt. Returns the pause before the next, if one is left.
-    fn handle_decline(&mut self, retry: Retry) -> Option<Duration> {
-        self.evidence.handle_gap();
-        self.declines += 1;
-        let pause = backoff(self.declines).max(self.asked_pause.min(ASKED_PAUSE_MAX));
-        (self.declines < retry.attempts_max()).then_some(pause)
-    }
 }
 
 /// Why an attempt that had a connection gave the guest no answer.
@@ -641,16 +629,10 @@ impl Attempt<'_> {
             self.server.lock().asked_pause = pause;
             Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
         };
-        let may_go_back = dialect == Resume::LastEventId && !self.server.lock().may_have_accepted;
         match (verdict, resumption) {
             (Verdict::Whole, _) => self.answer(&resuming::end_of_answer()),
             (Verdict::Repeat(count), Some(resumption)) => again(resumption, backoff(count)),
             (Verdict::Poll(pause), Some(resumption)) => again(resumption, pause),
-            // For another attempt, a program lets go of the stream that the answer has been moved off.
-            (Verdict::NextAttempt, Some(resumption)) if may_go_back => {
-                let pause = self.server.lock().handle_decline(self.rule.retry);
-                pause.map_or_else(|| self.give_up(why), |pause| again(resumption, pause))
-            }
             (Verdict::Repeat(_) | Verdict::Poll(_) | Verdict::NextAttempt, _)
                 if !self.is_last() =>
             {

@@ -14,9 +14,9 @@ use crate::effects::HTTP;
 use crate::executor::Executor;
 use crate::rig::{Rig, Server};
 
-const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
+pub const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
 pub const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
-const BODY: &str = r#"{"background":true}"#;
+pub const BODY: &str = r#"{"background":true}"#;
 pub const HOUR: Duration = Duration::from_secs(3600);
 
 /// Gives each connection the next of `streams`. `~` is a pause of 100 ms, `^` one of 20 s, and `$` one of two

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::effects::HTTP;
 use crate::executor::Executor;
 use crate::resumed_answers::{
-    HOUR, NOT_FOUND, answer_at, body_of, follow_with, ids, openai, serve, sized,
+    BODY, HEAD, HOUR, NOT_FOUND, answer_at, body_of, follow_with, ids, openai, serve, sized,
 };
 use crate::rig::Rig;
 
@@ -150,13 +150,61 @@ async fn a_call_outlasts_a_server_that_has_nothing_for_it_but_not_for_ever() {
 
 /// A host goes back to an answer's first stream only if the very next one ends as `Unreachable`.
 #[tokio::test(start_paused = true)]
+#[should_panic = "it cannot go back"]
 async fn a_moved_answer_can_go_back_if_its_server_has_declined_every_request() {
     let (start, rest) = (sized(&ids("1"), 1), sized(&ids("2"), 0));
     for code in [409, 429, 503] {
         let declined = status(code);
         let streams = |count| [vec![&*start], vec![&*declined; count], vec![&*rest]].concat();
         let (got, endings) = watch("/", None, &streams(8)).await;
-        assert_eq!((got.1, &endings[1..]), (false, &[Ending::Broken(Failure::Unreachable)][..]));
+        assert!(!got.1);
+        assert_eq!(endings[1..], [Ending::Broken(Failure::Unreachable)], "it cannot go back");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a whole call broke"]
+async fn a_call_ends_with_its_response_across_a_handover_at_level_2() {
+    let all = ids("1 2") + "^" + RESPONSE;
+    let (got, _) = watch("/mcp", Some(FormatLevel::V2), &[&all, NOT_FOUND]).await;
+    assert!(got.1, "a whole call broke");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it hangs"]
+async fn a_resumed_call_ends_with_its_response_across_a_handover_at_level_2() {
+    watch("/mcp", Some(FormatLevel::V2), &[&ids("1"), &format!("{}^{RESPONSE}$", ids("2"))]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it ended cleanly"]
+async fn a_cut_answer_breaks_if_its_server_restarts_while_its_anchor_is_paused() {
+    let rig = Rig::on_pipes().await;
+    let (executor, (mut server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
+    rule.resume = Some(LastEventId);
+    tokio::spawn(async move {
+        let mut peer = server.accept().await;
+        peer.read_head().await;
+        peer.read(BODY.len()).await;
+        peer.write(HEAD.to_owned() + &ids("1 2 3")).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(peer);
+        // No task runs meanwhile.
+        tokio::time::advance(Duration::from_secs(2)).await;
+        serve(server, vec![NOT_FOUND.into()], "").await;
+    });
+    let (_, is_whole) = follow_with(executor, rule, "/", Executor::read_bytes_to_end).await;
+    assert!(!is_whole, "it ended cleanly");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_declined_answer_is_asked_for_again_and_does_not_go_back() {
+    let (start, rest) = (sized(&ids("1"), 1), sized(&ids("2"), 0));
+    for code in [409, 429, 503] {
+        let declined = status(code);
+        let streams = |count| [vec![&*start], vec![&*declined; count], vec![&*rest]].concat();
+        let (got, endings) = watch("/", None, &streams(8)).await;
+        assert_eq!((got.1, endings[1]), (false, Ending::Broken(Failure::Unknown)));
         assert_eq!(watch("/", None, &streams(7)).await.0, (ids("1 2"), true));
     }
     // These may come after the server has acted on the request.
