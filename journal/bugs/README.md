@@ -18,6 +18,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [Living anchors were declared dead, and reset their users](living-anchors-declared-dead.md)
 - [Long trailers could hang a reader whose anchor was short of memory](long-trailers-hang-a-reader.md)
 - [A path that lost large packets stalled users for as long as it lasted](lost-large-packets-stall-users.md)
+- [A quiet link hid the loss of large packets](a-quiet-link-hid-the-loss-of-large-packets.md)
 - [A new leader failed nobody over until it had read every anchor's list of all programs](new-leader-reads-every-anchors-list.md)
 - [A program had no URL while its anchor was being replaced](no-url-while-an-anchor-is-replaced.md)
 - [One badly connected anchor drew every program to one executor](one-anchor-draws-every-program.md)

@@ -10,7 +10,9 @@ use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, pr
 use driftwood_protocol::errand::{Errand, ErrandDone};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::round::Round;
-use driftwood_protocol::timeouts::{KEEPALIVE, LIFELINE_AGE_MAX, LINK_SILENCE_MAX};
+use driftwood_protocol::timeouts::{
+    KEEPALIVE, LIFELINE_AGE_MAX, LINK_PADDED_EVERY, LINK_SILENCE_MAX,
+};
 use driftwood_protocol::{Boot, FormatRange};
 use driftwood_tasks::yield_turn;
 use driftwood_tls::Role;
@@ -55,6 +57,7 @@ async fn handle_connection(hub: Arc<Hub>, link: LinkId, socket: Socket) {
             if anchor == hub.boot && open(&hub, link, executor) =>
         {
             outbound.pad_next();
+            outbound.pad_every(LINK_PADDED_EVERY);
             let task_hub = hub.clone();
             hub.scheduler.spawn(async move {
                 let error = run_link(&task_hub, link, inbound, outbound).await;

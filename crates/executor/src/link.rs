@@ -12,7 +12,7 @@ use driftwood_protocol::credentials::EncryptedCredentials;
 use driftwood_protocol::link::{FromAnchor, Pace, ToAnchor};
 use driftwood_protocol::round::Echo;
 use driftwood_protocol::sabotage::Safeguard;
-use driftwood_protocol::timeouts::{KEEPALIVE, LINK_SILENCE_MAX};
+use driftwood_protocol::timeouts::{KEEPALIVE, LINK_PADDED_EVERY, LINK_SILENCE_MAX};
 use driftwood_protocol::{Boot, FormatRange, ProgramId, StreamId};
 use driftwood_worker::LinkId;
 use parking_lot::{Mutex, RwLock};
@@ -181,6 +181,7 @@ impl Dialler {
             handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
         let Self { executor, anchor, .. } = *self;
         outbound.pad_next();
+        outbound.pad_every(LINK_PADDED_EVERY);
         outbound.push(&ToAnchor::Hello { executor, anchor });
         outbound.send(&ToAnchor::PING).await?;
         inbound.recv::<FromAnchor>().await?;

@@ -1,12 +1,14 @@
 //! Messages over a socket: a length as four big-endian bytes, then that many bytes.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use driftwood_protocol::FormatLevel;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use crate::Socket;
 
@@ -50,6 +52,7 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         level: FormatLevel::OLDEST,
         refused_bytes: None,
         pads_next: false,
+        padding: None,
     };
     (inbound, outbound)
 }
@@ -124,6 +127,8 @@ pub struct Outbound {
     /// The size of a message that was too long to send.
     refused_bytes: Option<usize>,
     pads_next: bool,
+    /// When a message is next to be padded, and how often.
+    padding: Option<(Instant, Duration)>,
 }
 
 impl Outbound {
@@ -144,10 +149,22 @@ impl Outbound {
         self.pads_next = true;
     }
 
+    /// The same once in each `period`. A path may go bad under a connection that has only small messages.
+    pub fn pad_every(&mut self, period: Duration) {
+        self.padding = Some((Instant::now() + period, period));
+    }
+
     /// Queues a message. One that the other end would refuse as too long is not sent, and breaks the
     /// connection at the next flush, so that the mistake is reported where it was made.
     pub fn push(&mut self, message: &impl Serialize) {
         let start = self.buffer.len();
+        // The clock is read only once for each batch.
+        if let Some((due, period)) = self.padding.filter(|_| start == 0)
+            && due <= Instant::now()
+        {
+            self.pad_next();
+            self.pad_every(period);
+        }
         self.buffer.extend([0; LENGTH_BYTES]);
         #[cfg(feature = "next-format")]
         if self.level == FormatLevel::NEWEST {

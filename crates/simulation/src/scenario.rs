@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, outages, short_links};
+use crate::{changes, long_sleeps, outages, quiet_links, short_links};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -67,6 +67,8 @@ pub enum Scenario {
     OneGoodRelayAndASilentOwner,
     /// Executors' first two links to an anchor break early, and the anchor is back before effects may leave it.
     TwoShortLinks,
+    /// Large packets are lost between an anchor and all executors, and programs keep moving to one that was idle.
+    QuietLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// The store's copy of a program is of no use, and something happens that might cost it the others.
@@ -102,6 +104,7 @@ impl Scenario {
             self,
             Self::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
                 | Self::RandomDuringSustained(_)
+                | Self::QuietLinks
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
@@ -128,6 +131,7 @@ impl Scenario {
                 | Self::OneGoodRelayAmongMany
                 | Self::OneGoodRelayAndASilentOwner
                 | Self::TwoShortLinks
+                | Self::QuietLinks
                 | Self::OutageInUpgrade
                 | Self::Trial(_)
         )
@@ -149,7 +153,7 @@ impl Scenario {
             Self::OneGoodRelayAmongMany | Self::OneGoodRelayAndASilentOwner => {
                 Some(2 * MANY_RELAYS + 1)
             }
-            Self::LostHolders | Self::LastCopy(Risk::FreshFork) => Some(5),
+            Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
             _ => None,
         }
     }
@@ -206,6 +210,7 @@ impl FromStr for Scenario {
             Self::OneGoodRelayAmongMany,
             Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
+            Self::QuietLinks,
             Self::OutageInUpgrade,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
@@ -310,6 +315,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             short_links::play(operator).await;
             false
         }
+        Scenario::QuietLinks => {
+            quiet_links::play(operator).await;
+            false
+        }
         Scenario::OutageInUpgrade => {
             changes::upgrade_into_outage(operator).await;
             false
@@ -388,7 +397,7 @@ async fn sustained_fault(operator: &Operator, fault: Fault) {
     }
 }
 
-async fn migrate_all(operator: &Operator, to: Host) {
+pub async fn migrate_all(operator: &Operator, to: Host) {
     let migrate = |(name, _)| {
         let migrate = Migrate { to: Some(to.to_string()), from_epoch: None };
         operator.attempt(Command::Migrate(name, migrate))
