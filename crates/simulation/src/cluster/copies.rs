@@ -196,18 +196,22 @@ impl Cluster {
                     }
                     return;
                 }
-                cluster.note_if_out_of_reach(&copies);
+                cluster.note_if_out_of_reach(&key, &copies);
                 sleep(WATCH_EVERY).await;
             }
         });
     }
 
     /// While faults keep every good copy away, that is as good as an outage of the store.
-    fn note_if_out_of_reach(&self, copies: &[(Host, Duration)]) {
-        let impairments = &mut self.history().impairments;
+    fn note_if_out_of_reach(&self, key: &str, copies: &[(Host, Duration)]) {
+        let mut history = self.history();
+        let impairments = &mut history.impairments;
         let is_out_of_reach = !copies.iter().any(|(host, _)| impairments.is_sound(*host, now()));
         if is_out_of_reach && impairments.is_sound(Host::Store, now()) {
             impairments.add(Host::Store, Impairment::Unreliable, now() + OUTAGE_STEP);
+        }
+        if is_out_of_reach && let Some(Subject::Program(program)) = Subject::of_key(key) {
+            history.subject(program).was_out_of_reach = true;
         }
     }
 
