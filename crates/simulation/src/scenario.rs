@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, outages, quiet_links, short_links};
+use crate::{changes, long_sleeps, outages, quiet_links, short_links, unsaved_anchor};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -69,6 +69,8 @@ pub enum Scenario {
     TwoShortLinks,
     /// Large packets are lost between an anchor and all executors, and programs keep moving to one that was idle.
     QuietLinks,
+    /// An anchor joins while the metadata is out, and does not reach the next leader.
+    UnsavedAnchor,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// The store's copy of a program is of no use, and something happens that might cost it the others.
@@ -104,6 +106,7 @@ impl Scenario {
             self,
             Self::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
                 | Self::RandomDuringSustained(_)
+                | Self::UnsavedAnchor
                 | Self::QuietLinks
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
@@ -133,6 +136,7 @@ impl Scenario {
                 | Self::TwoShortLinks
                 | Self::QuietLinks
                 | Self::OutageInUpgrade
+                | Self::UnsavedAnchor
                 | Self::Trial(_)
         )
     }
@@ -212,6 +216,7 @@ impl FromStr for Scenario {
             Self::TwoShortLinks,
             Self::QuietLinks,
             Self::OutageInUpgrade,
+            Self::UnsavedAnchor,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
         ];
@@ -321,6 +326,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::OutageInUpgrade => {
             changes::upgrade_into_outage(operator).await;
+            false
+        }
+        Scenario::UnsavedAnchor => {
+            unsaved_anchor::play(operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {
