@@ -1,5 +1,6 @@
 //! Python's frameworks, its native extensions, and what its build must not share between programs.
 
+mod cxx;
 mod dials;
 mod differential;
 mod libraries;
