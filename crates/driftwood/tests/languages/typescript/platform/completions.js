@@ -150,6 +150,18 @@ probeEach("completions", {
     await piping;
     return calls;
   },
+  async "no write overtakes those that waited for a stream to open"() {
+    const [path, contents] = [`${process.env.SCRATCH}/overtaken`, []];
+    const later = (ticks, act) => (ticks ? process.nextTick(later, ticks - 1, act) : act());
+    for (const ticks of [0, 1, 2, 3]) {
+      const file = fs.createWriteStream(path);
+      file.on("open", () => later(ticks, () => file.end("rows;"))).write("header;");
+      await once(file, "close");
+      contents.push(fs.readFileSync(path, "utf8"));
+    }
+    fs.rmSync(path);
+    return contents;
+  },
   async "a socket closes after every tick"() {
     const socket = net.connect(new URL(process.env.SERVER).port, "127.0.0.1");
     await once(socket, "connect");
