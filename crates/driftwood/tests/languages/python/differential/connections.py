@@ -103,6 +103,15 @@ def case_a_socket_that_was_refused_connects_again():
     return [outcome(use, timeout) for timeout in (None, 600, 0)]
 
 
+def case_shutdown_takes_the_numbers_of_linux():
+    def use(connection):
+        connection.sendall(b"half")
+        connection.shutdown(1)
+        return connection.makefile("rb").read()
+
+    return socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR, alone_and_not(use)
+
+
 def case_a_read_peeks_or_waits_for_all():
     def read(connection):
         buffer, everything = bytearray(3), socket.MSG_PEEK | socket.MSG_WAITALL
