@@ -216,7 +216,8 @@ pub enum Order {
     Locate(u64),
     /// Find where a fork of this failed program could go on. Answer with `Rescued`, and with this number.
     Rescue(u64, Assignment),
-    /// End the program and report `Ended`.
+    /// End the program and report `Ended`. An incarnation that must not run at all gets this before its assignment,
+    /// and again after it, since 0.4.0 ignores the first.
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
