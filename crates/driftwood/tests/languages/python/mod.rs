@@ -120,3 +120,11 @@ fn state_handlers_run_to_their_end_in_the_copy_of_main_that_serves_or_else_refus
     python.env("PYTHONPATH", guest::repository().join("sdk/python/guest/_driftwood"));
     output(python.args(["-B", "-c", include_str!("state_handlers.py")])).map(drop)
 }
+
+#[test]
+fn a_rust_compiler_that_warns_is_used_all_the_same() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", guest::repository().join("sdk/python")).current_dir(&dir);
+    output(python.args(["-B", "-c", include_str!("warning_rustc.py")])).map(drop)
+}
