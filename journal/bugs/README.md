@@ -277,6 +277,7 @@ The independent reviews that found these were made by models.
 - [A long sleeper's timer lost each outage](a-long-sleepers-timer-lost-each-outage.md)
 - [A long sleeper's wake reserved no memory](a-long-sleepers-wake-reserved-no-memory.md)
 - [A move over a slow link stalls users](a-move-over-a-slow-link-stalls-users.md)
+- [A long sleeper never got its copies back](a-long-sleeper-never-got-its-copies-back.md)
 - [`migrate` gave up on a sound destination](migrate-gave-up-on-a-sound-destination.md)
 - [A move waited for a minute at a standby that could not restore](a-move-waited-at-a-standby-that-could-not-restore.md)
 - [A program that has just been released waits for a leader](a-move-waits-for-a-leader.md)

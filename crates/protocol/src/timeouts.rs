@@ -75,6 +75,8 @@ pub const LAST_UPLOAD_MAX: Duration = LAG_MAX;
 
 /// One that has finished no step for this long is reported, and its programs are tried on another executor.
 pub const STALLED_AFTER: Duration = ms(8_000);
+/// How often an executor names the programs that it has files of, and no duty to.
+pub const LEFTOVERS_EVERY: Duration = ms(20_000);
 
 // An executor's load.
 
