@@ -135,8 +135,9 @@ impl Reader<'_> {
         if self.wanted.is_empty() {
             return Ok(());
         }
-        let id = LedgerId { log: self.source.log, index };
-        if let Some(start) = header::read(self.source.journal, id).await?
+        let (ledgers, id) =
+            (&*self.source.journal.ledgers, LedgerId { log: self.source.log, index });
+        if let Some(start) = header::read(ledgers, id).await?
             && start <= self.wanted.start
         {
             self.keep(self.source.read(index, start, self.wanted.clone()).await?);

@@ -127,7 +127,7 @@ impl Hold {
 
     /// Whether alarms must.
     pub fn holds_alarms(&self) -> bool {
-        matches!(self, Self::Restored | Self::Paused)
+        *self == Self::Restored
     }
 
     /// Whether there is nothing to say of it.

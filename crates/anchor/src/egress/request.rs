@@ -46,7 +46,7 @@ pub struct Outgoing {
     in_http_1_0: bool,
     resume: Option<Resume>,
     #[serde(skip)]
-    pub is_mcp_call: bool,
+    is_mcp_call: bool,
 }
 
 impl Outgoing {

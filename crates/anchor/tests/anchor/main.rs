@@ -13,7 +13,6 @@ mod raw;
 mod refusals;
 mod reports;
 mod resumed_answers;
-mod resumed_calls;
 mod reuse;
 mod rig;
 mod timeouts;

@@ -50,7 +50,6 @@ impl Cluster {
         }
         if self.knows_node_states() && !self.policies.victims.is_in_head_start(now) {
             self.review_due_standbys();
-            self.copy_long_sleepers();
         }
     }
 

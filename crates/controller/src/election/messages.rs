@@ -17,7 +17,7 @@ pub enum ToFollower {
 pub enum FromFollower {
     /// It was asked to try the checkpoint store, which took its write promptly.
     StoreWorks,
-    /// The answer to each ping: whether it has read the records, and still reaches the metadata store and every journal node.
+    /// The answer to each ping: whether it has read the records, and still reaches the metadata store.
     #[serde(untagged)]
     IsReady(bool),
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::holding::Moment;
-use driftwood_protocol::timeouts::LEFTOVERS_EVERY;
 use driftwood_protocol::{Layer, ProgramId};
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +16,8 @@ use super::held::{Duty, Held, Standby, Supplier};
 use super::part::{self, total_bytes};
 use super::{Entry, Holders, REVIEW_EVERY, RelyOn};
 
+/// How often the controller is reminded of files that nobody wants, and stale ones make room.
+const SWEEP_EVERY: Duration = Duration::from_secs(20);
 /// Each try downloads the damaged layer again.
 const REPAIR_AWAITED_FOR: Duration = Duration::from_secs(20);
 
@@ -39,7 +40,7 @@ impl Holders {
         };
         let sweep = async {
             loop {
-                sleep(LEFTOVERS_EVERY).await;
+                sleep(SWEEP_EVERY).await;
                 self.report_leftovers();
                 for (program, entry) in &self.shared.book.lock().entries {
                     self.drop_old_copies(*program, &entry.held.chain);

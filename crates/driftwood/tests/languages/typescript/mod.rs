@@ -1,7 +1,6 @@
 //! What TypeScript's frameworks need of the platform, and its errors.
 
 mod departures;
-mod dials;
 mod frameworks;
 mod network;
 
