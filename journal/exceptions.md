@@ -20,7 +20,7 @@ needs it, and `build` lowers each extension as it converts it. Rust that is comp
 announce themselves in a global, and a function that has to throw to any other traps. For the same reason an extension's calls to its own weak symbols are bound to it.
 
 **C++ needs a run time,** and WASI's libc++ is built without one. Ours is `exceptions.wat`: counted references, and a reader for LLVM's tables of handlers that
-leaves the matching of types to libc++abi. What libc++ would throw by itself, as `std::stoi` does, still aborts.
+leaves the matching of types to libc++abi. What libc++ would throw by itself still aborts, [but for `std::stoi` and its kin](bugs/stoi-ended-a-python-program.md).
 
 **Evidence.** 300 random programs, in both encodings and moved to a fresh instance at every call to the host, agree with Wasmtime's own exceptions. A panic
 unwinds frames of pydantic-core that have been through a move and a kill. iminuit's C++ exceptions arrive as three different Python ones.

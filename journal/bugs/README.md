@@ -237,6 +237,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 ## Upgrades and forks
 
 - [An upgrade read the program's files again at each try, and never finished](upgrade-read-its-files-again-for-ever.md)
+- [An upgrade froze users for 15 s in an outage of the store](an-upgrade-froze-users-in-a-store-outage.md)
 - [A fork of a program that was being removed had no past](fork-of-a-removed-program-had-no-past.md)
 - [New code that answered early got only part of the state](new-code-got-part-of-the-state.md)
 - [A rescue silently made a fork without the state](rescue-went-back-too-far.md)
@@ -276,6 +277,8 @@ The independent reviews that found these were made by models.
 - [A long sleeper's timer lost each outage](a-long-sleepers-timer-lost-each-outage.md)
 - [A long sleeper's wake reserved no memory](a-long-sleepers-wake-reserved-no-memory.md)
 - [A move over a slow link stalls users](a-move-over-a-slow-link-stalls-users.md)
+- [A long sleeper never got its copies back](a-long-sleeper-never-got-its-copies-back.md)
+- [`migrate` gave up on a sound destination](migrate-gave-up-on-a-sound-destination.md)
 - [A move waited for a minute at a standby that could not restore](a-move-waited-at-a-standby-that-could-not-restore.md)
 - [A program that has just been released waits for a leader](a-move-waits-for-a-leader.md)
 - [A damaged journal entry failed the restores of programs that did not need it](a-neighbours-damaged-entry-failed-a-restore.md)
@@ -354,6 +357,7 @@ The independent reviews that found these were made by models.
 - [A `node:http` handler that flushed its whole answer lost the upload](flushed-answer-lost-the-upload.md)
 - [A follower that could not have taken over counted as up](follower-that-could-not-lead-counted-as-up.md)
 - [One forged copy of a journal entry hid the good ones](forged-entry-hid-its-good-copies.md)
+- [One node's forged header failed a seal, or cut a log off](forged-header-misled-a-seal.md)
 - [A forgotten node's port stayed closed to effects](forgotten-nodes-port-stayed-closed.md)
 - [A fork inherited its parent's unseen damage](fork-inherited-unseen-damage.md)
 - [`from_epoch` did not stop a move](from-epoch-did-not-stop-a-move.md)
@@ -405,6 +409,7 @@ The independent reviews that found these were made by models.
 - [Pauses of single journal nodes added up in a metadata outage](pauses-of-journal-nodes-used-up-the-ledgers.md)
 - [A request that was pipelined before a WebSocket's turned the anchor's pongs off](pipelined-request-turned-pongs-off.md)
 - [A plain layer that was put on an executor's disk was accepted](planted-plain-layer-was-accepted.md)
+- [A provider that skips events and numbers none is not caught](a-provider-skips-events-and-numbers-none.md)
 - [A Python build packed whatever a link led to, and choked on Windows' files](python-build-followed-links-out.md)
 - [Python connected to a closed port](python-connected-to-a-closed-port.md)
 - [Python died of a reset that it catches natively](python-died-of-a-reset.md)
@@ -443,7 +448,7 @@ The independent reviews that found these were made by models.
 - [A rolling reboot of the metadata nodes passed for a copy](rolling-reboot-passed-for-a-copy.md)
 - [A Node script that had its answer waited until the program had read its request](script-waited-for-its-request-to-be-read.md)
 - [An SDK's repeat went out with its old key and a new rule's headers](sdks-repeat-had-its-old-key-and-new-headers.md)
-- [Four seeds of the simulation stall a user](seeds-that-stall.md)
+- [Four seeds of the simulation stalled a user](seeds-that-stall.md)
 - [A server's silent address hid its others](silent-address-hid-the-others.md)
 - [The simulated store gave a large layer 256 bytes at a time](simulated-store-gave-a-large-layer-256-bytes-at-a-time.md)
 - [Slow commits passed for an outage, and every command failed](slow-commits-passed-for-an-outage.md)
@@ -478,6 +483,7 @@ The independent reviews that found these were made by models.
 - [Users of HTTP/1.0 got chunks](users-of-http-1-0-got-chunks.md)
 - [Users waited for ever, though a sound executor reached their anchor](users-waited-beside-an-executor-that-reached-their-anchor.md)
 - [What a rescue needed had one copy, and was given up](what-a-rescue-needed-had-one-copy.md)
+- [What was known of an answer did not outlive its stream or its anchor](what-was-known-of-an-answer-was-forgotten.md)
 - [Whole answers ended in an error under `resume`, and empty events were dropped](whole-answers-ended-in-an-error.md)
 - [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)

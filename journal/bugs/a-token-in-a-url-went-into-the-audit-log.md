@@ -10,4 +10,7 @@
 
 **Test.** `a_token_that_is_put_in_a_url_stays_out_of_the_audit_log`.
 
-**Still open.** The cluster's own token has no form to know it by, and a percent-encoded one is not recognised. `a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log` is expected to fail.
+**The second fix.** The cluster's own token has no form to know it by, and a percent-encoded one was not recognised. Each call now brings the cluster's token along to where its entry is made, and the text is searched once it is decoded.
+A text with no token stays as it was sent. The tests are `a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log` and `the_clusters_own_token_stays_out_of_the_audit_log`.
+
+A token of under 12 bytes is not hidden. Were it `token`, every entry about `/v1/*s` would give it away. The manual's has 32.

@@ -19,4 +19,9 @@ Cancelling the oldest answers would have been simpler, but would break one that 
 **A silent server.** An answer that is being read ahead is held by its own task, so no collection took it. Once only 16 streams are free, and 16 such answers have no reader, their tasks are cancelled for the length of one collection.
 That is all in one task, so no read can begin meanwhile. Those that survive go on. Holding every answer weakly was not built, since it would put off the collector for all programs.
 The test is `dropped_answers_of_a_silent_server_are_closed_and_kept_ones_are_not`. A program that keeps so many pays a collection for each request.
-A silent answer still keeps its stream if it is compressed, has a reader, or has a signal that the program keeps.
+
+That missed a compressed answer, whose decoder counted as its reader, and one whose signal the program keeps, since the signal's listener held it. Now the stream that counts is the one that the program sees,
+and the listener is taken off for that collection too (`dropped_silent_answers_are_closed_though_compressed_and_under_a_kept_signal`).
+
+**Still open.** A silent answer that has a reader keeps its stream. Code that awaits a `read`, or the reader's `closed`, is held by nothing but the answer's task, so the same collection would take that code too, and it would never go on.
+The test is `expected_failure_dropped_silent_answers_are_closed_though_they_have_readers`.

@@ -14,4 +14,4 @@ Nothing is recorded, and the anchor's window is respected, so this holds at ever
 
 **Test.** `a_program_that_is_ending_sends_the_rest_of_a_long_request_and_records_nothing`.
 
-**Cost, and what is left.** A stop, or the news of a trap, waits for the upload. That still ends after 5 s, and a request that has not left by then is lost.
+**Cost, and what is left.** A stop, or the news of a trap, waits for the upload. That still ends after 17 s, and a request that has not left by then is lost.

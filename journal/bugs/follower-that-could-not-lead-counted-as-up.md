@@ -16,3 +16,10 @@ For the second, executors already kept a connection to each follower. They now s
 **Tests.** `a_follower_is_a_problem_while_it_lacks_the_metadata_store_or_the_key`, `an_unready_follower_is_a_problem_at_once_unless_it_is_new_to_a_small_cluster`, `a_follower_is_a_problem_while_it_lacks_the_journal`, `an_executor_that_could_not_follow_the_next_leader_is_a_problem`.
 
 **Cost and limits.** Each follower reads the lease every 5 s, which is a quorum write, and asks each journal node. Anchors do not say which followers they reach, since their questions can go through executors. A follower that runs 0.4.0 still claims too much.
+
+## One journal node
+
+An independent review of `status` found that a follower needed only most journal nodes. With one of three cut off from it, `status` was green. The leader's rack then lost power, the follower could seal no log, and a user was still waiting after 50 s.
+
+A follower is now ready only if every registered journal node has answered it in the last 12 s. Most are still enough to lead. `a_follower_is_a_problem_while_it_lacks_the_journal` now demands that.
+The cost is a second question to each journal node every 5 s, and a journal node that hangs while it stays registered also has the followers named.

@@ -15,4 +15,4 @@ A seal never ends a ledger at an entry that failed the check, since a forged hea
 
 **Cost.** A seal decrypts the few entries that it writes back, and needs the ledger's header first, which it was already reading meanwhile. Not measured.
 
-**What is left.** A ledger's header and its end are not authenticated. Scrub and repair go by checksums, so they do not replace a forged copy, and may make a lost one again from it.
+**What is left.** A ledger's end is not authenticated, and [its header](forged-header-misled-a-seal.md) only by its entries. Scrub and repair go by checksums, so they do not replace a forged copy, and may make a lost one again from it.

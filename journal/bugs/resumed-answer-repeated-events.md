@@ -13,5 +13,5 @@ An id that is the last one plus 1 is not withheld. One that is numbered between 
 
 **Test.** `events_that_a_server_replays_are_dropped_or_else_end_in_an_error`.
 
-**Cost, and what is left.** With opaque ids, as Gemini's are, a pause is 500 ms longer. A replay of such ids that is itself cut is not noticed, nor is any during which the anchor is replaced in place.
+**Cost, and what is left.** With opaque ids, as Gemini's are, a pause is 500 ms longer. A replay of such ids that is itself cut is not noticed, nor is any during which the anchor hands over to or from 0.4.0.
 Gaps still cannot be seen, and a greeting without an id cannot be told from a new event.

@@ -15,4 +15,4 @@ The error in the last row was a regression from 0.4.0.
 **Tests.** `a_resumed_call_of_mcp_ends_with_its_response_wherever_its_stream_ends`, `an_event_may_come_in_place_of_the_fresh_empty_one_that_the_request_before_had`.
 
 **Cost, and what is left.** One more `GET` in that race. A resumed call that its server ends with no response now ends in an error.
-The first two fixes miss a response of over 4 MiB, and a stream whose anchor is replaced in the middle of it. Those end when the server ends them.
+The first two fixes missed a response of over 4 MiB, and a stream whose anchor is replaced in the middle of it. [A later one](what-was-known-of-an-answer-was-forgotten.md) has those.

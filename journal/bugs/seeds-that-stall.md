@@ -1,12 +1,11 @@
-# Four seeds of the simulation stall a user
+# Four seeds of the simulation stalled a user
 
-**Found by** 12,000 new seeds, and a few thousand with `--changes` that were not counted. **None is explained, and none has been run again in hope.** A seed repeats only at its own commit. The first three need 09920454 with "Keep a model's outage out of a simulated turn once its answer has begun".
+**Found by** 12,000 new seeds, and a few thousand with `--changes` that were not counted. A seed repeats only while the code that it runs is unchanged. The first three do at a1e74b83.
 
-| Seed | What the log shows |
-|---|---|
-| 3109801390 | Large packets are lost for 40 s. The program moves four times, three executors in turn lose their link to one anchor, and a model's answer that has begun brings nothing for 30 s. |
-| 3109900721, with `--changes` | In an outage of the store, a user of a new fork waits for over 10 s. |
-| 3109901579, with `--changes` | A timer's turn takes over 10 s. Its log has not been read. |
-| 47 of `ResumingAnswers`, at "Believe a ledger's header only if its first entry agrees" | A timer's turn takes over 10 s while one controller is down. It looks like [a mistake of the checker](the-simulation-excused-too-many-stalls.md) that has since been mended, but was not traced. |
+| Seed | How it showed | Cause |
+|---|---|---|
+| 3109801390 | Large packets are lost for 40 s. The program moves four times, three executors in turn lose their link to one anchor, and a call of the model brings nothing for 30 s. | A quiet link looks sound until a program moves there. |
+| 3109900721 and 3109901579, with `--changes` | In an outage of the store, a turn takes over 10 s. | [An upgrade had frozen the program](an-upgrade-froze-users-in-a-store-outage.md). |
+| 47 of `ResumingAnswers`, at "Believe a ledger's header only if its first entry agrees" | A timer's turn takes over 10 s while one controller is down. | [A mistake of the checker](the-simulation-excused-too-many-stalls.md), which had been mended for another seed. |
 
-The last has kept that fix of [forged headers](forged-entry-hid-its-good-copies.md) out of the tree. It is in history.
+A trace of the last shows that the turn began at 7.1 s, just after users' sockets had gone silent for 5 and 6 s, and that this user's went silent again from 12.5 s. The journal had no part in it.

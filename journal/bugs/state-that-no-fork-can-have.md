@@ -39,5 +39,5 @@ and the rescue lacked an answered turn. `a_rescue_goes_back_to_the_old_code_only
 
 ## What is left
 
-A program that confirms the fatal message and then fails, or writes to a user in the very step in which a timer kills it, has no moment after its last write. It is still refused.
+A program that confirms the fatal message and then fails, or writes to a user in the very step in which a timer kills it, has no moment after its last write. It is still refused: no input lies between that write and the failure, so every state that has the write fails.
 New code that gives no state still goes back to the old, which lacks what was confirmed to servers. A handler that waits for a timer cannot answer while it is paused.

@@ -17,8 +17,16 @@ It also waited 36 s for a link, until a silent anchor would have been declared d
 **Tests.** `what_was_written_during_a_long_cut_outlives_a_stop`, `what_was_written_before_a_move_outlives_a_stop_in_the_middle_of_it`, `a_stop_ends_though_the_anchor_never_comes_back`,
 `a_stop_follows_a_program_through_a_failover_if_an_anchor_may_lack_its_output`, `a_program_that_is_being_stopped_moves_to_an_executor_that_reaches_its_users`.
 
-**Cost.** A stop waits up to 8 s for a restore, and a stop or the news of a trap up to 17 s for a link. A rebuilt guest may run for a moment before it stops.
+**Cost.** A stop waits up to 8 s for a restore, and a stop or the news of a trap up to 17 s for a link.
+
+## A rebuilt guest ran on
+
+An independent review of this fix found that a stopped guest could run again. The leader sent the stop after the assignment, and the executor told its worker to part after telling it to go live.
+Both now come first. The leader repeats the stop after the assignment, since 0.4.0's executors ignore an early one.
+Tests: `a_program_that_is_rebuilt_only_to_be_stopped_sends_its_output_and_runs_no_more`, `a_rebuilt_worker_hears_of_a_stop_before_it_goes_live`.
+
+The separate limit of 5 s for uploads is gone. An anchor takes a request whole whether or not its server reads, so that limit could only cut a slow link. No test has shown it doing so.
 
 ## What is left
 
-If no executor can take the program, two in a row give it up, or its restore takes over 8 s, it ends without its output. So it does if no executor reaches the anchor for 17 s. A longer wait would need the connections at other anchors to be closed first. A request that its server takes over 5 s to read is still cut.
+If no executor can take the program, two in a row give it up, or its restore takes over 8 s, it ends without its output. So it does if no executor reaches the anchor for 17 s. A longer wait would need the connections at other anchors to be closed first. Those 17 s also pass while the journal or the metadata is out. The 8 s cannot grow while `stop` is held to 10 s for a slow replay.

@@ -42,23 +42,19 @@ and `an_event_that_is_too_long_to_hold_may_end_an_answer_or_be_the_first_of_its_
 **Cost.** The clean end comes 6 s late from a server that hangs up. No event is delayed by that. A server that primes is asked three times instead of twice.
 One that has forgotten the answer, and only primes, gives its error after 30 s instead of 6, or after half an hour if it sends `retry:`. A long event after a cut is still an error if its number comes after its first 4 MiB.
 
-## Still open
+## The third review
 
-A third review tried the second version. Its `HEAD` had no `Last-Event-ID`, so a server that routes `HEAD` to its `GET` began eight new answers. It now keeps that header. These are left:
-
-| What happens | Why |
-|---|---|
-| A last event with no data is dropped, with a clean end, if it comes between two `GET`s of which the first was primed. | It is taken for priming, and the close after it for a refusal. One more `GET` would tell. |
-| A resumed call of MCP ends cleanly with no response, if its last event has no id. | Where it cannot ask again, the anchor believes the end. It cannot tell this from a response of over 4 MiB. |
-| A cut call of MCP ends cleanly if its anchor has been replaced, and the server gives a 404. | That it is such a call is not handed over. "Take no cut answer for whole on a reply that has two meanings", which is only in history, has a fix. |
-| A call of MCP that is cut after its response ends in an error, if a log message follows. | That it has had its response is not kept from one stream to the next. |
-| A whole answer ends in an error if its server greets each `GET` with a fresh id and `retry:`. | A server that polls sends the same bytes. 0.4.0 ended both cleanly. |
-| A resumed call to the Python server of MCP never ends if its response has over 4 MiB. | An event that is passed on in parts is not recognised as the response. |
-| A silent call to that server breaks if it is moved off a paused anchor. | The server still has the first stream, so each `GET` is empty. Eight use up the tries, and it does not go back. |
-| A 409 or a 503 makes a moved answer let go of its first stream. | Only a plain refusal sends it back. |
+It tried the second version. Its `HEAD` had no `Last-Event-ID`, so a server that routes `HEAD` to its `GET` began eight new answers. It now keeps that header.
+Six of its eight other finds [are fixed](what-was-known-of-an-answer-was-forgotten.md), and the fix of a seventh was undone. The last is the second case below.
 
 ## What no fix can do
 
 Take a server whose bodies end with their connection, whose events have no last word, and which holds the `GET` open. Its whole answer is byte for byte one that a proxy has cut before an event that takes
 longer than the anchor waits. So either the first ends in an error or the second ends cleanly, and guarantee B decides. The program has had every event by then.
 `a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request_open` is expected to fail. The same holds for a server that hangs up on `HEAD` too.
+
+Or take such a server that answers each `GET` with a fresh id and `retry:`, and closes. That is what MCP tells a server to do while it works. For any number of requests, one that is done
+and one whose next event comes just after them send the same bytes. Longer polling only delays the error, and a clean end, as in 0.4.0, cuts the second in silence.
+`a_whole_answer_ends_cleanly_though_its_server_greets_as_one_that_polls` is expected to fail.
+
+Undoing the replay's test had also deleted the assertions that a silence leaves an answer cut. `silence_confirms_no_close_whatever_a_replay_would_bring` has all 32 cases again, and none may be whole.

@@ -13,10 +13,11 @@
 | A Python build follows links out of the project | Fixed | [The bug](../bugs/python-build-followed-links-out.md) |
 | A tick comes after a promise, outside timers | Fixed | [The bug](../bugs/ticks-ran-among-promises.md) |
 | `chown` succeeds and changes nothing | Fixed, from format level 3 on | [The bug](../bugs/chown-changed-nothing.md) |
-| A refused connection shows only at the first read or write | Fixed for Python under a `tcp://` rule, from format level 3 on | [The bug](../bugs/python-connected-to-a-closed-port.md) says where it is still so. For Go and JavaScript no fix is possible in the libraries: it takes a new call of the host. |
+| A refused connection shows only at the first read or write | Fixed for Python and JavaScript under a `tcp://` rule, from format level 3 on | [The bug](../bugs/python-connected-to-a-closed-port.md) says where it is still so, and why Go and `tls://` have no fix in the libraries. |
+| A Python socket that was refused cannot connect again | Fixed | The same |
 | `serve` sends a slow answer in chunks to a client of HTTP/1.0 | Fixed | [The bug](../bugs/users-of-http-1-0-got-chunks.md) |
 | A function in a pipeline takes a cut input for a whole one, and `digest` throws after a `pipeline` | Fixed | [The bug](../bugs/a-cut-input-of-a-stream-looked-whole.md) |
-| Dropped answers reach 256 streams, and requests get 503s | Fixed, but for a silent answer that is compressed, has a reader, or has a signal that is kept | [The bug](../bugs/dropped-answers-used-up-the-streams.md) |
+| Dropped answers reach 256 streams, and requests get 503s | Fixed, but for a silent answer that has a reader | [The bug](../bugs/dropped-answers-used-up-the-streams.md) |
 | JavaScript keeps 428 bytes for each unhandled rejection | Fixed earlier | The same file has the test that shows it. |
 | `iconv-lite` gives a `Uint8Array`, and Stripe gets its build for Workers | Fixed, for those two packages | [The bug](../bugs/packages-got-builds-with-other-results.md) |
 | The coding example's `mv`, `cp -r` and `sed -i` | Fixed. `sed -i` now fails on a file that is not UTF-8. | [The bug](../bugs/coding-example-damaged-files.md) |
@@ -28,10 +29,10 @@
 | Modules pile up on executors | Fixed earlier, by reading | An executor deletes those that the leader no longer lists (`only_modules_that_the_leaders_whole_list_lacks_are_deleted`). Those of an app's last ten revisions stay. |
 | A URL's host may have a bad `xn--` label | Not a bug | Node.js 20 refuses it, but [the web's tests now require it](https://github.com/web-platform-tests/wpt/pull/60476). No other of 30 odd hosts differed. |
 | `TextDecoder` reads broken GBK and ISO-2022-JP otherwise than Node.js | Not a bug | The decoders are Firefox's. In 12 odd sequences, they differ from Node's in how many bytes one U+FFFD stands for, in GBK's byte 0xFF, and in knowing its four-byte codes. Nothing broken passes unmarked. |
-| Five of the web's tests of streams see another order or prototype | Open after an attempt | [Which five](../bugs/typescript-differs-in-small-ways.md) was not recorded, and the suite was not run again. Beside Node.js, the package's iterator had another prototype, which is fixed. The order of a transform's reads and writes was the same. |
+| Five of the web's tests of streams see another order or prototype | Fixed | The suite was run again, and [two were left](../bugs/a-streams-read-settled-late.md). |
 | Go's `signal.Notify` starves the network | Fixed | [The bug](../bugs/go-signal-notify-starved-the-network.md) |
 | A Python thread that spins on a flag spins for ever | Open after an attempt | [The bug](../bugs/python-thread-that-spins.md) |
-| An error inside C++'s own library, as of `std::stoi`, ends a Python program | Open, with no attempt | That library comes [compiled without exceptions](../exceptions.md), so the SDK would have to build its own. Even then an exception could not leave that module for the extension's. The manual says so. |
+| An error inside C++'s own library, as of `std::stoi`, ends a Python program | Fixed for `stoi` and its kin, and open for the rest | [The bug](../bugs/stoi-ended-a-python-program.md) |
 | A plain `go build` is never preempted | Not a bug | Preemption [needs code in Go's runtime](../preempting-goroutines.md), which `driftwood build` adds, as it does the network. The manual says so. |
 | TypeScript traps at 2 GiB if a higher limit was set through the API | Fixed | [The engine cannot address more](../bugs/typescript-dies-past-2-gib.md), so the API refuses such a limit, as every command does. |
 | A build packs a hidden file if a link leads to it | Fixed | [The bug](../bugs/a-link-led-to-a-hidden-file.md) |

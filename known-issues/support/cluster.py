@@ -90,7 +90,7 @@ class Cluster:
         return until(executor, PATIENCE_S) or unsure(f"{name} stayed on no executor")
 
     def migrate(self, name, executor):
-        """It is repeated only if a busy machine has had an executor evicted, or has starved one."""
+        """It is repeated only if a busy machine has had an executor evicted."""
 
         def boots():
             executors = [it for it in self.json("nodes") if it["role"] == "executor"]
@@ -102,7 +102,7 @@ class Cluster:
             done = self.run(BIN, "migrate", name, "--to", executor)
             if not done.returncode and self.owner(name) == executor:
                 return True
-            if boots() == before and "it made no progress" not in done.stderr:
+            if boots() == before:
                 broken(f"{name} did not move to {executor}, with nobody evicted: {done.stderr}")
 
         if not until(is_there, PATIENCE_S, 1):

@@ -27,8 +27,8 @@ def run(command, variables={}, **options):
     environment = {**os.environ, **{name: str(value) for name, value in variables.items()}}
     # componentize-py would add the packages of an active environment, which are for this machine.
     environment.pop("VIRTUAL_ENV", None)
-    streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-    return subprocess.run(command, env=environment, text=True, errors="replace", **streams, **options)
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, **options}
+    return subprocess.run(command, env=environment, text=True, errors="replace", **options)
 
 
 def renew(directory):

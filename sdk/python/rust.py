@@ -13,6 +13,7 @@ import os
 import re
 import shlex
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -107,7 +108,7 @@ def _make_workspace(source, manifest):
 def _rustc():
     """The variables that select a compiler which has the source of its standard library."""
     if shutil.which("rustc"):
-        sysroot = run(["rustc", "--print=sysroot"], cwd=CACHE).stdout.strip()
+        sysroot = run(["rustc", "--print=sysroot"], cwd=CACHE, stderr=subprocess.DEVNULL).stdout.strip()
         if Path(sysroot, "lib/rustlib/src/rust/library").exists():
             return {}
     root = CACHE / "debian"

@@ -29,6 +29,8 @@ pub struct Client {
     pub(crate) sources: Arc<Recent<LedgerId, Source>>,
     pub(crate) scrubs: Arc<Mutex<Schedule>>,
     pub(crate) check: Option<Check>,
+    /// Whether its reads are those of [`Self::peek`].
+    pub(crate) peeks: bool,
     bookie_list: Arc<Mutex<Option<BookieList>>>,
 }
 
@@ -41,8 +43,8 @@ impl Client {
     /// A client that connects when it first needs to.
     pub fn new(catalog: Arc<dyn Catalog>, transport: Arc<dyn Transport>) -> Self {
         let bookies = Arc::new(Bookies::new(transport));
-        let (hedging, sources, scrubs, check, bookie_list) = Default::default();
-        Self { catalog, copies: None, bookies, hedging, sources, scrubs, check, bookie_list }
+        let (hedging, sources, scrubs, check, peeks, bookie_list) = Default::default();
+        Self { catalog, copies: None, bookies, hedging, sources, scrubs, check, peeks, bookie_list }
     }
 
     /// Fixes how many copies the ledgers get that this client creates.

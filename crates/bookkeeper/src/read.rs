@@ -1,6 +1,7 @@
 //! Reading entries: several batches at a time, each from whichever bookie is quick to answer.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,7 +103,15 @@ impl Client {
         };
         let read = |source| self.read_from(id, source, entries.clone());
         let is_whole = |found: &Vec<_>| entries.start + found.len() as u64 == entries.end;
-        self.sources.with(id, look_up, read, is_whole).await
+        self.sources.with(id, look_up, read, |found| self.peeks || is_whole(found)).await
+    }
+
+    /// The same for entries that may well not exist. It waits for no other bookie once so many lack
+    /// one that it cannot have been confirmed, and so may miss it if one of those has lost its disk.
+    pub async fn peek(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        let mut peeking = self.clone();
+        peeking.peeks = true;
+        peeking.read(id, entries).await
     }
 
     async fn read_from(
@@ -202,6 +211,8 @@ impl Client {
             let answer = tokio::select! {
                 biased;
                 answer = asked.next() => answer,
+                () = ready(()), if self.peeks && seems_to_end(misses) => None,
+                () = ready(()), if self.peeks && misses > 0 && unasked.len() > 0 => continue,
                 () = sleep(delay), if unasked.len() > 0 => continue,
                 () = sleep(LAST_BOOKIE_TIMEOUT), if seems_to_end(misses) => None,
             };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use driftwood_protocol::control::Status;
 use driftwood_protocol::timeouts::STALLED_AFTER;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// How often a restore is looked at. Probes are counted, so a pause of the executor is no stall.
 pub const PROBE_EVERY: Duration = Duration::from_millis(500);
@@ -49,6 +50,9 @@ struct Steps {
     ended: u64,
     /// Oldest first.
     under_way: Vec<Wait>,
+    /// Shared with each download that it has begun, and that goes on in the background.
+    downloads: Arc<()>,
+    bytes_arrived_at: Option<Instant>,
 }
 
 impl Progress {
@@ -66,6 +70,23 @@ impl Progress {
     pub fn advance(&self) {
         self.0.lock().ended += 1;
     }
+
+    /// A download is under way until the result is dropped.
+    pub fn begin_download(&self) -> Arc<()> {
+        self.0.lock().downloads.clone()
+    }
+
+    /// Part of a download has arrived. That ends no step, since the restore may wait for something else.
+    pub fn note_bytes(&self) {
+        self.0.lock().bytes_arrived_at = Some(Instant::now());
+    }
+
+    /// Whether a download is under way, and has not stalled.
+    pub fn is_downloading(&self) -> bool {
+        let steps = self.0.lock();
+        Arc::strong_count(&steps.downloads) > 1
+            && steps.bytes_arrived_at.is_some_and(|at| at.elapsed() < STALLED_AFTER)
+    }
 }
 
 /// Runs one step. Outside a restore, that is all it does.
@@ -81,7 +102,7 @@ struct Step(Progress, Wait);
 
 impl Drop for Step {
     fn drop(&mut self) {
-        let Steps { ended, under_way } = &mut *self.0.0.lock();
+        let Steps { ended, under_way, .. } = &mut *self.0.0.lock();
         if let Some(index) = under_way.iter().position(|it| *it == self.1) {
             under_way.remove(index);
         }
@@ -108,7 +129,7 @@ impl Watch {
 
     /// Returns a new status if the restore has just stalled, or has got going again.
     pub fn handle_probe(&mut self) -> Option<Status> {
-        let Steps { ended, under_way } = &*self.progress.0.lock();
+        let Steps { ended, under_way, .. } = &*self.progress.0.lock();
         let has_advanced = std::mem::replace(&mut self.ended, *ended) != *ended
             || under_way.contains(&Wait::Worker) && !under_way.contains(&Wait::Store);
         let was_stalled = self.idle_for >= STALLED_AFTER;

@@ -69,6 +69,8 @@ pub struct Supervisor {
     idlers: Idlers,
     idle_times: IdleTimes,
     slots: BTreeMap<ProgramId, Slot>,
+    /// Stops that have come ahead of their assignments, on the present connection.
+    early_stops: BTreeSet<Incarnation>,
     /// Those whose gauges are read in each tick.
     active: BTreeSet<ProgramId>,
     stirred: Stirred,
@@ -107,6 +109,7 @@ impl Supervisor {
             idlers: Idlers::new(executor.limits.store_only_after),
             idle_times: IdleTimes::default(),
             slots: BTreeMap::new(),
+            early_stops: BTreeSet::new(),
             active: BTreeSet::new(),
             stirred: Stirred::default(),
             usage: UsageMeter::default(),
@@ -171,6 +174,7 @@ impl Supervisor {
                 self.report([Report::Located(request, self.ports.log.durable())]);
             }
             Order::Rescue(request, parent) => self.rescue(request, parent),
+            Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::Forget(id) => self.forget(id),
             Order::Hold(program, checkpoints) => self.holders.hold(program, checkpoints),
@@ -204,7 +208,8 @@ impl Supervisor {
     }
 
     /// A new leader may not ask about every program for some seconds.
-    pub fn handle_connected(&self) {
+    pub fn handle_connected(&mut self) {
+        self.early_stops.clear();
         self.report(self.sleep_time.map(|(SleepTime { tag, ms }, heard_at)| {
             Report::TimeKept(SleepTime {
                 tag,
@@ -290,6 +295,8 @@ impl Supervisor {
         vitals.unsteady = self.connections.unsteady(now);
         vitals.memory = self.ports.platform.memory();
         vitals.programs = self.slots.len() + self.preparations.len();
+        let downloading = self.preparations.iter().filter(|(_, it)| it.progress().is_downloading());
+        vitals.downloading = downloading.map(|(program, _)| *program).collect();
         vitals.memory_bytes = 0;
         let (mut answers, mut answer_delay) = (0, Duration::ZERO);
         self.active.retain(|program| {
@@ -431,6 +438,9 @@ impl Supervisor {
 
         let ((mailbox, mail), gauges) =
             (mpsc::unbounded_channel(), Arc::new(Gauges::new(id.program, self.stirred.clone())));
+        if self.early_stops.remove(&id) {
+            _ = mailbox.send(Mail::Stop);
+        }
         self.ports.links.register(id.program, mailbox.clone());
         self.idle_times.handle_start(id, &assignment.spec.app);
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);

@@ -77,6 +77,13 @@ impl Ledgers for BookKeeper {
         }
     }
 
+    async fn peek(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        match self.0.peek(number(id), entries).await {
+            Err(bookkeeper::Error::NoLedger(_)) => Ok(Vec::new()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     async fn read_checked(
         &self,
         id: LedgerId,
@@ -106,8 +113,8 @@ impl Ledgers for BookKeeper {
         self.0.reaches(servers).await
     }
 
-    async fn is_in_reach(&self) -> bool {
-        self.0.reach(|all| all / 2 + 1).await.is_ok()
+    async fn is_in_reach(&self, enough: fn(usize) -> usize) -> bool {
+        self.0.reach(enough).await.is_ok()
     }
 
     async fn warm_up(&self, nonce: u64) {

@@ -11,7 +11,7 @@ use driftwood_encryption::{self as encryption, Keys, Place};
 use driftwood_protocol::{Boot, KeyId, Position};
 use tokio::task::coop::consume_budget;
 
-use crate::{Error, Journal, LedgerId, header};
+use crate::{Error, Journal, LedgerId, format, header};
 
 /// Encrypts one log's entries, in order.
 pub struct Encryptor {
@@ -60,9 +60,10 @@ pub fn check(
     Arc::new(move |number, entry| {
         let (keys, start) = (keys.clone(), start.clone());
         Box::pin(async move {
-            let Some(start) = start.await.filter(|_| number >= header::ENTRIES) else {
-                return true;
-            };
+            let Some(start) = start.await else { return true };
+            if number < header::ENTRIES {
+                return format::decode_header(&entry) == Ok(start);
+            }
             let decrypted = decrypt(&keys, log, header::end(start, number), vec![entry]).await;
             !matches!(decrypted, Err(Error::Corrupt(_)))
         })
@@ -72,8 +73,8 @@ pub fn check(
 /// A writer never goes back to an older key, so the first entry that is left tells.
 pub async fn oldest_key(journal: &Journal, log: Boot) -> Result<Option<KeyId>, Error> {
     let first_entry = async |index| {
-        let first = header::ENTRIES..header::ENTRIES + 1;
-        journal.ledgers.read(LedgerId { log, index }, first).await.map(|mut found| found.pop())
+        let found = journal.ledgers.read(LedgerId { log, index }, header::FIRST_ENTRY).await;
+        found.map(|mut found| found.pop())
     };
     let what = || format!("the first entry of log {log}");
     let key_of = |entry: Bytes| journal.keys.key_of(&entry).map_err(|why| error(what(), why));

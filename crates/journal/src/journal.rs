@@ -216,7 +216,12 @@ impl Journal {
 
     /// Whether most journal nodes answer this process, as they must for a seal.
     pub async fn is_in_reach(&self) -> bool {
-        self.ledgers.is_in_reach().await
+        self.ledgers.is_in_reach(|all| all / 2 + 1).await
+    }
+
+    /// Whether every journal node that is registered answers this process, so that it could seal after losing any.
+    pub async fn is_wholly_in_reach(&self) -> bool {
+        self.ledgers.is_in_reach(|all| all).await
     }
 
     /// Makes the first seal and the first reads as quick as later ones, for as long as it runs.

@@ -78,7 +78,12 @@ pub trait Ledgers: Send + Sync + 'static {
     /// It does not disturb the writer, and may return entries that are not durable yet.
     async fn read(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error>;
 
-    /// The same, but a store that keeps several copies passes over those that fail `check`.
+    /// The same, but a store that keeps several copies waits for no silent node to learn that an entry is absent.
+    async fn peek(&self, id: LedgerId, entries: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        self.read(id, entries).await
+    }
+
+    /// Like [`read`](Self::read), but a store that keeps several copies passes over those that fail `check`.
     async fn read_checked(
         &self,
         id: LedgerId,
@@ -108,8 +113,8 @@ pub trait Ledgers: Send + Sync + 'static {
         true
     }
 
-    /// Whether most of the servers answer, if there are any.
-    async fn is_in_reach(&self) -> bool {
+    /// Whether so many servers answer as are `enough` of all, if there are any.
+    async fn is_in_reach(&self, _enough: fn(usize) -> usize) -> bool {
         true
     }
 

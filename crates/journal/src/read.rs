@@ -135,9 +135,8 @@ impl Reader<'_> {
         if self.wanted.is_empty() {
             return Ok(());
         }
-        let (ledgers, id) =
-            (&*self.source.journal.ledgers, LedgerId { log: self.source.log, index });
-        if let Some(start) = header::read(ledgers, id).await?
+        let id = LedgerId { log: self.source.log, index };
+        if let Some(start) = header::read(self.source.journal, id).await?
             && start <= self.wanted.start
         {
             self.keep(self.source.read(index, start, self.wanted.clone()).await?);

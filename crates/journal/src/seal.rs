@@ -80,9 +80,9 @@ async fn freeze_and_fence(
 
 /// Fences a ledger and returns the positions that it holds.
 async fn fence(journal: &Journal, id: LedgerId, fate: Entries) -> Result<Segment, Error> {
-    let (ledgers, owned) = (&*journal.ledgers, journal.ledgers.clone());
+    let (ledgers, owned) = (&*journal.ledgers, journal.clone());
     // A spare has no header, and finding that out can take longer than its fence.
-    let early = async move { header::read(&*owned, id).await.ok().flatten() }.boxed().shared();
+    let early = async move { header::read(&owned, id).await.ok().flatten() }.boxed().shared();
     let mut fencing = match fate {
         Entries::Kept => ledgers
             .fence_checked(id, ciphertext::check(journal.keys.clone(), id.log, early.clone())),
@@ -99,7 +99,7 @@ async fn fence(journal: &Journal, id: LedgerId, fate: Entries) -> Result<Segment
     let start = match early.await {
         Some(start) => Some(start),
         // The writer may have begun the ledger between that read and the fence.
-        None => header::read(ledgers, id).await?,
+        None => header::read(journal, id).await?,
     };
     let lost = || Error::Unavailable(format!("the header of ledger {id} was not found"));
     let start = start.ok_or_else(lost)?;

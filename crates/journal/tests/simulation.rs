@@ -6,6 +6,7 @@
 //!
 //! `SEEDS=17..18 cargo test -p driftwood-journal --test simulation` runs other seeds.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use driftwood_bookkeeper::{Copies, Rack};
 use driftwood_encryption::Keys;
 use driftwood_journal::contract::{append, assert_holds, commit, entry, in_time, positions};
 use driftwood_journal::{BookKeeper, Error, Journal, LogWriter, Redundancy, Rolling};
-use driftwood_protocol::{Boot, Position};
+use driftwood_protocol::{Boot, FormatLevel, Position, envelope};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
@@ -130,20 +131,63 @@ async fn a_seal_spreads_no_forged_entry_and_cuts_off_none_that_fails_everywhere(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a forged header")]
-async fn a_header_that_is_forged_on_one_bookie_fails_no_seal() {
+async fn a_header_that_is_forged_on_one_bookie_misleads_no_read_and_no_seal() {
+    let header = |start: u64| envelope::wrap(FormatLevel::V1, &start.to_be_bytes());
+    for forgery in [b"nonsense".to_vec(), header(3), header(1_000)] {
+        for (seed, forger) in (0..24).zip((0..3).cycle()) {
+            let (cluster, [journal, _]) = in_three_zones(3, seed);
+            let mut writer = journal.create(LOG).await.unwrap();
+            // After a second commit the header is known to be confirmed, and a seal does not write it back.
+            let end = 10 + seed % 2 * 10;
+            for start in (0..end).step_by(10) {
+                commit(&mut writer, start..start + 10).await;
+            }
+            cluster.bookies()[forger].forge_with(0..1, |_| forgery.clone());
+            if seed >= 12 {
+                assert_holds(&journal, LOG, 0..end).await;
+            }
+            let sealed = in_time("a seal", seal(journal.clone())).await;
+            assert_eq!(sealed, positions(0..end), "in seed {seed}");
+            cluster.bookies()[forger].kill();
+            assert_holds(&journal, LOG, 0..end).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_seal_waits_for_a_silent_bookie_whether_or_not_an_entry_follows_the_header() {
+    // What a read grants the last bookie. Simulated latencies add to some seals, so the quickest tells.
+    let wait = Duration::from_millis(40);
+    for (end, silent) in [0, 10].into_iter().flat_map(|end| (0..3).map(move |it| (end, it))) {
+        let mut quickest = Duration::MAX;
+        for (seed, level) in (0..40).zip([FormatLevel::V1, FormatLevel::V2].into_iter().cycle()) {
+            let (cluster, [journal, sealer]) = in_three_zones(3, seed);
+            journal.set_format_level(level);
+            let mut writer = journal.create(LOG).await.unwrap();
+            append(&mut writer, 0..end);
+            sleep(Duration::from_secs(1)).await;
+            drop(writer);
+            cluster.bookies()[silent].set_paused(true);
+            let began = Instant::now();
+            assert_eq!(in_time("a seal", seal(sealer)).await, positions(0..end), "in seed {seed}");
+            assert!(began.elapsed() < Duration::from_secs(1), "a request timed out in seed {seed}");
+            quickest = quickest.min(began.elapsed());
+        }
+        assert!(quickest < wait, "{end} entries without bookie {silent} took {quickest:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_bookie_that_renumbers_an_entry_to_fit_its_forged_header_misleads_no_seal() {
     for (seed, forger) in (0..12).zip((0..3).cycle()) {
         let (cluster, [journal, _]) = in_three_zones(3, seed);
-        let mut writer = journal.create(LOG).await.unwrap();
-        commit(&mut writer, 0..10).await;
-        // The header is then known to be confirmed, and is not written back.
-        commit(&mut writer, 10..20).await;
-        cluster.bookies()[forger].forge(0);
-        let sealed = journal.seal(LOG).await;
-        assert!(
-            matches!(sealed, Ok(_) | Err(Error::Unavailable(_))),
-            "a forged header: {sealed:?}"
-        );
+        commit(&mut journal.create(LOG).await.unwrap(), 0..10).await;
+        let (forger, fourth) = (&cluster.bookies()[forger], OnceCell::new());
+        let stolen = |entry: &[u8]| fourth.get_or_init(|| entry.to_vec()).clone();
+        [4..5, 1..2].into_iter().for_each(|entries| forger.forge_with(entries, stolen));
+        forger.forge_with(0..1, |_| envelope::wrap(FormatLevel::V1, &3_u64.to_be_bytes()));
+        assert_eq!(in_time("a seal", seal(journal)).await, positions(0..10), "a known issue");
     }
 }
 
@@ -160,7 +204,11 @@ async fn a_log_that_began_while_one_rack_was_slow_outlives_another_rack() {
         commit(&mut journal.create(LOG).await.unwrap(), 0..10).await;
         slow.set_paused(false);
         [first, last].into_iter().for_each(|bookie| bookie.kill());
-        assert_eq!(journal.seal(LOG).await, Ok(positions(0..10)), "in seed {seed}");
+        let mut sealed = journal.seal(LOG).await;
+        while sealed == Err(Error::Unavailable("the catalog's answer was lost".into())) {
+            sealed = journal.seal(LOG).await;
+        }
+        assert_eq!(sealed, Ok(positions(0..10)), "in seed {seed}");
         assert_holds(&journal, LOG, 0..10).await;
     }
 }

@@ -67,6 +67,32 @@ func carryOut(verb, argument string) (answer string, err error) {
 		count = -1
 		time.Sleep(2 * time.Second)
 		os.Exit(3)
+	case "doom":
+		// It fails in three seconds, but never in the step in which it has counted.
+		go func() {
+			time.Sleep(2200 * time.Millisecond)
+			before := count
+			fmt.Println("last second")
+			time.Sleep(700 * time.Millisecond)
+			if count != before {
+				time.Sleep(100 * time.Millisecond)
+			}
+			if argument != "" {
+				panic(argument)
+			}
+			os.Exit(3)
+		}()
+	case "count-after":
+		busy = true
+		defer func() { busy = false }()
+		if answer, err = post(argument, ""); answer == "200 ok" {
+			return carryOut("count", "")
+		}
+	case "last-word":
+		fmt.Fprintln(raw, "bye")
+		os.Exit(3)
+	case "wall":
+		answer = strconv.FormatInt(time.Now().UnixMilli(), 10)
 	case "print":
 		fmt.Println(argument)
 	case "exit":
@@ -133,6 +159,26 @@ func carryOut(verb, argument string) (answer string, err error) {
 			_, err = fmt.Fprintf(call, "POST /%s HTTP/1.1\r\nContent-Length: 0\r\n\r\n", path)
 			call.Close()
 		}
+	case "push":
+		// A second later it writes a request of several windows, and reads no answer.
+		time.AfterFunc(time.Second, func() {
+			if call, err := net.Dial("tcp", argument); err == nil {
+				fmt.Fprintf(call, "POST / HTTP/1.1\r\nContent-Length: %d\r\n\r\n", 24<<20)
+				call.Write(make([]byte, 24<<20))
+				call.Close()
+				fmt.Println("pushed")
+			}
+		})
+	case "poll":
+		// It soon gives each call up, and fails of the first answer.
+		go func() {
+			for client := (http.Client{Timeout: time.Second / 2}); ; {
+				time.Sleep(2 * time.Second)
+				if _, err := client.Post(argument, "", strings.NewReader("body")); err == nil {
+					os.Exit(3)
+				}
+			}
+		}()
 	case "later":
 		go post(argument, "")
 	case "posted":

@@ -216,7 +216,8 @@ pub enum Order {
     Locate(u64),
     /// Find where a fork of this failed program could go on. Answer with `Rescued`, and with this number.
     Rescue(u64, Assignment),
-    /// End the program and report `Ended`.
+    /// End the program and report `Ended`. An incarnation that must not run at all gets this before its assignment,
+    /// and again after it, since 0.4.0 ignores the first.
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
@@ -497,6 +498,9 @@ pub struct Vitals {
     /// How many of them it is connected to, besides the leader. 0.4.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub followers: Option<u8>,
+    /// The programs of whose replicas here layers are arriving just now. 0.4.0 does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub downloading: Vec<ProgramId>,
     /// Whether it is too busy or too full for new programs. Failovers may still come.
     pub overloaded: bool,
     /// How late its own tasks and its workers have lately got their turns on a core, on average. Many

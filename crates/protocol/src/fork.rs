@@ -32,7 +32,7 @@ pub struct Parent {
     /// Likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slept_until_ns: Option<u64>,
-    /// Set if the parent had failed.
+    /// Set if the parent had failed, or was paused.
     pub rescue: Option<Rescue>,
     /// Forks of it that have failed in turn, each before it had a checkpoint. The past goes on through
     /// theirs. From level 3 on.
@@ -90,7 +90,12 @@ impl Parent {
         self.last_rescue().is_some_and(|it| it.is_paused)
     }
 
-    /// That one, and those of the programs before it.
+    /// Whether that fork's effects break, though it is paused.
+    pub fn breaks_effects(&self) -> bool {
+        self.last_rescue().is_some_and(|it| it.breaks_effects)
+    }
+
+    /// The last rescue, and those of the programs before it.
     pub fn rescues_mut(&mut self) -> impl Iterator<Item = &mut Rescue> {
         self.rescue.iter_mut().chain(self.forks.iter_mut().map(|it| &mut it.rescue))
     }
@@ -141,6 +146,9 @@ pub struct Rescue {
     /// From level 3 on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_paused: bool,
+    /// Whether its effects break all the same, so that the turn which waits for them ends.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub breaks_effects: bool,
     /// Whether the fork may send what its parent has sent already, or was not allowed to. No record has this set.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_hold: bool,

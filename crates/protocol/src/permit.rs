@@ -127,7 +127,7 @@ impl Hold {
 
     /// Whether alarms must.
     pub fn holds_alarms(&self) -> bool {
-        *self == Self::Restored
+        matches!(self, Self::Restored | Self::Paused)
     }
 
     /// Whether there is nothing to say of it.

@@ -28,6 +28,9 @@ pub struct OldCode {
     pub revision: u64,
     /// From its spec.
     pub predecessor: Option<String>,
+    /// Whether only a [pause](crate::permit::Hold::Paused) kept it from failing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_paused: bool,
 }
 
 impl History {

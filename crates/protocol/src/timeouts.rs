@@ -68,13 +68,13 @@ pub const LAG_MAX: Duration = ms(5_000);
 /// to move it to an executor that reaches the anchor. Its users at other anchors wait meanwhile.
 pub const PARTING_MAX: Duration = AWAY_AFTER;
 const _: () = assert!(PARTING_MAX.as_millis() + STALLED_AFTER.as_millis() < STALL_MAX.as_millis());
-/// How long it waits on each link for servers to take the rest of its requests.
-pub const LAST_UPLOAD_MAX: Duration = LAG_MAX;
 
 // Restores, wakes and orders.
 
 /// One that has finished no step for this long is reported, and its programs are tried on another executor.
 pub const STALLED_AFTER: Duration = ms(8_000);
+/// How often an executor names the programs that it has files of, and no duty to.
+pub const LEFTOVERS_EVERY: Duration = ms(20_000);
 
 // An executor's load.
 

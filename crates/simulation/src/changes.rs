@@ -10,9 +10,9 @@ use crate::faults::Fault::{self, *};
 use crate::nemesis::Nemesis;
 use crate::operator::{APPS, Operator};
 use crate::peers::user::User;
-use crate::scenario::Scenario;
-use crate::world::moments::Moment;
-use crate::world::{Host, chance, now, sleep, tally, violate};
+use crate::scenario::{Scenario, await_health};
+use crate::world::moments::{self, Moment};
+use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
 const FAULTS: [Fault; 15] = [
     Kill,
@@ -35,6 +35,8 @@ const DAMAGE: [Fault; 3] = [ObjectCorruption, StoreLoss, CacheCorruption];
 const FORKS_MAX: usize = 4;
 /// Each version's arguments are this much longer than the last one's.
 const VERSION_BYTES: usize = 16;
+/// Longer than an upgrade waits for a slow store while users do.
+const OUTAGE: Duration = Duration::from_secs(20);
 
 pub async fn play(operator: &Operator, scenario: Scenario) {
     let is_amid_damage = scenario == Scenario::ChangesAmidDamage;
@@ -51,6 +53,31 @@ pub async fn play(operator: &Operator, scenario: Scenario) {
     operator.tasks.close();
     operator.tasks.wait().await;
     join(upgrade_all(operator, version + 1), remove_if_there(operator, &doubtful)).await;
+}
+
+/// By the time that the old code is asked, the store has taken its files once, and has yet to take their last changes.
+pub async fn upgrade_into_outage(operator: &Operator) {
+    await_health(operator).await;
+    let Some((name, _)) = operator.any_program() else { return };
+    let upgrade = || operator.attempt(Command::Upgrade(name.clone(), Upgrade::default()));
+    // The first version has no files.
+    deploy(operator, 1, 0, 64).await;
+    upgrade().await;
+    sleep(chance::millis(1_000..3_000)).await;
+    deploy(operator, 2, 0, 64).await;
+    let outage = async {
+        if timeout(OUTAGE, moments::next(Moment::AsksForState)).await.is_some() {
+            tracing::warn!("FAULT Outage of {} for {OUTAGE:.3?}", Host::Store);
+            Nemesis::new(operator.cluster.clone()).silence(Host::Store, now() + OUTAGE);
+            tally("outages of the store in mid-upgrade");
+            sleep(OUTAGE).await;
+        }
+    };
+    join(outage, upgrade()).await;
+    operator.faults_over.cancel();
+    operator.tasks.close();
+    operator.tasks.wait().await;
+    upgrade_all(operator, 3).await;
 }
 
 /// `extra` arguments make the guest trap or refuse when it is given a state.

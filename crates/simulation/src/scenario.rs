@@ -75,6 +75,8 @@ pub enum Scenario {
     LostHolders,
     /// Controllers, the metadata or the store are out for long, which no live program may notice.
     Outages,
+    /// The store goes out just as an upgrade asks a program for its state, and nothing else goes wrong.
+    OutageInUpgrade,
     /// Upgrades and forks, with overlapping faults of one kind that aim at their steps.
     Changes,
     /// The same, where the faults damage stored objects or executors' copies of them.
@@ -126,6 +128,7 @@ impl Scenario {
                 | Self::OneGoodRelayAmongMany
                 | Self::OneGoodRelayAndASilentOwner
                 | Self::TwoShortLinks
+                | Self::OutageInUpgrade
                 | Self::Trial(_)
         )
     }
@@ -203,6 +206,7 @@ impl FromStr for Scenario {
             Self::OneGoodRelayAmongMany,
             Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
+            Self::OutageInUpgrade,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
         ];
@@ -304,6 +308,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::TwoShortLinks => {
             short_links::play(operator).await;
+            false
+        }
+        Scenario::OutageInUpgrade => {
+            changes::upgrade_into_outage(operator).await;
             false
         }
         Scenario::TrapsAmidCorruption => {

@@ -109,7 +109,7 @@ pub enum Command {
     HandOver(Duration),
     /// The upgrade is off.
     GoOn,
-    /// Run the guest no more, and send what it has written.
+    /// Run the guest no more, and send what it has written. This may come ahead of `GoLive`.
     Part,
     /// Run new code with no anchors. It begins with what it inherits.
     Try(Inheritance),
@@ -119,6 +119,8 @@ pub enum Command {
     Fork(Arc<Spec>),
     /// The same, but its connections and effects only fall silent.
     PausedFork(Arc<Spec>),
+    /// That fork's effects break after all.
+    BreakEffects,
     /// Answer with the effects since this was last asked, or else with those that await an answer.
     ListEffects,
     /// Watch the replay from here on, where the program has so many chunks behind it.

@@ -8,6 +8,10 @@ const FIXES = {
   "internal/streams/compose.js": [
     ["the end of a composition's tail", /if \(onclose === null\) \{/, "$& if (isNodeStream(tail)) destroyer(tail, err);"],
   ],
+  "internal/streams/destroy.js": [
+    // A write in between would overtake those that have waited.
+    ["the end of a construction", /process\.nextTick\(emitConstructNT, stream\)/, "emitConstructNT(stream)"],
+  ],
   "internal/streams/duplex.js": [
     // Only this `destroy` calls back the writes that wait.
     ["the methods of a duplex", /^function Duplex\(/m, "Duplex.prototype.destroy = Writable.prototype.destroy;\n$&"],

@@ -14,7 +14,7 @@ const EDITS = {
   "buffer/index.js": failAsNodeDoes,
   "events/events.js": (source) => replace(source, /init\.call\(this\)/, "init.call(this, arguments[0])", "an emitter's options"),
   "unenv/dist/runtime/node/url.mjs": (source) => replace(source, /let urlParseWarned = false/, "let urlParseWarned = true", "the warning about `parse`"),
-  "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(inheritAsIterator(source))),
+  "web-streams-polyfill/dist/ponyfill.mjs": (source) => hideFields(failWithLastWrite(inheritAsIterator(countReads(source)))),
   "whatwg-url-minimum/dist/whatwg-url-minimum.mjs": decodeAroundBadBytes,
 };
 
@@ -56,6 +56,12 @@ function failAsNodeDoes(source) {
 function decodeAroundBadBytes(source) {
   const decode = 'new TextDecoder("utf-8", { ignoreBOM: true }).decode(Uint8Array.fromHex($1.replaceAll("%", "")))';
   return replace(source, /"\ufffd"\.repeat\((\w+)\.length \/ 3\)/, decode, "the decoding of escapes");
+}
+
+/** See guest/lifetime.js. A promise of ours around the package's would settle later, and out of order with `closed`. */
+function countReads(source) {
+  const start = /("read from"\)\);let \w,\w;const \w=\w\()(\(\w,\w\)=>\{\w=\w,\w=\w\})/g;
+  return replace(source, start, "$1__driftwood.counted($2)", "the promise of a read");
 }
 
 /** The package is written for engines that have no async generators, and so no way to reach their prototype. */

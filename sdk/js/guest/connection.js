@@ -3,20 +3,35 @@
 import { encrypts } from "driftwood:host/egress@0.1.0";
 import * as ingress from "driftwood:host/ingress@0.1.0";
 // A name costs less to look up than a member of a module.
-import { tieNextTimer, write } from "driftwood:host/ingress@0.1.0";
+import { tieNextTimer } from "driftwood:host/ingress@0.1.0";
 
 import { concat } from "./bytes.js";
 import { cancelTask, scheduleTask } from "./lifetime.js";
+import * as tcp from "./tcp.js";
 
 const PIECE_BYTES = 64 << 10;
 const MAX_LINE_BYTES = 64 << 10;
 /** The end of a connection comes after its bytes. So much is read ahead in order to see it. */
 const MAX_AHEAD_BYTES = 1 << 20;
 
+/** The host's two sets of calls for a connection. */
+const INGRESS = { ...ingress, event: (tag, val) => ({ tag, val }) };
+const TCP = { ...tcp };
+
 /** Returns the id of a task. */
 export function when(event, callback) {
   tieNextTimer(event);
   return scheduleTask(callback, 0);
+}
+
+/** Has any error of `connect` name the address. */
+function connecting(host, port, connect) {
+  const address = /^[^[].*:|^:/.test(host) ? `[${host}]:${port}` : `${host}:${port}`;
+  try {
+    return connect(address);
+  } catch (error) {
+    throw new Error(`cannot connect to ${address}: ${error.message}`);
+  }
 }
 
 export class Connection {
@@ -25,6 +40,9 @@ export class Connection {
   /** How much has been written that the host has had no room for yet. */
   unsentBytes = 0;
   isBroken = false;
+  /** While it is, only `awaitDial` and `close` may be called. */
+  isDialling = false;
+  #calls;
   #handle;
   #unread = new Uint8Array();
   #unsent = [];
@@ -47,18 +65,34 @@ export class Connection {
 
   /** Throws if no rule allows it. A failure to reach the peer shows on a later read. */
   static open(host, port, needsTls) {
-    const address = /^[^[].*:|^:/.test(host) ? `[${host}]:${port}` : `${host}:${port}`;
-    try {
+    return connecting(host, port, (address) => {
       if (needsTls && !encrypts(address)) throw new Error("no rule in driftwood.toml allows it with TLS, which takes https:// or tls://");
       return new Connection(ingress.connect(address));
-    } catch (error) {
-      throw new Error(`cannot connect to ${address}: ${error.message}`);
-    }
+    });
   }
 
-  constructor(handle) {
+  /** Like `open`, but under a tcp:// rule it may be left dialling. */
+  static dial(host, port) {
+    const connection = new Connection(connecting(host, port, () => TCP.startConnect(host, port)), TCP);
+    connection.isDialling = TCP.finishConnect(connection.#handle) !== "connected";
+    return connection;
+  }
+
+  constructor(handle, calls = INGRESS) {
+    this.#calls = calls;
     this.#handle = handle;
     Connection.openCount += 1;
+  }
+
+  /** Calls back with the code of a failure, or with nothing. A `close` calls that off. */
+  awaitDial(callback) {
+    this.#watcher = this.#when("writable", () => {
+      const outcome = TCP.finishConnect(this.#handle);
+      if (outcome === "would-block") return this.awaitDial(callback);
+      if (outcome !== "connected") return callback(outcome === "connection-refused" ? "ECONNREFUSED" : "ECONNRESET");
+      this.isDialling = false;
+      callback();
+    });
   }
 
   /** Exactly `count` bytes. Throws if the connection ends first. */
@@ -119,7 +153,7 @@ export class Connection {
     const wait = () => {
       if (this.#isClosing) return;
       if (this.#unread.length >= MAX_AHEAD_BYTES) handleFull?.();
-      else this.#watcher = when({ tag: "readable", val: this.#handle }, look);
+      else this.#watcher = this.#when("readable", look);
     };
     wait();
     return () => cancelTask(this.#watcher);
@@ -131,7 +165,7 @@ export class Connection {
     if (this.#isClosing || this.isBroken || length === 0) return;
     const isWaiting = this.#unsent.length > 0;
     try {
-      if (!isWaiting && length <= PIECE_BYTES && write(this.#handle, bytes)) return;
+      if (!isWaiting && length <= PIECE_BYTES && this.#calls.write(this.#handle, bytes)) return;
     } catch {
       this.isBroken = true;
       return;
@@ -154,7 +188,7 @@ export class Connection {
   /** Tells the peer that nothing more will be written. It may still be read from. */
   async shutdown() {
     await this.flushed();
-    if (!this.#isClosing) ingress.shutdown(this.#handle);
+    if (!this.#isClosing) this.#calls.shutdown(this.#handle);
   }
 
   /** Ends a read in progress. What has been written is sent first. */
@@ -166,9 +200,15 @@ export class Connection {
       cancelTask(this.#reader.timer);
       this.#reader.resolve();
     }
+    // The host takes the anchor's first receipt for the dial's, so the end must not share it.
+    if (this.isDialling) await new Promise((resolve) => this.awaitDial(resolve));
     await this.flushed();
-    ingress.close(this.#handle);
+    this.#calls.close(this.#handle);
     Connection.openCount -= 1;
+  }
+
+  #when(tag, callback) {
+    return when(this.#calls.event(tag, this.#handle), callback);
   }
 
   async #receiveMore() {
@@ -181,7 +221,7 @@ export class Connection {
     while (!this.#isClosing) {
       // Waiting first gives other connections their turn, however fast this peer sends.
       await new Promise((resolve) => {
-        this.#reader = { resolve, timer: when({ tag: "readable", val: this.#handle }, resolve) };
+        this.#reader = { resolve, timer: this.#when("readable", resolve) };
       });
       this.#reader = undefined;
       if (this.#isClosing) break;
@@ -196,7 +236,7 @@ export class Connection {
   /** What has arrived, or undefined at the end. */
   #poll() {
     try {
-      return ingress.read(this.#handle);
+      return this.#calls.read(this.#handle);
     } catch {
       this.isBroken = true;
     }
@@ -204,7 +244,7 @@ export class Connection {
 
   #flush() {
     try {
-      while (this.#unsent.length > 0 && write(this.#handle, this.#unsent[0])) {
+      while (this.#unsent.length > 0 && this.#calls.write(this.#handle, this.#unsent[0])) {
         this.unsentBytes -= this.#unsent.shift().length;
       }
     } catch {
@@ -212,7 +252,7 @@ export class Connection {
       this.#unsent = [];
       this.unsentBytes = 0;
     }
-    if (this.#unsent.length > 0) when({ tag: "writable", val: this.#handle }, () => (this.#handleProgress?.(), this.#flush()));
+    if (this.#unsent.length > 0) this.#when("writable", () => (this.#handleProgress?.(), this.#flush()));
     else while (this.#flushed.length > 0) this.#flushed.pop()();
   }
 }

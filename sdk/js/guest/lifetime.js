@@ -90,17 +90,32 @@ export function becomeServer() {
 export function keepAliveWhileReading() {
   countCalls(globalThis, ["fetch"]);
   countCalls(ReadableStream.prototype, ["pipeTo"]);
-  for (const Reader of [ReadableStreamBYOBReader, ReadableStreamDefaultReader]) countCalls(Reader.prototype, ["read"]);
+  __driftwood.counted = counted;
+}
+
+/** Wraps the function that a new promise is given, so that the program lives until that settles. */
+function counted(start) {
+  if (isServer) return start;
+  return (resolve, reject) => {
+    hold(start);
+    const releasing = (settle) => (outcome) => (release(start), settle(outcome));
+    start(releasing(resolve), releasing(reject));
+  };
 }
 
 function countCalls(owner, names) {
+  const { then } = Promise.prototype;
   for (const name of names) {
     const original = owner[name];
     owner[name] = function (...args) {
       const promise = original.apply(this, args);
       if (isServer) return promise;
       hold(promise);
-      return promise.finally(() => release(promise));
+      const fail = (error) => {
+        release(promise);
+        throw error;
+      };
+      return then.call(promise, (value) => (release(promise), value), fail);
     };
   }
 }

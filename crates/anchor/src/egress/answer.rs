@@ -20,7 +20,7 @@ pub struct RequestInfo {
     pub in_isolation: bool,
     /// If its answer is a stream of events, that can be taken up again.
     pub is_resumable: bool,
-    /// It is not handed over: an anchor of level 2 could not read it.
+    /// It is handed over apart: an anchor of level 2 could not read it.
     #[serde(skip)]
     pub is_mcp_call: bool,
 }

@@ -33,7 +33,8 @@ use super::offers::{Offer, Offers};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
-    self, ASKED_PAUSE_MAX, Break, Cursor, Events, Evidence, Setback, Verdict, Wait, inquiries,
+    self, ASKED_PAUSE_MAX, Break, Cursor, Events, Evidence, Known, Setback, Verdict, Wait,
+    inquiries,
 };
 use super::secrets::Secrets;
 use super::unsent::Turn;
@@ -130,6 +131,29 @@ impl Effect {
             follow_up,
             stage: Stage::Receiving { key, outgoing: Box::default() },
             offers: Offers::default(),
+        }
+    }
+
+    /// What it knows of its answer, for a successor.
+    pub fn known(&self) -> Option<Known> {
+        Some(match &self.stage {
+            Stage::Receiving { outgoing, .. } => Known::of_request(outgoing.is_mcp_call),
+            Stage::Dialling { info, .. } | Stage::Asking(Question { info, .. }) => {
+                Known::of_request(info.is_mcp_call)
+            }
+            Stage::Answering(reply) => reply.events.as_ref()?.known.clone(),
+            Stage::BackingOff => return None,
+        })
+    }
+
+    pub fn set_known(&mut self, known: Known) {
+        match &mut self.stage {
+            Stage::Receiving { outgoing, .. } => outgoing.is_mcp_call = known.is_mcp_call,
+            Stage::Dialling { info, .. } | Stage::Asking(Question { info, .. }) => {
+                info.is_mcp_call = known.is_mcp_call
+            }
+            Stage::Answering(Reply { events: Some(events), .. }) => events.known = known,
+            Stage::Answering(_) | Stage::BackingOff => {}
         }
     }
 
@@ -301,6 +325,10 @@ impl Attempt<'_> {
             }
             Ok((request, mut info)) => {
                 info.is_resumable |= self.resumed().is_some();
+                // Only its response ends such a call, though an anchor that did not know it for one saw a close.
+                if info.is_mcp_call {
+                    self.server.lock().evidence.handle_gap();
+                }
                 Some(Stage::Dialling { key: key.to_owned(), request, info, failures: 0 })
             }
             Err(notice) => self.refuse(&notice, for_head),
@@ -466,7 +494,7 @@ impl Attempt<'_> {
                 Some(Err(AttemptError::Lost(io::ErrorKind::TimedOut.into())))
             }
         };
-        let is_refused = matches!(&head, Some(Ok((answer, _))) if !answer.has_events());
+        let is_refused = matches!(&head, Some(Ok((answer, _))) if is_turned_down(answer));
         self.server.lock().may_have_accepted |= self.resumed().is_some() && !is_refused;
         let (setback, error) = match head {
             Some(Ok((answer, head))) if answer.has_events() || self.resumed().is_none() => {
@@ -560,6 +588,7 @@ impl Attempt<'_> {
             Break::BlankOffer(name) => {
                 self.handle_setback(Setback::BlankOffer(name.clone()), STRAYS)
             }
+            Break::LoneBlank => self.handle_setback(Setback::LoneBlank, STRAYS),
             Break::Cut if events.left_out().is_some() && !has_advanced => self
                 .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
             Break::Cut => {
@@ -567,7 +596,12 @@ impl Attempt<'_> {
                 if has_advanced {
                     self.port.with(|stream| reply.release(stream));
                 } else if self.resumed().is_some() {
-                    return self.handle_setback(Setback::Outage, "the rest has broken off too");
+                    let setback = if events.known.is_mcp_call {
+                        Setback::Empty(asked_pause)
+                    } else {
+                        Setback::Outage
+                    };
+                    return self.handle_setback(setback, "the rest has broken off too");
                 } else if self.rule.resume.is_some_and(resuming::marks_its_end) {
                     // It runs in the background, and another attempt would run beside it.
                     let message = format!("{} accepted it, and sent no event", self.rule.to);
@@ -863,6 +897,11 @@ impl Attempt<'_> {
 
 /// The start of an answer, and its head as the guest sees it.
 type Head = Result<(Answer, Vec<u8>), AttemptError>;
+
+/// Whether a request for an answer's rest has had no effect. A server or a proxy may fail after it has.
+fn is_turned_down(answer: &Answer) -> bool {
+    !answer.has_events() && !matches!(answer.status(), 500 | 502 | 504..)
+}
 
 fn bad_gateway(message: String) -> Notice {
     Notice::new(StatusCode::BAD_GATEWAY, message)

@@ -46,7 +46,7 @@ pub struct Outgoing {
     in_http_1_0: bool,
     resume: Option<Resume>,
     #[serde(skip)]
-    is_mcp_call: bool,
+    pub is_mcp_call: bool,
 }
 
 impl Outgoing {

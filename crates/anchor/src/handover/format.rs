@@ -8,7 +8,8 @@
 //! ```
 //!
 //! From level 3 on, a `State` is followed by the version of its secrets and logins, by those logins' keys,
-//! by how much each TLS key has been used, by whether each session takes chunks apart, and by each effect's offers to a child.
+//! by how much each TLS key has been used, by whether each session takes chunks apart, and by each effect's offers to a child
+//! and what it knows of its answer.
 //!
 //! As with messages, these types are the format, with all that they contain, and the fixtures notice
 //! any change to them. It is written at the newest level that both processes know.
@@ -39,6 +40,13 @@ impl State {
         self.connections.iter_mut().filter_map(|it| match &mut it.task {
             Task::Relay(relay) => Some(&mut relay.session),
             Task::Dial(_) | Task::Effect(_) => None,
+        })
+    }
+
+    fn effects(&mut self) -> impl Iterator<Item = &mut egress::Effect> {
+        self.connections.iter_mut().filter_map(|it| match &mut it.task {
+            Task::Effect(effect) => Some(&mut **effect),
+            Task::Relay(_) | Task::Dial(_) => None,
         })
     }
 
@@ -89,13 +97,25 @@ pub struct Visitor {
 /// What follows a `State` from level 3 on.
 pub type Supplement = (CredentialsVersion, Vec<SavedKeySet>);
 
+/// What level 2 lacks of the connections, each list in their order.
+#[derive(Default, Serialize, Deserialize)]
+struct Details {
+    key_uses: Vec<u64>,
+    unchunking: Vec<bool>,
+    offers: Vec<egress::Offers>,
+    answers: Vec<Option<egress::Known>>,
+}
+
 pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) -> Vec<u8> {
-    let all = state.connections.iter().filter_map(|it| it.tls.as_ref());
-    let uses = Vec::from_iter(all.map(|it| it.key_use()));
     if level >= FormatLevel::V3 {
-        let unchunking = Vec::from_iter(state.sessions().map(|it| it.unchunks));
-        let offers = Vec::from_iter(state.offers().map(|it| it.clone()));
-        encode(level, &(state, more, uses, unchunking, offers))
+        let all = state.connections.iter().filter_map(|it| it.tls.as_ref());
+        let details = Details {
+            key_uses: all.map(|it| it.key_use()).collect(),
+            unchunking: state.sessions().map(|it| it.unchunks).collect(),
+            offers: state.offers().map(|it| it.clone()).collect(),
+            answers: state.effects().map(|it| it.known()).collect(),
+        };
+        encode(level, &(state, more, details))
     } else {
         state.sessions().for_each(Session::give_up_unchunking);
         encode(level, state)
@@ -103,15 +123,17 @@ pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) ->
 }
 
 pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
-    let (mut state, more, uses, unchunking, offers): (State, _, Vec<u64>, Vec<bool>, Vec<_>) =
-        match is_from_level_3_on(bytes) {
-            true => decode(bytes)?,
-            false => (decode(bytes)?, Default::default(), Vec::new(), Vec::new(), Vec::new()),
-        };
+    let (mut state, more, details): (State, _, Details) = match is_from_level_3_on(bytes) {
+        true => decode(bytes)?,
+        false => (decode(bytes)?, Default::default(), Details::default()),
+    };
     let all = state.connections.iter_mut().filter_map(|it| it.tls.as_mut());
-    all.enumerate().for_each(|(index, it)| it.set_key_use(uses.get(index).copied()));
-    state.sessions().zip(unchunking).for_each(|(it, unchunks)| it.unchunks = unchunks);
-    state.offers().zip(offers).for_each(|(it, offers)| *it = offers);
+    all.enumerate().for_each(|(index, it)| it.set_key_use(details.key_uses.get(index).copied()));
+    state.sessions().zip(details.unchunking).for_each(|(it, unchunks)| it.unchunks = unchunks);
+    state.offers().zip(details.offers).for_each(|(it, offers)| *it = offers);
+    for (effect, known) in state.effects().zip(details.answers) {
+        known.into_iter().for_each(|it| effect.set_known(it));
+    }
     Ok((state, more))
 }
 

@@ -13,6 +13,7 @@ mod raw;
 mod refusals;
 mod reports;
 mod resumed_answers;
+mod resumed_calls;
 mod reuse;
 mod rig;
 mod timeouts;

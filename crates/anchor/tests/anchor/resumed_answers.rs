@@ -6,7 +6,7 @@ use driftwood_http::{Body, Response};
 use driftwood_protocol::Resume::{self, GeminiInteractions, LastEventId, OpenaiResponses};
 use driftwood_protocol::answer_pieces::{FollowUp, Piece};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel};
+use driftwood_protocol::{EgressRule, FormatLevel, Serial};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,14 +14,14 @@ use crate::effects::HTTP;
 use crate::executor::Executor;
 use crate::rig::{Rig, Server};
 
-const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
-const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
-const BODY: &str = r#"{"background":true}"#;
-const HOUR: Duration = Duration::from_secs(3600);
+pub const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
+pub const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
+pub const BODY: &str = r#"{"background":true}"#;
+pub const HOUR: Duration = Duration::from_secs(3600);
 
 /// Gives each connection the next of `streams`. `~` is a pause of 100 ms, `^` one of 20 s, and `$` one of two
 /// hours. A request for the stored answer is told `status`.
-async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
+pub async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
     for stream in streams {
         let (mut peer, head) = loop {
             let mut peer = server.accept().await;
@@ -63,7 +63,17 @@ async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
 }
 
 /// Does what a program's host does. Returns what the guest reads, and whether that ends cleanly.
-async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8>, bool) {
+async fn follow(executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8>, bool) {
+    follow_with(executor, rule, path, Executor::read_bytes_to_end).await
+}
+
+/// The same, with another way to `read` each stream to its end.
+pub async fn follow_with(
+    mut executor: Executor,
+    rule: EgressRule,
+    path: &str,
+    mut read: impl AsyncFnMut(&mut Executor, Serial) -> (Vec<u8>, Ending),
+) -> (Vec<u8>, bool) {
     let (mut shown, mut id, mut cursor) = (Vec::new(), None::<String>, None::<String>);
     let (mut follow_up, mut attempt) = (None, 1);
     loop {
@@ -80,7 +90,7 @@ async fn follow(mut executor: Executor, rule: EgressRule, path: &str) -> (Vec<u8
         let headers = format!("{mcp}Accept-Encoding: gzip, br\r\nContent-Length: {length}");
         executor.write(serial, format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}"));
         executor.end(serial);
-        let (pieces, ending) = executor.read_bytes_to_end(serial).await;
+        let (pieces, ending) = read(&mut executor, serial).await;
         if pieces.starts_with(b"HTTP") {
             return (pieces, false);
         }
@@ -119,7 +129,7 @@ async fn answer_with_status(
     answer_at(path, dialect, streams, status).await
 }
 
-async fn answer_at(
+pub async fn answer_at(
     path: &str,
     dialect: Resume,
     streams: &[&str],
@@ -130,20 +140,24 @@ async fn answer_at(
     rule.resume = Some(dialect);
     tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect(), status));
     let (shown, is_whole) = timeout(HOUR, follow(executor, rule, path)).await.expect("it hangs");
-    let (mut text, (_, length)) = (Vec::new(), Response::parse(&shown).unwrap().expect("no head"));
+    (body_of(&shown), is_whole)
+}
+
+pub fn body_of(shown: &[u8]) -> String {
+    let (mut text, (_, length)) = (Vec::new(), Response::parse(shown).unwrap().expect("no head"));
     Body::chunked().decode(&shown[length..], usize::MAX, |it| text.extend(it)).unwrap();
-    (String::from_utf8(text).unwrap(), is_whole)
+    String::from_utf8(text).unwrap()
 }
 
 /// An event for each word, with that as its id.
-fn ids(names: &str) -> String {
+pub fn ids(names: &str) -> String {
     let event =
         |it: &str| if it.starts_with('~') { it.into() } else { format!("id: {it}\ndata: x\n\n") };
     names.split(' ').map(event).collect()
 }
 
 /// A body that says how long it is, and lacks `missing_bytes` of that.
-fn sized(body: &str, missing_bytes: usize) -> String {
+pub fn sized(body: &str, missing_bytes: usize) -> String {
     let length = body.replace(['~', '^'], "").len() + missing_bytes;
     format!("{}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}", HEAD.trim_end())
 }
@@ -153,7 +167,7 @@ fn gemini(kind: &str, id: &str) -> String {
     format!("data: {{{fields}}}\n\n")
 }
 
-fn openai(kind: &str, number: usize) -> String {
+pub fn openai(kind: &str, number: usize) -> String {
     let fields = format!(r#""type":"{kind}","sequence_number":{number},"response":{{"id":"r"}}"#);
     format!("data: {{{fields}}}\n\n")
 }
@@ -275,6 +289,28 @@ async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn silence_confirms_no_close_whatever_a_replay_would_bring() {
+    let (start, replay) = (ids("1 2 3"), ids("2 3"));
+    for silence in [&["$"][..], &["HTTP$"], &[":\n\n$"], &["id: x\n\n$", "id: y\n\n$"]] {
+        for replay in [
+            replay.clone(),
+            sized(&replay, 0),
+            sized(&replay, 1),
+            replay.clone() + "$",
+            replay.clone() + "id: 4",
+            ids("2 3 4"),
+            ids("2"),
+            String::new(),
+        ] {
+            let (text, is_whole) =
+                answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await;
+            assert_eq!(text.replace(":\n\n", ""), start, "{silence:?} {replay}");
+            assert!(!is_whole, "it must not be whole: {silence:?} {replay}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_lives() {
     let (start, alive) = (ids("1 2"), "HTTP/1.1 501 Not Implemented\r\n\r\n");
     for (reply, times, is_whole) in
@@ -384,6 +420,15 @@ async fn a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "a whole answer broke"]
+async fn a_whole_answer_ends_cleanly_though_its_server_greets_as_one_that_polls() {
+    let greetings = (0..4000).map(|n| format!("id: {n}x\nretry: 500\ndata:\n\n"));
+    let streams = Vec::from_iter([ids("a")].into_iter().chain(greetings));
+    let streams = Vec::from_iter(streams.iter().map(String::as_str));
+    assert!(answer(LastEventId, &streams).await.1, "a whole answer broke");
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
 async fn an_answer_breaks_if_its_server_skips_an_event_and_numbers_none() {
     // The event `m` was on its way at the cut.
@@ -396,14 +441,34 @@ async fn an_answer_breaks_if_its_server_skips_an_event_and_numbers_none() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "it ended cleanly"]
 async fn a_last_event_with_no_data_is_not_taken_for_priming() {
     let streams = [&*ids("a"), "id: p\ndata:\n\n", "id: z\nevent: error\ndata:\n\n"];
     assert_ne!(answer(LastEventId, &streams).await, (ids("a"), true), "it ended cleanly");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "it ended cleanly"]
+async fn an_empty_event_before_a_close_is_priming_only_if_the_next_request_brings_another() {
+    let [p, q, r] = ["p", "q", "r"].map(|id| format!("id: {id}\ndata:\n\n"));
+    let (start, last) = (ids("a"), "id: z\nevent: error\ndata:\n\n");
+    for (streams, rest, is_whole) in [
+        (&[&*start, &p, last, last, &q, &r, &p][..], last, true),
+        (&[&start, &p, &q, &r], "", true),
+        (&[&start, &p, last, NOT_FOUND], "", false),
+        (&[&start, &p, last, ""], "", false),
+    ] {
+        let expected = (start.clone() + rest, is_whole);
+        assert_eq!(answer(LastEventId, streams).await, expected, "{streams:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_event_is_kept_if_one_without_an_id_follows_it() {
+    let (start, rest) = (ids("a"), "id: z\nevent: error\ndata:\n\ndata: [DONE]\n\n");
+    let streams = [&*sized(&start, 1), "id: p\ndata:\n\n", &sized(rest, 0)];
+    assert_eq!(answer(LastEventId, &streams).await, (start + rest, true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_resumed_call_of_mcp_needs_its_response_though_its_last_event_has_no_id() {
     let rest = ids("m") + "data: log\n\n";
     let (_, is_whole) = answer_at("/mcp", LastEventId, &[&ids("a"), &rest, &rest], "").await;

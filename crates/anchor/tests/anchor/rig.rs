@@ -123,13 +123,18 @@ impl Rig {
 
     /// For an anchor on pipes. Its successor has other ports.
     pub async fn replace_anchor(&mut self) {
+        self.replace_anchor_at(FormatLevel::NEWEST).await;
+    }
+
+    /// The same, if `level` is the newest that both processes know.
+    pub async fn replace_anchor_at(&mut self, level: FormatLevel) {
         let network = self.network.clone();
         let listen = async || network.listen(ANY_PORT).await.unwrap();
         let listeners = Listeners { users: listen().await, links: listen().await };
         let (config, options) = config(network.clone(), network.clone(), Trust::nobody());
         let mut anchor = Anchor::succeed(listeners, config, options).unwrap();
         let frozen = self.handover.freeze().await;
-        let (state, (sockets, _)) = (frozen.state(FormatLevel::NEWEST), frozen.commit());
+        let (state, (sockets, _)) = (frozen.state(level), frozen.commit());
         anchor.take_over(anchor.handover().load(&state, sockets).unwrap());
         *self = Self::around(anchor, network, self.settings.clone()).await;
     }

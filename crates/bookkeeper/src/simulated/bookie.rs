@@ -82,11 +82,16 @@ impl SimulatedBookie {
 
     /// Changes the payloads of every ledger's entries from the number `first` on, and their checksums to match.
     pub fn forge(&self, first: u64) {
+        self.forge_with(first..u64::MAX, |payload| payload.iter().map(|byte| !byte).collect());
+    }
+
+    /// The same for the entries with these numbers, and with any change.
+    pub fn forge_with(&self, entries: std::ops::Range<u64>, change: impl Fn(&[u8]) -> Vec<u8>) {
         for stored in self.host.lock().disk.entries_mut() {
             let ledger = crate::LedgerId::new(bytes::Buf::get_u64(&mut stored.clone()));
             let entry = crate::proto::entry::Entry::decode(ledger, stored.clone());
-            if let Some(mut entry) = entry.filter(|it| it.id >= first) {
-                entry.payload = entry.payload.iter().map(|byte| !byte).collect();
+            if let Some(mut entry) = entry.filter(|it| entries.contains(&it.id)) {
+                entry.payload = change(&entry.payload).into();
                 let mut header = Vec::new();
                 entry.encode_header(ledger, &mut header);
                 *stored = [&header[..], &entry.payload].concat().into();

@@ -8,6 +8,7 @@ use axum::response::Response;
 use driftwood_net::socket_owner;
 use driftwood_protocol::control::Secret;
 use http::header::AUTHORIZATION;
+use percent_encoding::percent_decode_str;
 use ring::hmac;
 use sha2::{Digest, Sha256};
 
@@ -17,9 +18,21 @@ use crate::view::{Refusal, RefusalKind};
 pub const ISSUED_PREFIX: &str = "dw_";
 /// The hexadecimal digits of a token's id, which an underscore and its secret follow.
 const ID_DIGITS: usize = 16;
+/// A shorter token may be a word of a route, and the gap where that was hidden would give it away.
+const HIDDEN_BYTES_MIN: usize = 12;
 
-/// Leaves only the id of each issued token in `text`.
-pub fn without_tokens(text: &str) -> String {
+/// Hides the cluster's token in `text`, and all but the id of each issued one, however a URL encodes them.
+pub fn without_tokens(text: &str, Secret(cluster_token): &Secret) -> String {
+    let decoded = percent_decode_str(text).decode_utf8_lossy();
+    let mut hidden = without_issued_tokens(&decoded);
+    if cluster_token.len() >= HIDDEN_BYTES_MIN {
+        hidden = hidden.replace(&*percent_decode_str(cluster_token).decode_utf8_lossy(), "*");
+        hidden = hidden.replace(cluster_token, "*");
+    }
+    if hidden == decoded { text.to_owned() } else { hidden }
+}
+
+fn without_issued_tokens(text: &str) -> String {
     let is_digit = |it: char| it.is_ascii_hexdigit();
     let mut parts = Vec::from_iter(text.split(ISSUED_PREFIX).map(str::to_owned));
     for part in &mut parts[1..] {
@@ -90,6 +103,13 @@ impl Access {
         match self {
             Self::Token { lasting, temporary, .. } => Self::Token { lasting, temporary, owner },
             Self::Nobody => self,
+        }
+    }
+
+    pub(super) fn lasting_token(&self) -> Secret {
+        match self {
+            Self::Token { lasting, .. } => lasting.clone(),
+            Self::Nobody => Secret::default(),
         }
     }
 

@@ -8,7 +8,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http::Method;
 
-use super::{Api, CALL_HEADER, STAMP_HEADER, filter};
+use super::{Access, Api, CALL_HEADER, STAMP_HEADER, filter};
 use crate::Command;
 use crate::cluster::{Caller, Ring, digest};
 use crate::view::RefusalKind::{Forbidden, Invalid};
@@ -48,7 +48,8 @@ pub async fn guard(
     let refusal = grant.as_ref().map_or_else(|it| Some(it.clone()), |it| rule.refusal_of(it));
     let refusal = refusal.or(rule.check_query(request.uri().query().unwrap_or_default()).err());
     // A call that is refused only gets as far as the audit log.
-    let caller = Arc::new(rule.caller(&request, token, grant.unwrap_or(Grant::EVERYTHING))?);
+    let grant = grant.unwrap_or(Grant::EVERYTHING);
+    let caller = Arc::new(rule.caller(&request, &api.access, token, grant)?);
     api.handle = api.handle.for_caller(caller.clone());
     let handle = api.handle.clone();
     request.extensions_mut().insert(api);
@@ -77,6 +78,7 @@ impl Rule {
     fn caller(
         self,
         request: &Request,
+        access: &Access,
         token: Option<String>,
         grant: Grant,
     ) -> Result<Caller, Refusal> {
@@ -97,7 +99,8 @@ impl Rule {
             header(CALL_HEADER).map(|id| digest(&[token.as_deref().unwrap_or(""), &call, &id]));
         let stamp = header(STAMP_HEADER).map(|it| it.parse()).transpose();
         let stamp = stamp.map_err(|_| Invalid.because("`Driftwood-Stamp` must be a number"))?;
-        Ok(Caller { token, grant, call, ring, id, stamp, subject: OnceLock::new() })
+        let cluster_token = access.lasting_token();
+        Ok(Caller { token, cluster_token, grant, call, ring, id, stamp, subject: OnceLock::new() })
     }
 
     fn refusal_of(self, grant: &Grant) -> Option<Refusal> {

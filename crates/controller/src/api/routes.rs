@@ -170,18 +170,10 @@ pub async fn fork(
     api.handle.command(which.only(Command::Fork(name, fork.clone()))).await?;
     let Inspection { program, history, .. } = api.handle.inspect(&fork.name).await?;
     let rescue = history.parent().and_then(|parent| parent.last_rescue().cloned());
-    let paused = rescue.as_ref().is_some_and(|it| it.is_paused);
     let before_upgrade = rescue.as_ref().is_some_and(|it| it.is_before_upgrade);
     let (effects, unlisted_effects, inputs_left_out) =
         rescue.map(|it| (it.effects, it.unlisted_effects, it.inputs_left_out)).unwrap_or_default();
-    Ok(Filtered(Forked {
-        program,
-        effects,
-        unlisted_effects,
-        inputs_left_out,
-        before_upgrade,
-        paused,
-    }))
+    Ok(Filtered(Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }))
 }
 
 pub async fn release(

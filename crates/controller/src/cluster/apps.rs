@@ -107,11 +107,11 @@ impl Apps {
     }
 
     /// What is needed to make `old` again, once the program has been given new code.
-    pub fn old_code(&self, old: &Spec) -> Option<OldCode> {
+    pub fn old_code(&self, old: &Spec, was_paused: bool) -> Option<OldCode> {
         let mut revisions = self.revisions.get(&old.app)?.iter();
         let same =
             revisions.find(|it| respecify(&it.app, old).is_ok_and(|it| it.has_code_of(old)))?;
-        Some(OldCode { revision: same.number, predecessor: old.predecessor.clone() })
+        Some(OldCode { revision: same.number, predecessor: old.predecessor.clone(), was_paused })
     }
 
     /// The spec that was upgraded to `new`, with the limits and rules of that.

@@ -225,6 +225,9 @@ impl Cluster {
                 orders.extend(program.upgrade_order());
             }
         }
+        for stop in orders.iter().filter(|it| matches!(it, Order::Stop(_))) {
+            self.order(boot, stop.clone());
+        }
         if self.unreadable.programs().next().is_none() {
             for page in Page::split(&assignments, ASSIGNMENTS_MAX) {
                 self.order(boot, Order::Sync(page));

@@ -75,7 +75,22 @@ impl Cluster {
             program.begin_long_sleep(long_sleep);
             program.note_idle_since(clock_ms);
         });
+        self.sleeper_copies.handle_held(&[id]);
         self.review_standbys(id);
+    }
+
+    /// Call it in each tick.
+    pub(super) fn copy_long_sleepers(&mut self) {
+        for (host, id) in self.sleeper_copies.poll_abandoned(&self.fleet, self.now) {
+            if !self.has_duty(host, id) {
+                self.order(host, Order::StandDown(id));
+            }
+        }
+        let begun =
+            self.sleeper_copies.poll_begun(&self.fleet, &self.audit, self.elected_at, self.now);
+        for (host, id, layers) in begun {
+            self.order(host, Order::Hold(id, vec![layers]));
+        }
     }
 }
 

@@ -68,6 +68,7 @@ mod secrets;
 mod sessions;
 mod settings;
 mod sleep_clock;
+mod sleeper_copies;
 mod standbys;
 mod stopping;
 mod teams;
@@ -283,6 +284,7 @@ pub struct Cluster {
     outputs: VecDeque<Output>,
 
     pending_releases: BTreeMap<ProgramId, PendingRelease>,
+    sleeper_copies: sleeper_copies::SleeperCopies,
     /// The programs whose owners may hand them over to new code at any moment.
     handing_over: BTreeSet<ProgramId>,
     fork_proofs: BTreeMap<driftwood_protocol::control::Incarnation, fork_proofs::ForkProof>,
@@ -353,6 +355,7 @@ impl Cluster {
             askers: Askers::default(),
             witnesses: Witnesses::default(),
             pending_releases: BTreeMap::new(),
+            sleeper_copies: sleeper_copies::SleeperCopies::new(),
             handing_over: BTreeSet::new(),
             fork_proofs: BTreeMap::new(),
             unreadable: UnreadableRecords::default(),

@@ -166,6 +166,10 @@ impl PendingFork {
     ) -> ProgramRecord {
         let (request, labels) = (self.fork.request.clone(), parent.record.labels.clone());
         let mut record = ProgramRecord { request, labels, ..ProgramRecord::default() };
+        if parent.record.hold == Hold::Paused {
+            // A fork with all its past is kept from failing in the same way.
+            rescue.get_or_insert(Rescue { chunks: u64::MAX, is_paused: true, ..Rescue::default() });
+        }
         // It may repeat whatever its parent does next. One that has failed does nothing more.
         let needs_hold = rescue.as_mut().is_none_or(|it| std::mem::take(&mut it.needs_hold));
         if rescue.as_ref().is_some_and(|it| it.is_paused) {

@@ -50,6 +50,7 @@ impl Cluster {
         }
         if self.knows_node_states() && !self.policies.victims.is_in_head_start(now) {
             self.review_due_standbys();
+            self.copy_long_sleepers();
         }
     }
 

@@ -175,6 +175,7 @@ impl Cluster {
             Kind::Recovering.of(self.slow_replays()),
             Kind::Program.of(self.full_programs()),
             Kind::StoreCopies.of(self.sleepers_without_cache()),
+            Kind::Standby.of(self.sleeper_copies.problem(&self.fleet)),
         ];
         let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
         let unprotected = unprotected.programs_are("short of a standby, until one has been chosen");

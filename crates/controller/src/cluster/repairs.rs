@@ -127,7 +127,7 @@ impl Cluster {
         affected.into_iter().for_each(|object| self.handle_damaged(object));
     }
 
-    fn has_duty(&self, executor: Boot, id: ProgramId) -> bool {
+    pub(super) fn has_duty(&self, executor: Boot, id: ProgramId) -> bool {
         let duties =
             self.fleet.executor(executor).map(|it| [it.owned(), it.assigned(), it.standing_by()]);
         duties.into_iter().flatten().any(|programs| programs.contains(&id))
@@ -148,6 +148,9 @@ impl Cluster {
     }
 
     pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
+        if self.fleet.executor(executor).is_some_and(|it| !it.is_retiring()) {
+            self.sleeper_copies.handle_held(&programs);
+        }
         for id in programs {
             self.try_fork_on_holder(executor, id);
             if !self.audit.is_waiting(id, Wait::Discard(executor)) {

@@ -98,9 +98,12 @@ impl Cluster {
     }
 
     pub(super) fn time_out_moves(&mut self) {
+        self.note_downloads();
         let overdue = self.fleet.each(self.fleet.preparing()).filter_map(|program| {
             let replica = program.replica.as_ref().filter(|it| it.is_overdue(self.now))?;
-            Some((program.id(), replica.host))
+            let is_awaited =
+                replica.has_slow_link(self.now) && !self.may_do_better(program, replica);
+            (!is_awaited).then_some((program.id(), replica.host))
         });
         for (id, host) in Vec::from_iter(overdue) {
             self.fail_replica(id, host, &format!("it was not ready after {ROUND_TIMEOUT:?}"));
@@ -112,19 +115,38 @@ impl Cluster {
         }
     }
 
-    /// The destination of a move that has stalled there, if another is likely to do better. A step may only
-    /// be long, so a move that an operator asked for, or that has failed before, leaves only an unfit one.
+    fn note_downloads(&mut self) {
+        let downloading = self.fleet.each(self.fleet.preparing()).filter(|program| {
+            let host = program.replica.as_ref().and_then(|it| self.fleet.executor(it.host));
+            // The vitals of any other may be stale.
+            host.is_some_and(|it| it.is_eligible() && it.vitals.downloading.contains(&program.id()))
+        });
+        for id in Vec::from_iter(downloading.map(Program::id)) {
+            self.fleet.change(id, |it| it.replica.iter_mut().for_each(Replica::handle_downloading));
+        }
+    }
+
+    /// The destination of a move that has stalled there, if another is likely to do better.
     fn hopeless_destination(&self, program: &Program) -> Option<Boot> {
         let replica = program.replica.as_ref().filter(|it| it.is_move() && it.has_stalled)?;
+        self.may_do_better(program, replica).then_some(replica.host)
+    }
+
+    /// Whether a slow move should be tried elsewhere. A step may only be long, so a move that an operator asked
+    /// for, or that has failed before, leaves only an unfit destination. One that is silent or waits for the
+    /// journal will be back or be evicted in a moment.
+    fn may_do_better(&self, program: &Program, replica: &Replica) -> bool {
         let is_patient =
             replica.purpose == Purpose::Move(Ending::Migrated) || program.failed_on().is_some();
-        let is_unfit = self.fleet.executor(replica.host)?.fitness() >= Fitness::LacksMetadata;
+        let is_unfit = self.fleet.executor(replica.host).map(Executor::fitness).is_some_and(|it| {
+            it >= Fitness::LacksMetadata
+                && !matches!(it, Fitness::Silent | Fitness::WaitsForJournal)
+        });
         let is_other = |it: &Executor| {
             it.fitness() <= Fitness::Overloaded
                 && ![Some(replica.host), program.record.owner()].contains(&Some(it.boot))
         };
-        ((is_unfit || !is_patient) && self.fleet.executors().values().any(is_other))
-            .then_some(replica.host)
+        (is_unfit || !is_patient) && self.fleet.executors().values().any(is_other)
     }
 
     fn fail_replica(&mut self, id: ProgramId, host: Boot, why: &str) {

@@ -217,6 +217,9 @@ impl Cluster {
             if !is_same_incarnation {
                 let assignment = self.assignment(self.fleet.program(id)?, &new);
                 self.accesses.handle_in_force(id, assignment.permit.access.version);
+                if new.stopping {
+                    self.order(owner, Order::Stop(incarnation));
+                }
                 self.order(owner, Order::Assign(assignment));
                 self.introduce_askers(id, owner);
                 self.pass_on_idle_time(id, owner);

@@ -61,6 +61,9 @@ impl Cluster {
         let standby =
             self.fleet.program(id).and_then(|it| it.standbys().iter().find(|it| it.host == host));
         let Some(&Standby { is_fed: was_fed, .. }) = standby else {
+            if self.sleeper_copies.handle_holding(host, id, holding) {
+                return;
+            }
             // An earlier leader may have appointed it, and not have saved that.
             let is_owner = executor.owned().contains(&id) || executor.assigned().contains(&id);
             if !is_owner && self.unreadable.programs().all(|it| it != id) {

@@ -129,13 +129,11 @@ impl Cluster {
         let keeps_refuges = self.settings.format() >= FormatLevel::V3;
         self.fleet.change(id, |program| {
             let lineage = std::mem::replace(&mut program.record.history, history).latest;
-            // There is no going back to code that could only be kept from failing by a pause.
             let was_paused = program.record.hold == Hold::Paused;
             if was_paused {
                 program.record.hold = Hold::Held;
             }
-            let old_code =
-                self.apps.old_code(&program.spec).filter(|_| keeps_refuges && !was_paused);
+            let old_code = self.apps.old_code(&program.spec, was_paused).filter(|_| keeps_refuges);
             program.record.history.refuge =
                 old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
         });

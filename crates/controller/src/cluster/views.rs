@@ -7,6 +7,7 @@ use driftwood_protocol::control::BoundSecret;
 use driftwood_protocol::control::{Assignment, Hello, Role, UrlId, UrlKey};
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::naming::{SHARED_LABEL, path_of};
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::ticket::{IssuedTicket, Ticket};
 use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash};
@@ -181,6 +182,7 @@ impl Cluster {
             state: self.state(program),
             held: saved.hold.is_held(),
             held_in_original: saved.was_held,
+            paused: saved.hold == Hold::Paused,
             executor: saved.owner().map(|boot| self.name_of(boot)),
             epoch: saved.epoch,
             urls: BTreeMap::new(),

@@ -246,6 +246,10 @@ pub async fn mark(stores: &Stores, tag: Tag) -> Result<(), Failure> {
 
 /// Takes an operator's word that no other cluster uses the store. The leader's next raise then succeeds.
 pub async fn claim(stores: &Stores) -> Result<(), Failure> {
+    // The record that this replaces is how a node tells the store from an old copy under its mount point.
+    if let Some(why) = stores.store.why_barred() {
+        return Err(why.into());
+    }
     let newest = stores.store.generations().await?.last().map(|it| it.generation);
     // It also replaces a record that cannot be read.
     let found = within(CALL_TIMEOUT, stores.metadata.get(KEY)).await?;

@@ -101,6 +101,15 @@ async fn a_cold_restore_gets_custody_from_an_operator_and_the_original_then_has_
 }
 
 #[tokio::test]
+async fn a_store_that_is_barred_cannot_be_claimed() {
+    let (_, stores) = original().await;
+    let confirmed = confirmed_generation(&*stores.metadata).await.unwrap();
+    stores.store.bar(Some("no disk is mounted".into()));
+    assert_eq!(claim(&stores).await.unwrap_err().to_string(), "no disk is mounted");
+    assert_eq!(confirmed_generation(&*stores.metadata).await, Some(confirmed));
+}
+
+#[tokio::test]
 async fn metadata_whose_disks_are_all_replaced_in_turn_between_two_raises_keeps_custody() {
     let (_, mut stores) = original().await;
     for disks in ["ab", "xc", "xy", "yz"] {

@@ -17,7 +17,7 @@ pub enum ToFollower {
 pub enum FromFollower {
     /// It was asked to try the checkpoint store, which took its write promptly.
     StoreWorks,
-    /// The answer to each ping: whether it has read the records, and still reaches the metadata store.
+    /// The answer to each ping: whether it has read the records, and still reaches the metadata store and every journal node.
     #[serde(untagged)]
     IsReady(bool),
 }

@@ -51,6 +51,15 @@ pub struct LeaderWatcher {
     pub is_warm: watch::Receiver<bool>,
 }
 
+/// When this controller last showed what it reaches.
+#[derive(Clone, Copy)]
+struct ReadAt {
+    /// The metadata store and most journal nodes, which is enough to lead.
+    enough: Instant,
+    /// Every journal node. The leader may die together with one, and a seal then needs the others.
+    whole_journal: Instant,
+}
+
 enum Outcome {
     Answered,
     Rejected,
@@ -63,29 +72,42 @@ impl LeaderWatcher {
     /// turn.
     pub async fn run(self) {
         // The lease has just been read, which is how the leader is known.
-        let read_at = watch::Sender::new(Instant::now());
+        let now = Instant::now();
+        let read_at = watch::Sender::new(ReadAt { enough: now, whole_journal: now });
         tokio::select! {
             biased;
             () = self.follow_until_rejected(&read_at) => {}
             never = self.keep_reading_lease(&read_at) => match never {},
+            never = self.keep_asking_journal(&read_at) => match never {},
         }
     }
 
     /// In a quiet cluster nothing else would show that this controller has lost the metadata store or the journal.
-    async fn keep_reading_lease(&self, read_at: &watch::Sender<Instant>) -> Infallible {
+    async fn keep_reading_lease(&self, read_at: &watch::Sender<ReadAt>) -> Infallible {
         loop {
-            let age = read_at.borrow().elapsed();
+            let age = read_at.borrow().enough.elapsed();
             sleep(LEASE_CONFIRM_EVERY.saturating_sub(age).max(ASK_JOURNAL_AGAIN_AFTER)).await;
             while within(CALL_TIMEOUT, self.metadata.get(LEASE_KEY)).await.is_err() {
                 sleep(LEASE_POLL_EVERY).await;
             }
             if self.journal.is_in_reach().await {
-                read_at.send_replace(Instant::now());
+                read_at.send_modify(|it| it.enough = Instant::now());
             }
         }
     }
 
-    async fn follow_until_rejected(&self, read_at: &watch::Sender<Instant>) {
+    async fn keep_asking_journal(&self, read_at: &watch::Sender<ReadAt>) -> Infallible {
+        loop {
+            let age = read_at.borrow().whole_journal.elapsed();
+            sleep(LEASE_CONFIRM_EVERY.saturating_sub(age).max(ASK_JOURNAL_AGAIN_AFTER)).await;
+            // A node that has died must not be awaited for longer than it stays registered.
+            if timeout(CALL_TIMEOUT, self.journal.is_wholly_in_reach()).await == Ok(true) {
+                read_at.send_modify(|it| it.whole_journal = Instant::now());
+            }
+        }
+    }
+
+    async fn follow_until_rejected(&self, read_at: &watch::Sender<ReadAt>) {
         let mut has_answered = false;
         loop {
             match self.follow(read_at).await {
@@ -97,7 +119,7 @@ impl LeaderWatcher {
     }
 
     /// Answers the leader's heartbeats for as long as they come.
-    async fn follow(&self, read_at: &watch::Sender<Instant>) -> Outcome {
+    async fn follow(&self, read_at: &watch::Sender<ReadAt>) -> Outcome {
         let socket = match timeout(
             CONTROL_DIAL_TIMEOUT,
             self.network.connect_to(driftwood_tls::Role::Controller, &self.address),
@@ -139,10 +161,11 @@ impl LeaderWatcher {
                 Ok(Ok(_)) => {
                     has_answered = true;
                     self.contacts.send_modify(|it| it.heard_at = Some(Instant::now()));
-                    let is_ready =
-                        *self.is_warm.borrow() && read_at.borrow().elapsed() < READ_COUNTS_FOR;
+                    let ReadAt { enough, whole_journal } = *read_at.borrow();
+                    let could_lead = *self.is_warm.borrow() && enough.elapsed() < READ_COUNTS_FOR;
+                    let is_ready = could_lead && whole_journal.elapsed() < READ_COUNTS_FOR;
                     outbound.push(&Up::Message(FromFollower::IsReady(is_ready)));
-                    if matches!(store_trial.try_join_next(), Some(Ok(true))) && is_ready {
+                    if matches!(store_trial.try_join_next(), Some(Ok(true))) && could_lead {
                         outbound.push(&Up::Message(FromFollower::StoreWorks));
                     }
                 }

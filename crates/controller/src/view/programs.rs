@@ -33,6 +33,9 @@ pub struct ProgramView {
     /// Whether that was so even before it was backed up and restored. It is then released only by name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub held_in_original: bool,
+    /// Whether its clock stands still and its connections are silent, until it has new code.
+    #[serde(default)]
+    pub paused: bool,
     /// Who owns it, unless it has ended or has nowhere to go.
     pub executor: Option<String>,
     /// Rises with every move and failover.
@@ -65,9 +68,6 @@ pub struct Forked {
     /// Whether it runs its parent's old code, since the new code only fails.
     #[serde(default)]
     pub before_upgrade: bool,
-    /// Whether its clock stands still and its connections are silent, until it is upgraded.
-    #[serde(default)]
-    pub paused: bool,
 }
 
 /// What a program is doing.

@@ -64,6 +64,8 @@ impl StoreHealth for Health {
     }
 }
 
+pub const TOKEN: &str = "the-clusters-token";
+
 pub async fn serve(rig: &Rig, name: &str, compiler: Arc<Counting>) -> (Running, String) {
     serve_with(rig, name, compiler, None).await
 }
@@ -89,7 +91,7 @@ fn answer_calls(
     compiler: Arc<Counting>,
     problem: Option<&'static str>,
 ) {
-    let access = Access::token(Secret("token".into()));
+    let access = Access::token(Secret(TOKEN.into()));
     let router = router(
         running.handle.clone(),
         rig.stores(),
@@ -103,7 +105,7 @@ fn answer_calls(
 }
 
 pub fn client(urls: &[&String]) -> Client {
-    Client::new(urls.iter().map(ToString::to_string).collect(), Some("token".into()))
+    Client::new(urls.iter().map(ToString::to_string).collect(), Some(TOKEN.into()))
 }
 
 pub fn upload(wasm: &'static str) -> Upload {
@@ -321,7 +323,7 @@ async fn lose_two_leaders(loss: fn() -> Response) -> Result<(), Refusal> {
     let router = axum::Router::new().route("/v1/format/raise", post(answer));
     let listener = Tcp.listen("127.0.0.1:0").await.unwrap();
     let url = format!("http://127.0.0.1:{}", listener.port());
-    tokio::spawn(api::serve(listener, router, Access::token(Secret("token".into()))));
+    tokio::spawn(api::serve(listener, router, Access::token(Secret(TOKEN.into()))));
     client(&[&url]).raise_format().await
 }
 
@@ -342,7 +344,7 @@ async fn a_long_call_outlives_two_leaders_that_are_lost_far_apart() {
 async fn list(url: &str, query: &str) -> Result<Vec<String>, Refusal> {
     let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     let request = format!(
-        "GET /v1/programs{query} HTTP/1.0\r\nHost: 127.0.0.1\r\nAuthorization: Bearer token\r\n\r\n"
+        "GET /v1/programs{query} HTTP/1.0\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {TOKEN}\r\n\r\n"
     );
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut answer = String::new();

@@ -9,7 +9,7 @@ use driftwood_controller::backup::{self, Progress, Repository};
 use driftwood_protocol::ModuleHash;
 use driftwood_protocol::control::Binding;
 
-use crate::api::{client, serve, upload};
+use crate::api::{TOKEN, client, serve, upload};
 use crate::rig::Rig;
 use crate::teams::call;
 
@@ -83,7 +83,7 @@ async fn a_command_that_may_not_read_the_clusters_level_is_given_no_records() {
     let rig = Rig::new();
     let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
     client(&[&url]).nodes().await.unwrap();
-    assert!(call(&url, "token", "PUT /v1/backups/x").await.0 < 300);
-    let (status, answer) = call(&url, "token", "GET /v1/backups/x/programs/0").await;
+    assert!(call(&url, TOKEN, "PUT /v1/backups/x").await.0 < 300);
+    let (status, answer) = call(&url, TOKEN, "GET /v1/backups/x/programs/0").await;
     assert!(status == 409 && answer.contains("too old"), "{answer}");
 }

@@ -159,10 +159,10 @@ async fn a_follower_is_a_problem_while_it_lacks_the_journal() {
     let journal = Journal::new(ledgers, rig.stores().metadata, rig.store.keys().clone());
     let second = Controller::bind(rig.config("c1", ""), Stores { journal, ..rig.stores() }).await;
     let _second = Running::start(second.unwrap(), FaultyMetadata::new(rig.metadata.clone())).await;
-    for silent in [0, 1, 2, 3, 1] {
+    for silent in [0, 1, 2, 3, 1, 0] {
         nodes.bookies().iter().enumerate().for_each(|(index, it)| it.set_paused(index < silent));
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(problems(&first).await.contains("c1 is not ready"), silent > 1, "{silent}");
+        assert_eq!(problems(&first).await.contains("c1 is not ready"), silent > 0, "{silent}");
     }
 }
 

@@ -17,7 +17,7 @@ use hyper_util::rt::TokioExecutor;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::{client, serve, upload};
+use crate::api::{TOKEN, client, serve, upload};
 use crate::rig::{Rig, Running, until};
 use crate::teams::{call, manifest, start, token};
 
@@ -240,7 +240,7 @@ async fn a_repeat_makes_no_second_fork_and_touches_no_later_program_or_revision(
     scene.repeat(unlucky.upgrade("p", &Upgrade::default()), direct.deploy(&third)).await.unwrap();
 
     let stop = http::Request::post("/v1/programs/p/stop").header("Driftwood-Call", "1");
-    let stop = stop.header("Authorization", "Bearer token").body(Bytes::new()).unwrap();
+    let stop = stop.header("Authorization", format!("Bearer {TOKEN}")).body(Bytes::new()).unwrap();
     assert_eq!(deliver(&scene.url, stop.clone()).await.status(), StatusCode::OK);
     direct.remove("p").await.unwrap();
     direct.start(start("chat", "p")).await.unwrap();
@@ -260,8 +260,8 @@ async fn a_call_with_no_stamp_is_not_refused_because_it_is_anothers_turn() {
     let scene = Scene::new().await;
     scene.direct.set_secret("S", "s".into(), &Binding::default()).await.unwrap();
     let remove = async |headers: &[(&str, &str)]| {
-        let request =
-            http::Request::delete("/v1/secrets/S").header("authorization", "Bearer token");
+        let request = http::Request::delete("/v1/secrets/S")
+            .header("authorization", format!("Bearer {TOKEN}"));
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
         deliver(&scene.url, request.body(Bytes::new()).unwrap()).await.status()
     };

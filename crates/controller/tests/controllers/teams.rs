@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::api::{client, serve, serve_with, upload};
+use crate::api::{TOKEN, client, serve, serve_with, upload};
 use crate::rig::{Rig, until};
 
 /// Each call, the least role that may make it, and whether a token that is limited to another app may.
@@ -140,7 +140,7 @@ async fn every_route_lets_in_exactly_the_roles_that_it_should() {
             assert!(!answer.contains("no such path"), "{request}");
         }
         let bare = request.split(['?', '{']).next().unwrap().trim();
-        let (status, answer) = call(&url, "token", &format!("{bare}?aftr=1")).await;
+        let (status, answer) = call(&url, TOKEN, &format!("{bare}?aftr=1")).await;
         assert!(status == 400 && answer.contains("aftr"), "{request} {answer}");
     }
     assert_eq!(call(&url, &tokens[4].token, "GET /v1/temporary-token").await.0, 403);
@@ -165,8 +165,8 @@ async fn no_route_acts_or_answers_for_a_token_that_was_revoked_before_its_body_c
             "POST /v1/backups/x/renew" => (line.into(), r#""Store""#.into()),
             "POST /v1/restores/x/programs" => (line.into(), "[]".into()),
             "PUT /v1/restores/x/catalog" => {
-                call(&url, "token", "PUT /v1/backups/y").await;
-                let (_, answer) = call(&url, "token", "GET /v1/backups/y/catalog").await;
+                call(&url, TOKEN, "PUT /v1/backups/y").await;
+                let (_, answer) = call(&url, TOKEN, "GET /v1/backups/y/catalog").await;
                 (line.into(), answer.split_once("\r\n\r\n").unwrap().1.into())
             }
             _ if line.starts_with("PUT /v1/restores/x/") => {
@@ -244,7 +244,7 @@ async fn an_issued_token_is_told_only_the_kinds_of_problem_unless_a_leader_vouch
     assert!(!is_told(&team.token).await);
     root.revoke_token(&reader.details.id).await.unwrap();
     leader.task.abort();
-    assert_eq!(tokio::join!(is_told(&reader.token), is_told("token")), (false, true));
+    assert_eq!(tokio::join!(is_told(&reader.token), is_told(TOKEN)), (false, true));
 }
 
 #[tokio::test]
@@ -272,14 +272,14 @@ async fn a_malformed_call_does_nothing_and_gets_a_refusal_in_json() {
         ("GET /v1/audit?after=x", 400),
         ("PATCH /v1/programs/p", 405),
     ] {
-        let (status, answer) = call(&url, "token", request).await;
+        let (status, answer) = call(&url, TOKEN, request).await;
         assert!(
             status == expected && answer.contains(r#"{"kind":"invalid""#),
             "{request} {answer}"
         );
     }
     assert_eq!(root.inspect("p").await.unwrap().program.outcome, None);
-    assert_eq!(call(&url, "token", "POST /v1/programs/p/stop {}").await.0, 200);
+    assert_eq!(call(&url, TOKEN, "POST /v1/programs/p/stop {}").await.0, 200);
 }
 
 #[tokio::test]
@@ -487,7 +487,6 @@ async fn a_token_that_is_put_in_a_url_stays_out_of_the_audit_log() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is in the log")]
 async fn a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log() {
     let rig = Rig::new();
     let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
@@ -496,4 +495,20 @@ async fn a_token_that_is_encoded_in_a_url_stays_out_of_the_audit_log() {
     call(&url, &admin, &format!("DELETE /v1/tokens/{}", admin.replace('_', "%5F"))).await;
     let call = root.audit(0).await.unwrap().pop().unwrap().call;
     assert!(!call.contains(admin.rsplit_once('_').unwrap().1), "it is in the log");
+}
+
+#[tokio::test]
+async fn the_clusters_own_token_stays_out_of_the_audit_log() {
+    let rig = Rig::new();
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let root = client(&[&url]);
+    let reader = token(&root, Read, &[]).await.token;
+    for (caller, path) in [(TOKEN, "tokens/"), (TOKEN, "programs/"), (&reader, "tokens/a?token=")] {
+        for shown in [TOKEN, &TOKEN.replace('-', "%2d")] {
+            call(&url, caller, &format!("DELETE /v1/{path}{shown}")).await;
+            let entry = root.audit(0).await.unwrap().pop().unwrap();
+            assert_eq!(entry.call, format!("DELETE /v1/{path}*"));
+            assert!(!format!("{entry:?}").contains(TOKEN), "{entry:?}");
+        }
+    }
 }

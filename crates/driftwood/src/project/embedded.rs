@@ -220,6 +220,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "guest/stack.js"),
     file!("js", "guest/state.js"),
     file!("js", "guest/streams.js"),
+    file!("js", "guest/tcp.js"),
     file!("js", "guest/ticks.js"),
     file!("js", "guest/timers.js"),
     file!("js", "guest/websocket.js"),
@@ -227,5 +228,7 @@ pub const JS_SDK: Tree = &[
     file!("js", "prepare.js"),
     file!("js", "wit/deps/cli.wit"),
     file!("js", "wit/deps/clocks.wit"),
+    file!("js", "wit/deps/io.wit"),
+    file!("js", "wit/deps/sockets.wit"),
     file!("js", "wit/world.wit"),
 ];

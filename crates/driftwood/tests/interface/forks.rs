@@ -21,7 +21,7 @@ fn fork(cluster: &Cluster, parent: &str, name: &str) -> Result<Program> {
     ])?)?)
 }
 
-fn paused_rescue(cluster: &Cluster, parent: &str, name: &str) -> Result<User> {
+pub fn paused_rescue(cluster: &Cluster, parent: &str, name: &str) -> Result<User> {
     let forked = cluster.cli(&["fork", parent, "--name", name])?;
     assert!(forked.contains("It is paused"), "{forked}");
     User::connect(&cluster.program(name)?, "anchor-0")
@@ -123,8 +123,9 @@ fn a_failed_program_is_forked_from_its_last_wait_before_the_fatal_input() -> Res
 
 #[test]
 fn a_rescue_keeps_every_finished_turn_or_is_refused() -> Result<()> {
-    let (_listener, address) = server()?;
-    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let ((_listener, address), (_queues, queue)) = (server()?, server()?);
+    let rules = format!("[[egress]]\nto = 'http://{address}'\n[[egress]]\nto = 'tcp://{queue}'");
+    let cluster = cluster(&rules)?;
     // A fork loses its user at once. Only one of these may then make the call that it must.
     for (name, to) in [("allowed", &*address), ("refused", "127.0.0.1:1")] {
         let program = cluster.start("probe", name, &[("DEPARTURES", format!("http://{to}/"))])?;
@@ -138,6 +139,16 @@ fn a_rescue_keeps_every_finished_turn_or_is_refused() -> Result<()> {
     assert!(forked.contains("It is a copy of allowed from before"), "{forked}");
 
     assert_eq!(paused_rescue(&cluster, "refused", "b")?.ask("count")?, "3");
+
+    // No pause helps one that writes as it fails.
+    let program =
+        cluster.start("probe", "loud", &[("DEPARTURES", "http://127.0.0.1:1/".into())])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    user.ask(&format!("dial {queue}"))?;
+    user.send("last-word")?;
+    await_state(&cluster, "loud", "failed")?;
+    let refusal = refusal(&cluster, &["fork", "loud", "--name", "c"]);
+    assert!(refusal.contains("when its connections break"), "{refusal}");
     Ok(())
 }
 
@@ -236,6 +247,47 @@ fn a_rescue_goes_back_to_the_old_code_only_if_the_new_has_answered_nobody() -> R
 }
 
 #[test]
+fn a_rescue_that_goes_back_to_the_old_code_counts_what_the_new_has_confirmed_to_a_server()
+-> Result<()> {
+    let ((listener, address), (queues, queue)) = (server()?, server()?);
+    let rules = format!("[[egress]]\nto = 'http://{address}'\n[[egress]]\nto = 'tcp://{queue}'");
+    let cluster = cluster(&rules)?;
+    cluster.start("probe", "a", &[])?;
+    let env = format!("env.FAIL_AFTER = 'http://{address}/'\nenv.CONSUME_AFTER = '{queue}'");
+    deploy(&cluster, &format!("{env}\n{rules}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    let mut queue = BufReader::new(queues.accept()?.0);
+    for _ in 0..3 {
+        // It gives no state, so a paused rescue is not preferred.
+        queue.get_mut().write_all(b"busy yes\ncount\n")?;
+        queue.read_line(&mut String::new())?;
+    }
+    answer(request(&listener)?.0)?;
+    await_state(&cluster, "a", "failed")?;
+    let forked: Value =
+        serde_json::from_str(&cluster.cli(&["fork", "a", "--name", "b", "--json"])?)?;
+    assert!(forked["before_upgrade"] == true && forked["inputs_left_out"] == 3, "{forked}");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_is_refused_before_it_goes_back_behind_what_new_code_has_told_a_user() -> Result<()> {
+    let ((_listener, address), (_queues, queue)) = (server()?, server()?);
+    let rules = format!("[[egress]]\nto = 'http://{address}'\n[[egress]]\nto = 'tcp://{queue}'");
+    let cluster = cluster(&rules)?;
+    let program = cluster.start("probe", "a", &[])?;
+    deploy(&cluster, &format!("env.FAIL_AFTER = 'http://{address}/'\n{rules}"))?;
+    cluster.cli(&["upgrade", "a"])?;
+    let mut user = User::connect(&program, "anchor-0")?;
+    user.ask(&format!("dial {queue}"))?;
+    user.send("last-word")?;
+    await_state(&cluster, "a", "failed")?;
+    let refusal = refusal(&cluster, &["fork", "a", "--name", "b"]);
+    assert!(refusal.contains("its new code has served users"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_paused_rescue_keeps_what_failing_new_code_has_confirmed_and_hands_it_to_the_next() -> Result<()>
 {
     let ((listener, address), (queues, queue)) = (server()?, server()?);
@@ -269,6 +321,20 @@ fn a_paused_rescue_keeps_what_failing_new_code_has_confirmed_and_hands_it_to_the
     );
     user.send(&format!("post http://{address}/next"))?;
     assert!(request(&listener)?.1.contains("/next"));
+    Ok(())
+}
+
+#[test]
+fn a_rescue_that_would_repeat_a_call_and_give_it_up_is_held() -> Result<()> {
+    let (listener, address) = server()?;
+    let cluster = cluster(&format!("[[egress]]\nto = 'http://{address}'"))?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    user.ask(&format!("poll http://{address}/pay"))?;
+    // A call may have been given up before it is answered.
+    std::thread::spawn(move || (0..30).for_each(|_| _ = request(&listener).map(|it| answer(it.0))));
+    await_state(&cluster, "a", "failed")?;
+    let forked = cluster.cli(&["fork", "a", "--name", "b"])?;
+    assert!(forked.contains("/pay") && forked.contains("It is held"), "{forked}");
     Ok(())
 }
 

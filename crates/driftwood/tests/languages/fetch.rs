@@ -96,3 +96,45 @@ fn dropped_answers_of_a_silent_server_are_closed_and_kept_ones_are_not() -> Resu
     assert_eq!(String::from_utf8_lossy(&agent.rig.stderr).matches("late\n").count(), 2);
     Ok(())
 }
+
+/// Drops 600 silent, compressed answers, each as `drop` says, and then reads or aborts three older ones.
+fn drop_silent_answers_under_one_signal(drop: &str) -> Result<()> {
+    const HEAD: &[u8] =
+        b"HTTP/1.1 200 OK\r\ncontent-encoding: deflate\r\ncontent-length: 13\r\n\r\n";
+    const HELLO: &[u8] = b"\x78\x9c\xcb\x48\xcd\xc9\xc9\x07\x00\x06\x2c\x02\x15";
+    let source = format!(
+        "const controller = new AbortController();
+        const ask = () => fetch('http://model/', {{ signal: controller.signal }});
+        const [kept, aborted] = [(await ask()).body, await ask()];
+        (await ask()).text().then(console.error);
+        for (let count = 0; count < 600; count++) (await ask()){drop};
+        console.error(await new Response(kept).text());
+        controller.abort('aborted');
+        await aborted.text().catch(console.error);
+        export {{}};"
+    );
+    let mut agent = InProcess::start(&Project::bare("typescript", "main.ts", &source)?, &[])?;
+    let mut streams = Vec::new();
+    for _ in 0..603 {
+        let (stream, _) = agent.next_request()?;
+        agent.send(stream, HEAD);
+        streams.push(stream);
+    }
+    for stream in [streams[2], streams[0]] {
+        agent.end(stream, HELLO, Ending::Clean);
+    }
+    assert_eq!(String::from_utf8_lossy(&agent.rig.stderr), "hello\nhello\naborted\n");
+    Ok(())
+}
+
+#[test]
+fn dropped_silent_answers_are_closed_though_compressed_and_under_a_kept_signal() -> Result<()> {
+    drop_silent_answers_under_one_signal("")
+}
+
+/// The bug is open: see `journal/bugs/dropped-answers-used-up-the-streams.md`.
+#[test]
+fn expected_failure_dropped_silent_answers_are_closed_though_they_have_readers() {
+    let error = drop_silent_answers_under_one_signal(".body.getReader()").unwrap_err();
+    assert!(error.to_string().starts_with("it made no request"), "{error}");
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::holding::Moment;
+use driftwood_protocol::timeouts::LEFTOVERS_EVERY;
 use driftwood_protocol::{Layer, ProgramId};
 use tokio::time::{Instant, sleep};
 
@@ -16,8 +17,6 @@ use super::held::{Duty, Held, Standby, Supplier};
 use super::part::{self, total_bytes};
 use super::{Entry, Holders, REVIEW_EVERY, RelyOn};
 
-/// How often the controller is reminded of files that nobody wants, and stale ones make room.
-const SWEEP_EVERY: Duration = Duration::from_secs(20);
 /// Each try downloads the damaged layer again.
 const REPAIR_AWAITED_FOR: Duration = Duration::from_secs(20);
 
@@ -40,7 +39,7 @@ impl Holders {
         };
         let sweep = async {
             loop {
-                sleep(SWEEP_EVERY).await;
+                sleep(LEFTOVERS_EVERY).await;
                 self.report_leftovers();
                 for (program, entry) in &self.shared.book.lock().entries {
                     self.drop_old_copies(*program, &entry.held.chain);

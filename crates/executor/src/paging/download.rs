@@ -53,14 +53,14 @@ pub struct Download {
     /// What has not arrived reads as damaged here.
     layer: Arc<Encrypted>,
     whole: Shared<BoxFuture<'static, Result<(), LayerError>>>,
-    /// That of the restore which began it.
-    progress: Progress,
     runtime: Handle,
 }
 
 /// A ciphertext in a file with holes.
 struct Filling {
     layers: Layers,
+    /// That of the restore which began it.
+    progress: Progress,
     source: String,
     object: Option<Object>,
     /// It is let go once all has arrived.
@@ -84,7 +84,19 @@ impl Download {
         let (file, stored) = file_with_holes(bytes).map_err(Corrupt::from)?;
         let units = (0..bytes.div_ceil(stride.unit_bytes)).map(|_| Mutex::new(false)).collect();
         let (layers, origin) = (layers.clone(), Some(origin).into());
-        let file = Arc::new(Filling { layers, source, object, origin, stride, file, bytes, units });
+        let progress = Progress::current();
+        let under_way = progress.begin_download();
+        let file = Arc::new(Filling {
+            layers,
+            progress,
+            source,
+            object,
+            origin,
+            stride,
+            file,
+            bytes,
+            units,
+        });
 
         let ends = [bytes - TRAILER_BYTES - bytes / BYTES_PER_END_BYTE..bytes, 0..1];
         waiting_for(Wait::Store, try_join_all(ends.map(|end| file.fetch(end, urgency)))).await?;
@@ -96,10 +108,10 @@ impl Download {
             message_key.ok().flatten().ok_or(Error::Corrupt(key))?,
         ));
 
-        let whole = AbortOnDropHandle::new(tokio::spawn(file.clone().complete(layer.clone())));
+        let whole = file.clone().complete(layer.clone()).inspect(move |_| drop(under_way));
+        let whole = AbortOnDropHandle::new(tokio::spawn(whole));
         let whole = whole.map(|it| it.unwrap_or(Err(LayerError::Unreadable))).boxed().shared();
-        let (progress, runtime) = (Progress::current(), Handle::current());
-        let download = Arc::new(Self { file, layer, whole, progress, runtime });
+        let download = Arc::new(Self { file, layer, whole, runtime: Handle::current() });
         download.file.layers.downloads.add(&download.file.source, &download);
         Ok(download)
     }
@@ -147,7 +159,7 @@ impl Download {
 
 impl Fetch for Download {
     fn fetch(self: Arc<Self>, range: Range<usize>) -> BoxFuture<'static, io::Result<()>> {
-        let (runtime, progress) = (self.runtime.clone(), self.progress.clone());
+        let (runtime, progress) = (self.runtime.clone(), self.file.progress.clone());
         // The caller may be on the runtime that carries events.
         let task = AbortOnDropHandle::new(
             runtime.spawn(progress.track(async move { self.bring(range).await })),
@@ -236,6 +248,7 @@ impl Filling {
         };
         let read = origin.read(range.start, &mut buffer, &turn).await?;
         let written = read.and_then(|()| self.file.write_all_at(&buffer, range.start as u64));
+        let written = written.inspect(|()| self.progress.note_bytes());
         Ok(written.map(|()| missing.iter_mut().for_each(|(_, is_here)| **is_here = true)))
     }
 

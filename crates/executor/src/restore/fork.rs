@@ -33,6 +33,9 @@ impl Restorer {
         };
         let fork = if parent.is_paused() { Command::PausedFork } else { Command::Fork };
         past.send(fork(spec.clone()));
+        if parent.breaks_effects() {
+            past.send(Command::BreakEffects);
+        }
         let mut child = Replica::new(spec, Checkpoint::default(), None);
         child.worker = past.worker;
         child.restored.stopped_at = past.restored.stopped_at;

@@ -34,7 +34,11 @@ async fn after_entry(entry: Vec<u8>) -> Rig {
     writer.committed().await.unwrap();
     rig.program.epoch = rig.program.epoch.next();
     rig.program.history.open(rig.program.epoch, log, Position(0));
-    rig.program.history.close(rig.journal.seal(log).await.unwrap(), Default::default());
+    let mut sealed = rig.journal.seal(log).await;
+    while sealed.as_ref().is_err_and(|it| it.to_string().contains("answer was lost")) {
+        sealed = rig.journal.seal(log).await;
+    }
+    rig.program.history.close(sealed.unwrap(), Default::default());
     rig
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::control::{Assignment, Order, Outcome, Report, Status};
+use driftwood_protocol::control::{Assignment, Incarnation, Order, Outcome, Report, Status};
 use driftwood_protocol::{Epoch, History, Page, Position, ProgramId, Span, Spec};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -39,7 +39,31 @@ async fn what_was_written_during_a_long_cut_outlives_a_stop() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
-async fn what_was_written_before_a_slow_replay_outlives_a_stop_in_the_middle_of_it() {
+async fn expected_failure_what_was_written_during_a_cut_of_over_17_s_outlives_a_stop() {
+    assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(30)).await, "a known issue");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_is_rebuilt_only_to_be_stopped_sends_its_output_and_runs_no_more() {
+    let (mut rig, mut user) = with_an_answer_behind_a_cut().await;
+    rig.release().await;
+    user.say(b'z').await;
+    rig.cables.set_cut(false);
+    rig.list_anchors_as_witnesses();
+    let next = Incarnation { program: PROGRAM, epoch: rig.program.epoch.next() };
+    rig.order(Order::Stop(next));
+    rig.assign();
+    // The leader's next order is held up.
+    rig.during(sleep(Duration::from_secs(5))).await;
+    rig.order(Order::Stop(next));
+    assert_eq!(rig.during(user.hear()).await, b'a');
+    assert!(!rig.during(user.rest()).await.starts_with(&[0x82, 1, b'z']), "it has run on");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn expected_failure_what_was_written_before_a_slow_replay_outlives_a_stop_in_the_middle_of_it()
+ {
     let (mut rig, mut user) = Rig::with_user().await;
     rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
     for _ in 0..3 {
@@ -70,7 +94,8 @@ async fn a_stop_ends_though_the_anchor_never_comes_back() {
     let (mut rig, _user) = with_an_answer_behind_a_cut().await;
     rig.order(Order::Stop(rig.program.incarnation()));
     let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
-    timeout(MINUTE, stopped).await.expect("it still waits");
+    // It waits 17 s for the link, and then saves its console and syncs.
+    timeout(Duration::from_millis(17_500), stopped).await.expect("it still waits");
 }
 
 async fn with_an_answer_behind_a_cut() -> (Rig, crate::rig::User) {

@@ -158,6 +158,7 @@ impl Handover {
                 return Err(NotUpgraded::NoHandler(why));
             }
             Some(head) if head.status == 503 => {
+                recorder.refuse_calls_if_paused();
                 return Ok(self.ask_later(recorder, "it answers 503", now));
             }
             Some(head) if head.status != 200 => {

@@ -94,6 +94,11 @@ impl Program {
         recorder.state.host.net.streams.discard_output();
     }
 
+    /// Breaks the effects of a paused fork that has just been made. This must be repeated as the fork is.
+    pub fn break_effects(&mut self) {
+        self.recorder.lock().state.host.net.break_effects();
+    }
+
     /// While it is paused, its clock stands still, so no timer is ever due.
     pub fn set_paused(&mut self, is_paused: bool) {
         self.recorder.lock().is_paused = is_paused;

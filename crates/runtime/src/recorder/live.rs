@@ -47,6 +47,7 @@ impl Recorder {
         world.entropy(&mut seed);
         world.entropy(&mut tag);
         let (uptime_ns, wall_ns) = (nanos(world.uptime()), nanos(world.wall()));
+        let wall_ns = if self.is_paused { self.state.host.clock.wall() } else { wall_ns };
         let stopped_at = stopped_at.filter(|_| !self.is_paused);
         let elapsed_ns = stopped_at.map_or(0, |at| self.state.host.clock.lag_ns(nanos(at)));
         self.mode = Mode::Live(Live {
@@ -278,6 +279,17 @@ impl Recorder {
             }
         }
         self.admit_own(Record::Network(Arrival::Hold(hold.is_held())));
+    }
+
+    /// A paused program's own calls are never sent, so a turn that waits for one would never end.
+    /// Those of its parent may have been, and are not answered as if they had not.
+    pub fn refuse_calls_if_paused(&mut self) {
+        let host = &self.state.host;
+        let held = host.net.streams.held_effects();
+        let own = held.filter(|(_, key)| self.is_paused && key.starts_with(&host.spec().uid));
+        for stream in Vec::from_iter(own.map(|(stream, _)| stream)) {
+            self.admit_own(Record::Network(Arrival::Refuse(stream)));
+        }
     }
 
     fn divert_effects(&mut self, anchor: Boot) {

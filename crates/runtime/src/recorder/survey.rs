@@ -80,6 +80,8 @@ pub struct Juncture {
     pub is_between_turns: bool,
     /// Whether the guest went on to write to a user, if the input is a turn, or else to a raw connection.
     pub is_answered: bool,
+    /// Whether it wrote to a user before the next juncture, whatever the input.
+    pub reaches_user: bool,
     /// Whether inputs followed that have no juncture, and may have been answered.
     pub is_before_gap: bool,
 }
@@ -286,6 +288,9 @@ impl Surveyor {
             let amount = self.written.amount + (self.writes.0 - to_users) + (self.writes.1 - raw);
             self.written = Written { chunks: self.next_chunk, calls: state.calls, amount };
         }
+        if let Some((last, _)) = self.junctures.back_mut() {
+            last.reaches_user |= self.writes.0 > to_users;
+        }
         let mut latest = self.junctures.iter_mut().rev().map(|(it, _)| it);
         let answered = if self.writes.0 > to_users && std::mem::take(&mut self.owes_answer) {
             latest.find(|it| it.cause == Cause::Turn)
@@ -392,6 +397,7 @@ impl Surveyor {
         let first = end - self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
         let mut alike = (first + 1..end).rev().filter(|index| is_alike(&self.junctures[*index].0));
         if let Some(surplus) = alike.nth(if is_piece(&new) { PIECES_MAX - 1 } else { 0 }) {
+            self.junctures[surplus - 1].0.reaches_user |= self.junctures[surplus].0.reaches_user;
             let was_raw = self.junctures.remove(surplus).is_some_and(|it| it.0.cause == Cause::Raw);
             let earlier = self.junctures.range_mut(first..surplus);
             earlier.for_each(|(it, _)| it.is_before_gap |= was_raw);
@@ -414,6 +420,7 @@ impl Start {
             turns_waiting: 0,
             is_between_turns,
             is_answered: false,
+            reaches_user: false,
             is_before_gap: false,
         }
     }

@@ -281,7 +281,7 @@ fn a_rule_for_either_name_of_this_machine_grants_the_other_and_no_refusal_is_log
     }
 }
 
-/// This is the call that Go and JavaScript make.
+/// This is the call that Go makes.
 #[test]
 #[should_panic = "a known issue"]
 fn connecting_to_a_closed_port_fails() {

@@ -94,7 +94,8 @@ impl Live {
             Command::Frame(stream, frame) => self.handle_frame(stream, frame, program, &*world),
             Command::GoLive { stopped_at, is_from_backup } => {
                 program.go_live(world, stopped_at);
-                if is_from_backup {
+                // A paused program has sent nothing since, and a broken connection may be fatal to it.
+                if is_from_backup && self.hold != Some(Hold::Paused) {
                     program.doubt_unsent();
                 }
                 self.phase = Phase::Runnable;
@@ -176,7 +177,8 @@ impl Live {
         world: &dyn World,
         outbox: &mut Outbox,
     ) -> Result<(), Fault> {
-        if self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
+        let is_live = !matches!(self.phase, Phase::Replayed | Phase::Agreeing | Phase::Agreed);
+        if is_live && self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
             self.pass_on(program, Program::poll_last_output, outbox);
             let Self { parting, attachments, .. } = self;
             let end =

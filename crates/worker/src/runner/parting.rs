@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::{LAST_UPLOAD_MAX, PARTING_MAX};
+use driftwood_protocol::timeouts::PARTING_MAX;
 use driftwood_runtime::{Fault, Program};
 
 use crate::attachments::Attachments;
@@ -19,27 +19,15 @@ pub struct Parting {
     end: Option<Result<Event, Fault>>,
     /// The links on which an attach has followed the last frame.
     flushed: BTreeMap<Boot, LinkId>,
-    /// Until when the rest of a request may wait for its server, on that link.
-    uploads: BTreeMap<Boot, (LinkId, Duration)>,
-    polled_at: Duration,
 }
 
 impl Parting {
     pub fn new(end: Result<Event, Fault>, now: Duration) -> Self {
-        let (flushed, uploads) = Default::default();
-        Self { until: now + PARTING_MAX, end: Some(end), flushed, uploads, polled_at: now }
+        Self { until: now + PARTING_MAX, end: Some(end), flushed: BTreeMap::new() }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        let uploads = self.uploads.values().map(|(_, at)| *at).filter(|at| *at > self.polled_at);
-        self.end.is_some().then(|| uploads.fold(self.until, Duration::min))
-    }
-
-    fn may_upload(&mut self, anchor: Boot, link: LinkId, now: Duration) -> bool {
-        let known = self.uploads.get(&anchor).filter(|(it, _)| *it == link);
-        let until = known.map_or(now + LAST_UPLOAD_MAX, |(_, at)| *at);
-        self.uploads.insert(anchor, (link, until));
-        now < until
+        self.end.is_some().then_some(self.until)
     }
 
     /// Call it once all output has been passed on, and then attach wherever that is due.
@@ -49,13 +37,10 @@ impl Parting {
         attachments: &mut Attachments,
         now: Duration,
     ) -> Option<Result<Event, Fault>> {
-        self.polled_at = now;
         let mut is_delivered = true;
         for anchor in program.anchors().filter(|it| program.may_owe_output_to(*it)) {
             match attachments.link(anchor) {
-                Some(link)
-                    if program.is_uploading_to(anchor) && self.may_upload(anchor, link, now) =>
-                {
+                Some(_) if program.is_uploading_to(anchor) => {
                     self.flushed.remove(&anchor);
                     is_delivered = false;
                 }

@@ -39,7 +39,7 @@ impl Trial {
         Ok(())
     }
 
-    /// Finds out whether a paused guest would give its state.
+    /// Finds out whether a paused guest would give its state. One that gives no answer at all is `Interrupted`.
     pub fn hand_over(&mut self) {
         self.handover = Some(Handover::new(Duration::MAX));
         self.wake();
@@ -49,6 +49,9 @@ impl Trial {
         let Some(handover) = &mut self.handover else { return };
         let outcome = match handover.advance(program, self.resting.is_some(), Duration::ZERO) {
             Ok(None) if program.has_records() || self.resting.is_none() => return self.wake(),
+            Ok(None) if handover.is_asking() => {
+                Err(NotUpgraded::Interrupted("it is silent".into()))
+            }
             Ok(None) => Err(NotUpgraded::Busy("nothing will wake it".into())),
             outcome => outcome.map(drop),
         };

@@ -32,6 +32,8 @@ export class Socket extends Duplex {
   #context;
   /** Calls back the write that waits for the host. */
   #finishWrite;
+  /** Goes on with the write or the `end` that waits for the connection to be made, or fails it. */
+  #afterDial;
   #hadError = false;
   #idleTimer;
   #isReading = false;
@@ -55,26 +57,51 @@ export class Socket extends Duplex {
     const { host, port, callback, timeout, signal } = addressOf(args);
     if (callback) this.once("connect", callback);
     if (this.destroyed) {
+      if (this.#afterDial) callBack(this.#giveUpDial, this);
       this._undestroy();
       [this.#connection, this.#isReading, this.#sentBytes, this.bytesRead] = [undefined, false, 0, 0];
     }
     if (signal?.aborted) return this.destroy(abortError(signal));
     try {
-      this.#connection = Connection.open(host, port, this.encrypted);
+      this.#connection = this.encrypted ? Connection.open(host, port, true) : Connection.dial(host, port);
     } catch (error) {
       return this.destroy(error);
     }
     this.#context = currentContext();
     Object.assign(this, { connecting: true, remoteAddress: host, remotePort: port });
     if (timeout) this.setTimeout(timeout);
-    setImmediate(() => {
-      this.connecting = false;
-      if (this.destroyed) return;
-      for (const event of ["connect", "ready", ...(this.encrypted ? ["secureConnect"] : [])]) this.emit(event);
-      // Reading is what notices a failure to connect.
-      this._read();
-    });
+    const connection = this.#connection;
+    if (connection.isDialling) connection.awaitDial(this.#asEvent(this.#handleDial));
+    else setImmediate(() => connection === this.#connection && this.#handleDial());
     return this.#isReferenced ? this.ref() : this;
+  }
+
+  #handleDial(code) {
+    this.connecting = false;
+    if (this.destroyed) return;
+    const { remoteAddress: address, remotePort: port } = this;
+    if (code) return this.destroy(Object.assign(coded(Error, code, `connect ${code} ${address}:${port}`), { syscall: "connect", address, port }));
+    this.#idleTimer?.refresh();
+    for (const event of ["connect", "ready", ...(this.encrypted ? ["secureConnect"] : [])]) this.emit(event);
+    // Where the host does not wait for the peer, reading is what notices a failure to connect.
+    this._read();
+  }
+
+  /** As in Node.js, it goes on in its turn among the listeners. */
+  #awaitDial(goOn) {
+    this.#afterDial = goOn;
+    this.on("connect", this.#stopAwaitingDial);
+  }
+
+  #giveUpDial() {
+    this.#stopAwaitingDial(coded(Error, "ERR_SOCKET_CLOSED_BEFORE_CONNECTION", "Socket closed before the connection was established"));
+  }
+
+  #stopAwaitingDial(error) {
+    const goOn = this.#afterDial;
+    this.#afterDial = undefined;
+    this.off("connect", this.#stopAwaitingDial);
+    goOn?.(error);
   }
 
   get pending() {
@@ -191,6 +218,7 @@ export class Socket extends Duplex {
   _write(bytes, _, done) {
     const connection = this.#connection;
     if (!connection) return done(coded(Error, "ERR_SOCKET_CLOSED", "the socket is not connected"));
+    if (connection.isDialling) return this.#awaitDial((error) => (error ? done(error) : Socket.prototype._write.call(this, bytes, null, done)));
     const finish = () => {
       if (this.#finishWrite !== finish) return;
       this.#finishWrite = undefined;
@@ -209,6 +237,7 @@ export class Socket extends Duplex {
   }
 
   _final(done) {
+    if (this.#connection?.isDialling) return this.#awaitDial((error) => error || Socket.prototype._final.call(this, done));
     Promise.resolve(this.#connection?.shutdown()).then(done);
   }
 
@@ -224,6 +253,8 @@ export class Socket extends Duplex {
     done(error);
     // The socket may be connected again, and the outcome of this write must not reach its next life.
     if (!this.#isUsers && this.#finishWrite) callBack(this.#finishWrite);
+    // One that never began fails after the `error`, which tells more.
+    if (this.#afterDial) process.nextTick(this.#asEvent(this.#giveUpDial));
   }
 
   /** A socket's `close` says whether it failed. As in Node.js, it comes in a later task than `end` or `error`. */

@@ -17,6 +17,12 @@ from . import builtin, scheduler
 POLL_MAX_MS = scheduler.POLL_MAX_S * 1000
 # As a number of keep-alive probes, it has the host say whether a connection could be made. Otherwise that says yes at once.
 AWAITS_DIAL, TCP_KEEPCNT = 0x7FFF_FFFF, 6
+# All that can be set on one of WASI's sockets, with the size of each value.
+KEPT_OPTIONS = [
+    *((socket.SOL_SOCKET, name, 4) for name in (socket.SO_KEEPALIVE, socket.SO_RCVBUF, socket.SO_REUSEADDR, socket.SO_SNDBUF)),
+    *((socket.SOL_SOCKET, name, 16) for name in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO)),
+    *((socket.IPPROTO_TCP, name, 4) for name in (socket.TCP_NODELAY, socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, TCP_KEEPCNT)),
+]
 
 
 def _sleep(seconds, /):
@@ -179,10 +185,26 @@ def _sendall(sock, data, flags=0):
         rest = rest[sock.send(rest, flags) :]
 
 
+def _renew(sock: socket.socket) -> None:
+    """WASI's sockets get one attempt to connect, so another takes this one's place. It gets the descriptor that was freed last."""
+    plain = socket.SocketType
+    options = [(level, name, plain.getsockopt(sock, level, name, size)) for level, name, size in KEPT_OPTIONS]
+    timeout, address = sock.gettimeout(), plain.getsockname(sock)
+    kind = sock.family, sock.type, sock.proto
+    plain.close(sock)
+    plain.__init__(sock, *kind)
+    plain.settimeout(sock, timeout)
+    for option in options:
+        plain.setsockopt(sock, *option)
+    plain.bind(sock, address)
+
+
 def _connect_ex(sock: socket.socket, address: object, /) -> int:
     if sock in _connecting and sock.fileno() >= 0:
         code = _outcome_of_connect(sock, sock.gettimeout())
         return errno.EALREADY if code == errno.EAGAIN else code
+    if socket.SocketType.getsockopt(sock, socket.SOL_SOCKET, socket.SO_ERROR):
+        _renew(sock)
     timeout, probes = sock.gettimeout(), (socket.IPPROTO_TCP, TCP_KEEPCNT)
     count = socket.SocketType.getsockopt(sock, *probes)
     try:

@@ -202,10 +202,21 @@ pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
 
 /// As much as the start of an event says of its kind and its number.
 pub fn meaning_of_start(dialect: Resume, start: &[u8]) -> Meaning {
+    let fields = serde_json::Value::Object(first_fields(start));
+    meaning(dialect, format!("data: {fields}").as_bytes())
+}
+
+/// Whether an event that starts so is a response of JSON-RPC.
+pub fn begins_response(start: &[u8]) -> bool {
+    let fields = first_fields(start);
+    fields.contains_key("result") || fields.contains_key("error")
+}
+
+fn first_fields(start: &[u8]) -> serde_json::Map<String, serde_json::Value> {
     let (data, mut fields) = (sse::data(start).unwrap_or_default(), serde_json::Map::new());
     // It fails where the bytes end.
     _ = serde_json::Deserializer::from_slice(&data).deserialize_map(FirstFields(&mut fields));
-    meaning(dialect, format!("data: {}", serde_json::Value::Object(fields)).as_bytes())
+    fields
 }
 
 struct FirstFields<'a>(&'a mut serde_json::Map<String, serde_json::Value>);
@@ -224,6 +235,10 @@ impl<'de> Visitor<'de> for FirstFields<'_> {
                     _ = self.0.insert(name, fields.next_value::<String>()?.into())
                 }
                 "sequence_number" => _ = self.0.insert(name, fields.next_value::<u64>()?.into()),
+                "result" | "error" => {
+                    self.0.insert(name, serde_json::Value::Null);
+                    fields.next_value::<IgnoredAny>()?;
+                }
                 _ => _ = fields.next_value::<IgnoredAny>()?,
             }
         }

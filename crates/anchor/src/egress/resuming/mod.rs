@@ -18,6 +18,7 @@ use std::time::Duration;
 use driftwood_protocol::Resume;
 use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
 use driftwood_protocol::sabotage::Safeguard;
+use driftwood_protocol::stream::WINDOW_BYTES_MIN;
 use serde::{Deserialize, Serialize};
 
 use self::dialect::{Meaning, Part, Succession};
@@ -29,6 +30,9 @@ pub use self::verdict::{ASKED_PAUSE_MAX, Evidence, Setback, Verdict};
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
 const EVENT_BYTES_MAX: usize = 4 << 20;
+/// No less of an event is passed on, so that its start shows what it is.
+const START_BYTES_MIN: usize = 4 << 10;
+const _: () = assert!(START_BYTES_MIN <= WINDOW_BYTES_MIN, "any stream may hold that much");
 const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 /// One stream's share of an answer.
@@ -50,20 +54,29 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
-    /// These are not handed over: an anchor of level 2 could not read them.
     #[serde(skip)]
-    seam: Option<Seam>,
-    #[serde(skip)]
-    retry: Duration,
-    #[serde(skip)]
-    has_shown_life: bool,
-    #[serde(skip)]
-    is_mcp_call: bool,
+    pub known: Known,
+}
+
+/// What else is known of an answer. It is handed over apart: an anchor of level 2 could not read it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Known {
+    /// Each stream reads this off the request. That the call has had its response is in the [cursor](Stage::Done).
+    pub is_mcp_call: bool,
     /// The latest event is one that its protocol sends last, though it is a plain one, or has come only in part.
-    #[serde(skip)]
+    /// In a call of MCP it may be any so far.
     seems_last: bool,
-    #[serde(skip)]
+    seam: Option<Seam>,
+    retry: Duration,
+    has_shown_life: bool,
     is_over: bool,
+}
+
+impl Known {
+    /// Before the answer has begun.
+    pub fn of_request(is_mcp_call: bool) -> Self {
+        Self { is_mcp_call, ..Self::default() }
+    }
 }
 
 /// How a body has ended.
@@ -120,6 +133,7 @@ pub enum Stage {
     /// The model has finished, but `[DONE]` may follow. Where no event says so, the server has
     /// [closed](End::Closed) after this one.
     Finished,
+    /// `[DONE]` has passed, or the response to a call of MCP. Nothing more is asked for.
     Done,
 }
 
@@ -134,6 +148,8 @@ pub enum Break {
     Offer(String),
     /// The same, with an event that may only be [priming](Priming).
     BlankOffer(String),
+    /// After a close it has closed again, with nothing but what was taken for priming.
+    LoneBlank,
 }
 
 /// Whether the provider has nothing more to send, or nothing to cancel.
@@ -186,17 +202,13 @@ impl Events {
             is_past_cursor: false,
             has_advanced: false,
             is_at_seam: false,
-            seam: None,
-            retry: Duration::ZERO,
-            has_shown_life: false,
-            is_mcp_call: false,
-            seems_last: false,
-            is_over: false,
+            known: Known::default(),
         }
     }
 
     pub fn with_mcp(self, is_mcp_call: bool) -> Self {
-        Self { is_mcp_call, ..self }
+        let is_mcp_call = is_mcp_call && self.dialect == Resume::LastEventId;
+        Self { known: Known { is_mcp_call, ..self.known }, ..self }
     }
 
     /// For the rest of one. `evidence` has what the same request has [just brought](Break::Offer).
@@ -213,6 +225,7 @@ impl Events {
             proof,
             priming: if evidence.expects_priming() { Priming::Expected } else { Priming::Unknown },
             left_out: evidence.left_out(),
+            blank: Vec::new(),
         });
         let (id, cursor) = (Some(id), Some(cursor));
         Self {
@@ -221,7 +234,7 @@ impl Events {
             is_id_told: true,
             cursor,
             is_at_seam,
-            seam,
+            known: Known { seam, ..Known::default() },
             ..Self::begin(dialect, Vec::new())
         }
     }
@@ -232,21 +245,21 @@ impl Events {
 
     /// The name of the event with which this stream began, if that was [left out](Priming).
     pub fn left_out(&self) -> Option<&str> {
-        self.seam.as_ref().filter(|it| it.priming == Priming::LeftOut)?.left_out.as_deref()
+        self.known.seam.as_ref().filter(|it| it.priming == Priming::LeftOut)?.left_out.as_deref()
     }
 
     /// Whether the last piece is out. The body may go on.
     pub fn is_over(&self) -> bool {
-        self.is_over
+        self.known.is_over
     }
 
     pub fn has_shown_life(&self) -> bool {
-        self.has_shown_life
+        self.known.has_shown_life
     }
 
     /// How long the server has asked to be left alone if this stream breaks.
     pub fn retry(&self) -> Duration {
-        if self.stage() == Stage::Running { self.retry } else { Duration::ZERO }
+        if self.stage() == Stage::Running { self.known.retry } else { Duration::ZERO }
     }
 
     pub fn wait(&self) -> Option<Wait> {
@@ -269,7 +282,8 @@ impl Events {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.ready.len() + self.splitter.held_bytes()
+        let blank_bytes = self.known.seam.as_ref().map_or(0, |it| it.blank.len());
+        self.ready.len() + self.splitter.held_bytes() + blank_bytes
     }
 
     /// Takes the next bytes of the body.
@@ -278,7 +292,7 @@ impl Events {
     }
 
     /// Appends the pieces that are whole to `out`, also if it then fails. With `has_room` false it keeps
-    /// nothing back.
+    /// back no more than the first bytes of an event.
     pub fn poll(
         &mut self,
         end: Option<End>,
@@ -290,30 +304,37 @@ impl Events {
             let meaning = match event.is_whole {
                 true => dialect::meaning(self.dialect, event.bytes),
                 false => Meaning::Part(Part {
-                    is_last: self.seems_last && dialect::marks_its_end(self.dialect),
+                    is_last: self.known.seems_last && dialect::marks_its_end(self.dialect),
                     ..Part::default()
                 }),
             };
-            if self.dialect == Resume::LastEventId {
-                self.retry = sse::retry(event.bytes).unwrap_or(self.retry);
+            if self.dialect == Resume::LastEventId && event.is_whole {
+                self.known.retry = sse::retry(event.bytes).unwrap_or(self.known.retry);
                 if let Some(data) = sse::data(event.bytes) {
-                    self.seems_last = self.is_mcp_call && self.seems_last
-                        || dialect::is_last_word(&data, self.is_mcp_call);
+                    self.known.seems_last = self.known.is_mcp_call && self.known.seems_last
+                        || dialect::is_last_word(&data, self.known.is_mcp_call);
                 }
             }
             self.handle_event(meaning, event.bytes)?;
-            if self.is_rest_of_mcp_call() && self.seems_last && self.has_advanced {
-                self.settle_doubt()?;
-                self.write_piece(true, out);
-                return Ok(());
+            if self.known.is_mcp_call && self.known.seems_last && self.has_advanced {
+                self.cursor = Some(Cursor { stage: Stage::Done, event: String::new() });
+                self.is_past_cursor = false;
+                if self.is_rest_of_mcp_call() {
+                    self.settle_doubt()?;
+                    self.write_piece(true, out);
+                    return Ok(());
+                }
             }
         }
         if let Some(end) = end {
             return self.handle_end(end, splitter, out);
         }
         if !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX {
-            splitter.unfinished().into_iter().for_each(|start| self.handle_start(start));
-            self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
+            let is_short = splitter.unfinished().is_some_and(|it| it.len() < START_BYTES_MIN);
+            if !is_short || self.head.is_some() && !self.has_advanced {
+                splitter.unfinished().into_iter().for_each(|start| self.handle_start(start));
+                self.handle_event(Meaning::Part(Part::default()), splitter.take_unfinished())?;
+            }
             self.settle_doubt()?;
         }
         self.splitter = splitter;
@@ -326,7 +347,10 @@ impl Events {
     /// An event is about to be passed on before it is whole.
     fn handle_start(&mut self, start: &[u8]) {
         let meaning = dialect::meaning_of_start(self.dialect, start);
-        self.seems_last = matches!(meaning, Meaning::Part(Part { is_last: true, .. }));
+        self.known.seems_last = match self.known.is_mcp_call {
+            true => self.known.seems_last || dialect::begins_response(start),
+            false => matches!(meaning, Meaning::Part(Part { is_last: true, .. })),
+        };
         self.is_at_seam &= !matches!(self.succession(&meaning), Succession::Follows);
     }
 
@@ -350,20 +374,29 @@ impl Events {
         self.settle_doubt()?;
         let has_tail = rest.unfinished().is_some_and(sse::has_fields);
         if self.is_after_close() && !has_tail {
-            // A fresh id with a time to come back is how a server says that there is more to come.
-            let is_put_off = self.left_out().is_some() && !self.retry.is_zero();
-            return Err(if is_put_off { Break::Cut } else { Break::Splice });
+            return Err(match self.left_out() {
+                None => Break::Splice,
+                Some(_) if self.known.retry.is_zero() => Break::LoneBlank,
+                // A fresh id with a time to come back is how a server says that there is more to come.
+                Some(_) => Break::Cut,
+            });
         }
-        let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
         let may_be_cut = end == End::Closed || self.is_rest_of_mcp_call();
-        if may_be_cut && self.stage() == Stage::Running && can_ask && !self.seems_last {
-            self.write_piece(false, out);
-            // A call that has had no response is known to be cut.
-            if !self.is_mcp_call {
-                self.reach(Stage::Finished);
-                let cursor = self.cursor.as_ref().map(Cursor::label);
-                Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
+        let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
+        if self.known.is_mcp_call {
+            let tail = rest.unfinished().and_then(sse::data);
+            let has_response = self.stage() == Stage::Done
+                || tail.is_some_and(|it| dialect::is_last_word(&it, true));
+            if may_be_cut && !has_response {
+                self.write_piece(false, out);
+                return Err(Break::Cut);
             }
+        } else if may_be_cut && self.stage() == Stage::Running && can_ask && !self.known.seems_last
+        {
+            self.write_piece(false, out);
+            self.reach(Stage::Finished);
+            let cursor = self.cursor.as_ref().map(Cursor::label);
+            Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
             return Err(Break::Cut);
         }
         self.ready.extend_from_slice(rest.take_unfinished());
@@ -391,7 +424,7 @@ impl Events {
 
     /// That ends with its response. Its server may hold the stream open after that, or end it after the events so far.
     fn is_rest_of_mcp_call(&self) -> bool {
-        self.is_mcp_call && self.seam.is_some()
+        self.known.is_mcp_call && self.known.seam.is_some()
     }
 
     /// Whether the server has closed the answer between two events, and has added none with a name since.
@@ -409,12 +442,12 @@ impl Events {
     }
 
     fn doubt(&self) -> Option<Doubt> {
-        self.seam.as_ref()?.doubt
+        self.known.seam.as_ref()?.doubt
     }
 
     /// Takes the events that are withheld for new ones, if they can be.
     fn settle_doubt(&mut self) -> Result<(), Break> {
-        match &mut self.seam {
+        match &mut self.known.seam {
             Some(Seam { doubt: Some(Doubt::Earlier | Doubt::Unnamed), .. }) => {
                 return Err(Break::Splice);
             }
@@ -430,7 +463,7 @@ impl Events {
     fn handle_event(&mut self, meaning: Meaning, bytes: &[u8]) -> Result<(), Break> {
         let name = if let Meaning::Part(part) = &meaning { part.name.as_deref() } else { None };
         let was_at_seam = self.is_at_seam;
-        if let Some(seam) = &mut self.seam
+        if let Some(seam) = &mut self.known.seam
             && !was_at_seam
             && name == Some(&seam.cursor.event)
         {
@@ -452,13 +485,13 @@ impl Events {
                 return Err(Break::Splice);
             }
         }
-        if let Some((seam, id)) = self.seam.as_mut().zip(self.id.as_ref())
+        if let Some((seam, id)) = self.known.seam.as_mut().zip(self.id.as_ref())
             && was_at_seam
             && meaning != Meaning::SignOfLife
         {
             match seam.handle_first(name, id) {
                 Err(Break::Offer(name)) if dialect::is_blank(bytes) => {
-                    if !seam.take_for_priming(&name) {
+                    if !seam.take_for_priming(&name, bytes) {
                         return Err(Break::BlankOffer(name));
                     }
                     self.is_at_seam = true;
@@ -466,11 +499,16 @@ impl Events {
                 }
                 outcome => outcome?,
             }
+            let blank = std::mem::take(&mut seam.blank);
+            // Another request would show whether that was priming, but might not bring this event again.
+            if name.is_none() && !self.known.is_mcp_call {
+                self.ready.extend(blank);
+            }
         }
         self.ready.extend_from_slice(bytes);
         self.has_advanced |= meaning != Meaning::SignOfLife;
         match meaning {
-            Meaning::SignOfLife => self.has_shown_life = true,
+            Meaning::SignOfLife => self.known.has_shown_life = true,
             Meaning::Done => self.reach(Stage::Done),
             Meaning::Part(Part { name, answer, is_last, .. }) => {
                 if self.id.is_none() {
@@ -516,7 +554,7 @@ impl Events {
             content.extend(b"\r\n");
         }
         if is_last {
-            self.is_over = true;
+            self.known.is_over = true;
             content.extend(LAST_CHUNK);
             Piece::Last(&content).encode(out);
         } else if !content.is_empty() {

@@ -3,10 +3,12 @@
 //! A program keeps only the last name. But a replay of earlier events must come by that one, so the first
 //! events of a new stream are withheld for a moment, to see whether it follows them.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Break, Cursor, Stage};
 
 /// Where a stream was asked to go on.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Seam {
     pub cursor: Cursor,
     /// Why none of the events since has been passed on.
@@ -15,11 +17,13 @@ pub struct Seam {
     pub priming: Priming,
     /// The name of the last event that was taken for priming, on this stream or else on an earlier one.
     pub left_out: Option<String>,
+    /// That event itself, if it is this stream's latest.
+    pub blank: Vec<u8>,
 }
 
 /// An MCP server begins each stream with a new id and no data. An event of the answer may look the same, but
 /// has the same id whenever it is asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Priming {
     Unknown,
     /// The same request has brought another id first.
@@ -29,14 +33,14 @@ pub enum Priming {
 
 /// Whether the server goes on with the same answer, where no event names that. One that does goes on with the
 /// same event whenever it is asked. One that has forgotten the answer may begin a new one each time.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proof {
     /// With the event that the same request has just brought first, if it has been made before.
     Wanted(Option<String>),
     Given,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
     /// Their names say nothing. They count as new unless the cursor follows.
     Unordered,
@@ -68,10 +72,11 @@ impl Seam {
     }
 
     /// Whether a blank event that has proved nothing is to be left out.
-    pub fn take_for_priming(&mut self, name: &str) -> bool {
+    pub fn take_for_priming(&mut self, name: &str, event: &[u8]) -> bool {
         let is_priming = self.priming == Priming::Expected;
         if is_priming {
             (self.priming, self.doubt, self.left_out) = (Priming::LeftOut, None, Some(name.into()));
+            self.blank = event.into();
         }
         is_priming
     }

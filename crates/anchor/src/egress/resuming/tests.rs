@@ -195,6 +195,22 @@ fn after_an_event_without_a_name_of_its_own_there_is_no_cursor_until_the_next() 
 }
 
 #[test]
+fn a_response_is_recognised_wherever_the_anchor_runs_out_of_room() {
+    let text = "x".repeat(2 * START_BYTES_MIN);
+    let response = format!("id: 1\ndata: {{\"id\":1,\"result\":\"{text}\"}}\n\n");
+    for at in [0, 3, 20, START_BYTES_MIN, response.len() - 1] {
+        let mut seen = Seen::after(LastEventId, "id: 0\ndata: a\n\n");
+        let mut events = seen.resume(LastEventId).unwrap().with_mcp(true);
+        let (start, rest) = response.as_bytes().split_at(at);
+        events.push(start);
+        events.poll(None, false, &mut Vec::new()).unwrap();
+        assert!(!events.is_over() && events.held_bytes() < START_BYTES_MIN, "{at}");
+        seen.feed(&mut events, rest, false).unwrap();
+        assert!(seen.is_whole, "{at}");
+    }
+}
+
+#[test]
 fn a_follow_up_reaches_only_its_own_answer() {
     let redirected = |dialect, line: &str, id: &str, cursor: Option<&str>| {
         let head =

@@ -17,6 +17,8 @@ const DEFERRAL_MAX: Duration = Duration::from_secs(30 * 60);
 /// If it does not, it has as long as a silent one.
 const UNTIMED_DEFERRAL_MAX: Duration = Duration::from_secs(30);
 const DEFERRAL_PAUSE_MIN: Duration = Duration::from_millis(500);
+/// The pauses between empty streams double from the first of these to the second.
+const EMPTY_PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
 /// The longest that a server can put off the rest of an answer at a time.
 pub const ASKED_PAUSE_MAX: Duration = Duration::from_secs(60);
 
@@ -31,12 +33,17 @@ pub enum Setback {
     Outage,
     /// It has nothing yet, and may be asked again after this pause, which is zero if it names none.
     Deferral(Duration),
+    /// It has ended a stream with no event, though it owes a call of MCP its response. A server does that
+    /// while it takes an earlier stream for open. It may have named a pause.
+    Empty(Duration),
     /// It neither goes on nor ends.
     Silence,
     /// It goes on with the event of this name, which may as well begin a new answer.
     Offer(String),
     /// The same, but the event is blank, and may be no part of any answer.
     BlankOffer(String),
+    /// It has nothing to add but a blank event. That is a refusal once another request has brought another.
+    LoneBlank,
     /// It cannot be asked, or understood.
     Failure,
 }
@@ -59,8 +66,10 @@ pub struct Evidence {
     may_have_died: bool,
     stumbles: u8,
     deferred_for: Duration,
+    empty_for: Duration,
     offer: Option<String>,
     has_offered_blank: bool,
+    has_had_lone_blank: bool,
     primes_streams: bool,
     left_out: Option<String>,
 }
@@ -110,6 +119,7 @@ impl Evidence {
         let seems_over = stage != Stage::Running;
         let has_stayed_up = self.may_be_whole(stage);
         let (has_stumbled, has_offered) = (self.stumbles > 0, self.offer.is_some());
+        let may_lack_event = has_offered || self.has_had_lone_blank;
         match setback {
             _ if seems_over && dialect::marks_its_end(dialect) => Verdict::Whole,
             Setback::Offer(name) | Setback::BlankOffer(name) if !has_offered => {
@@ -118,12 +128,17 @@ impl Evidence {
             }
             // It gives each request a new answer.
             Setback::Offer(_) if has_stayed_up && !has_stumbled => Verdict::Whole,
-            Setback::Refusal if has_stayed_up && !has_stumbled && !has_offered => Verdict::Whole,
+            Setback::Refusal if has_stayed_up && !has_stumbled && !may_lack_event => Verdict::Whole,
+            Setback::LoneBlank if !self.has_had_lone_blank => {
+                self.has_had_lone_blank = true;
+                Verdict::Repeat(1)
+            }
+            Setback::LoneBlank if has_stayed_up && !has_stumbled && !has_offered => Verdict::Whole,
             Setback::Stumble if has_stayed_up || has_offered => {
                 self.stumbles += 1;
                 match self.stumbles {
                     ..STUMBLES_MAX => Verdict::Repeat(self.stumbles),
-                    _ if has_offered => Verdict::NextAttempt,
+                    _ if may_lack_event => Verdict::NextAttempt,
                     _ => Verdict::Whole,
                 }
             }
@@ -133,12 +148,24 @@ impl Evidence {
                 self.deferred_for += pause;
                 if self.deferred_for <= limit { Verdict::Poll(pause) } else { Verdict::Broken }
             }
+            // Only the next attempt makes the program let go of an earlier stream.
+            Setback::Empty(asked)
+                if !seems_over
+                    && self.empty_for + asked.min(ASKED_PAUSE_MAX) < UNTIMED_DEFERRAL_MAX =>
+            {
+                let pause = self.empty_for.clamp(EMPTY_PAUSES.0, EMPTY_PAUSES.1).max(asked);
+                self.empty_for += pause;
+                Verdict::Poll(pause)
+            }
             Setback::Silence if !seems_over => Verdict::NextAttempt,
-            Setback::Stumble | Setback::Outage | Setback::Deferral(_) => Verdict::NextAttempt,
+            Setback::Stumble | Setback::Outage | Setback::Deferral(_) | Setback::Empty(_) => {
+                Verdict::NextAttempt
+            }
             Setback::Refusal
             | Setback::Silence
             | Setback::Offer(_)
             | Setback::BlankOffer(_)
+            | Setback::LoneBlank
             | Setback::Failure => Verdict::Broken,
         }
     }

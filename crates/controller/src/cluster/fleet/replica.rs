@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::STALLED_AFTER;
+use driftwood_protocol::timeouts::{STALLED_AFTER, TICK};
 
 use crate::view::Ending;
 
@@ -30,6 +30,8 @@ pub struct Replica {
     is_in_round: bool,
     rounds: u32,
     round_began_at: Duration,
+    /// How much of this round has gone on downloads. That says nothing of how fast the replica replays.
+    downloaded_for: Duration,
     checkpoints_in_round: u32,
     /// How long the round before this one took.
     previous_round: Option<Duration>,
@@ -61,6 +63,7 @@ impl Replica {
             is_in_round: false,
             rounds: 0,
             round_began_at: Duration::ZERO,
+            downloaded_for: Duration::ZERO,
             checkpoints_in_round: 0,
             previous_round: None,
         }
@@ -70,15 +73,27 @@ impl Replica {
         self.previous_round = (self.rounds > 0).then(|| now.saturating_sub(self.round_began_at));
         (self.rounds, self.round_began_at) = (self.rounds + 1, now);
         self.is_in_round = self.purpose != Purpose::Suspicion;
-        self.checkpoints_in_round = 0;
+        (self.downloaded_for, self.checkpoints_in_round) = (Duration::ZERO, 0);
+    }
+
+    /// Call it in each tick in which layers are arriving at its host.
+    pub fn handle_downloading(&mut self) {
+        self.downloaded_for += TICK;
+    }
+
+    /// How long this round has taken, without its downloads.
+    fn worked_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.round_began_at + self.downloaded_for)
     }
 
     /// The owner has stored one. Returns why it is to release the program now, if it has left the round far behind.
     pub fn handle_checkpoint(&mut self, now: Duration) -> Option<Ending> {
         let Purpose::Move(ending) = self.purpose else { return None };
         self.checkpoints_in_round += 1;
+        // After a long download there is much to replay, even for a replica that is catching up.
+        let allowed = LONG_ROUND.max(self.previous_round.unwrap_or_default() * 2 / 3);
         let is_outrun = self.checkpoints_in_round >= CHECKPOINTS_AHEAD
-            && now >= self.round_began_at + LONG_ROUND
+            && self.worked_for(now) >= allowed
             && !self.has_stalled;
         (is_outrun && std::mem::take(&mut self.is_in_round)).then_some(ending)
     }
@@ -100,8 +115,9 @@ impl Replica {
         let Purpose::Move(ending) = self.purpose else {
             return Some(NextStep { is_outrun: false, release: Some(Ending::Stalled) });
         };
-        let took = now.saturating_sub(self.round_began_at);
-        let is_outrun = self.previous_round.is_some_and(|it| took >= it.max(SLOW_ROUND));
+        self.has_stalled = false;
+        let (took, worked) = (now.saturating_sub(self.round_began_at), self.worked_for(now));
+        let is_outrun = self.previous_round.is_some_and(|it| worked >= it.max(SLOW_ROUND));
         let is_close = took <= QUICK_ROUND && self.rounds >= ROUNDS_MIN;
         let is_last = is_close || is_outrun || self.rounds >= ROUNDS_MAX;
         Some(NextStep { is_outrun, release: is_last.then_some(ending) })
@@ -110,6 +126,11 @@ impl Replica {
     /// A race has no limit, since the program waits for as long as neither side has finished.
     pub fn is_overdue(&self, now: Duration) -> bool {
         self.is_in_round && self.is_move() && now > self.round_began_at + ROUND_TIMEOUT
+    }
+
+    /// Whether a download, in this round or the last, explains why it is overdue.
+    pub fn has_slow_link(&self, now: Duration) -> bool {
+        self.worked_for(now) <= ROUND_TIMEOUT.max(self.previous_round.unwrap_or_default())
     }
 
     pub fn is_move(&self) -> bool {

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_protocol::permit::Hold;
 use driftwood_protocol::{ProgramId, Spec};
 
 use super::{Fleet, Program};
@@ -27,6 +28,8 @@ impl Program {
         let since_ms = self.record.unused_since_ms;
         match self.long_sleep() {
             _ if self.removed => None,
+            // Its timers are hidden, and it waits for an operator as a failed program does.
+            Some(_) if self.record.hold == Hold::Paused => None,
             Some(_) => Some((Unused::Idle, since_ms?)),
             // Level 1 kept no such time, and its programs ended before the cluster's clock began.
             None => (!self.needs_module() && self.has_ended())

@@ -10,6 +10,8 @@ mod turns;
 
 use std::sync::OnceLock;
 
+use driftwood_protocol::control::Secret;
+
 pub use self::audit_log::Ring;
 use self::once::Course;
 pub use self::once::digest;
@@ -35,6 +37,8 @@ pub struct Teams {
 pub struct Caller {
     /// Unless it is the cluster's own.
     pub(crate) token: Option<String>,
+    /// To be kept out of the audit log.
+    pub(crate) cluster_token: Secret,
     pub(crate) grant: Grant,
     pub(crate) call: String,
     /// Where its commands are recorded, if they are.
@@ -129,8 +133,8 @@ impl Cluster {
         refusal: Option<&Refusal>,
         receipt: Receipt,
     ) {
-        let call = without_tokens(&caller.call);
-        let clipped = |text: &str| format!("{:.300}", without_tokens(text));
+        let call = without_tokens(&caller.call, &caller.cluster_token);
+        let clipped = |text: &str| format!("{:.300}", without_tokens(text, &caller.cluster_token));
         let entry = AuditEntry {
             serial: 0,
             at_ms: self.now_ms(),

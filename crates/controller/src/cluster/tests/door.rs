@@ -293,6 +293,17 @@ fn a_program_with_an_alarm_is_not_idle() {
 }
 
 #[test]
+fn a_paused_rescue_is_not_idle() {
+    let mut world = world("lifetime.idle = '10s'");
+    world.start("a").unwrap();
+    let id = world.incarnation("a").program;
+    world.put_away("a", None);
+    world.cluster.fleet.change(id, |it| it.record.hold = driftwood_protocol::permit::Hold::Paused);
+    world.pass(secs(60));
+    assert_eq!(world.names(), "a");
+}
+
+#[test]
 fn a_program_whose_user_waits_for_an_executor_is_not_idle() {
     let mut world = world("lifetime.idle = '10s'");
     world.start("chat/a").unwrap();

@@ -296,6 +296,66 @@ fn a_long_sleepers_files_stay_while_there_is_room_mend_its_checkpoint_and_hold_u
     assert!(is_discarded(&mut world));
 }
 
+/// Executors with spare room, none of which says that it has files of the long sleeper `p0`.
+fn with_unheld_sleeper() -> (World, ProgramId) {
+    let mut world = World::with_programs(3, 3, 1);
+    world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = true);
+    world.put_away("p0", None);
+    world.pass(secs(1));
+    world.elect();
+    world.pass(secs(5));
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    let id = world.incarnation("p0").program;
+    (world, id)
+}
+
+fn downloader(world: &World, id: ProgramId) -> Option<String> {
+    world.nodes.iter().find(|(_, it)| it.warm.contains_key(&id)).map(|(name, _)| name.clone())
+}
+
+#[test]
+fn a_long_sleeper_that_has_lost_its_holders_gets_a_copy_back_and_is_a_problem_meanwhile() {
+    let (mut world, id) = with_unheld_sleeper();
+    world.nodes.values_mut().for_each(|it| it.is_seeded_slowly = true);
+    world.pass(secs(50));
+    assert!(world.has_problem("only in the checkpoint store"));
+    let stuck = downloader(&world, id).unwrap();
+    world.pass(secs(100));
+    let host = downloader(&world, id).filter(|it| *it != stuck).unwrap();
+
+    world.node(&host).supplies.clear();
+    world.report(&host, world.nodes[&host].holding(id));
+    world.pass(secs(1));
+    assert!(downloader(&world, id).is_none() && !world.has_problem("p0"));
+    assert!(world.is_away("p0") && !world.was_ordered(|it| matches!(it, Order::Discard(_))));
+}
+
+#[test]
+fn a_long_sleeper_is_not_copied_while_it_has_a_holder_nor_to_a_cache_at_its_limit() {
+    for has_holder in [true, false] {
+        let (mut world, id) = with_unheld_sleeper();
+        for round in 0..20 {
+            world.report("e1", Report::Leftovers(Vec::from_iter(has_holder.then_some(id))));
+            let has_room = has_holder || round % 2 == 1;
+            world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = has_room);
+            world.pass(secs(20));
+        }
+        assert!(!world.was_ordered(|it| matches!(it, Order::Hold(..))));
+    }
+}
+
+#[test]
+fn a_long_sleeper_that_is_woken_while_it_is_copied_is_held_by_its_standbys_alone() {
+    let (mut world, id) = with_unheld_sleeper();
+    world.nodes.values_mut().for_each(|it| it.is_seeded_slowly = true);
+    world.pass(secs(50));
+    let host = downloader(&world, id).unwrap();
+    world.command(migrate("p0", if host == "e0" { "e1" } else { "e0" })).unwrap();
+    world.pass(secs(1));
+    assert_eq!(world.nodes.values().filter(|it| it.warm.contains_key(&id)).count(), 2);
+    assert!(!world.has_problem("only in the checkpoint store"));
+}
+
 #[test]
 fn sleepers_that_no_cache_has_are_a_problem_for_which_nothing_waits() {
     let mut world = World::with_programs(3, 3, 2);

@@ -88,6 +88,51 @@ fn a_drain_moves_a_program_that_no_round_catches_up_with_while_the_store_is_out(
     assert_eq!(world.load("e0"), 0, "a known issue");
 }
 
+/// `p0` stores a checkpoint every 10 s meanwhile.
+fn download_for(world: &mut World, host: &str, seconds: u64) {
+    world.node(host).vitals.downloading = vec![world.incarnation("p0").program];
+    for serial in 1..=seconds / 10 {
+        world.pass(secs(10));
+        world.checkpoint("p0", &[serial]);
+    }
+    world.node(host).vitals.downloading.clear();
+}
+
+#[test]
+fn a_drain_waits_for_a_long_download_and_for_the_replay_of_what_happened_meanwhile() {
+    let mut world = World::with_programs(2, 2, 1);
+    world.node("e1").defers_orders = true;
+    world.ask(drain("e0"));
+    world.pass(secs(1));
+    world.handle_deferred_orders("e1");
+    download_for(&mut world, "e1", 300);
+    world.handle_deferred_orders("e1");
+    for serial in 100..110 {
+        world.pass(secs(10));
+        world.checkpoint("p0", &[serial]);
+    }
+    world.handle_deferred_orders("e1");
+    assert_eq!(world.load("e0"), 1);
+    world.handle_deferred_orders("e1");
+    assert_eq!(world.load("e0"), 0);
+    assert_eq!(world.inspect("p0").history.layers().count(), 0, "the replica is thrown away");
+}
+
+#[test]
+fn a_move_leaves_a_slow_link_for_another_destination_unless_an_operator_chose_it() {
+    for is_chosen in [false, true] {
+        let mut world = World::with_programs(3, 3, 1);
+        let (owner, slow) = (world.owner("p0"), world.inspect("p0").standby.unwrap());
+        world.node(&slow).never_finishes_replicas = true;
+        world.ask(if is_chosen { migrate("p0", &slow) } else { drain(&owner) });
+        download_for(&mut world, &slow, 80);
+        assert_eq!(world.owner("p0") == owner, is_chosen);
+        assert_eq!(world.node(&slow).replicas.len(), usize::from(is_chosen));
+        world.pass(secs(61));
+        assert!(world.node(&slow).replicas.is_empty(), "a download that has stopped is awaited");
+    }
+}
+
 #[test]
 fn slow_rounds_go_on_while_each_is_shorter_than_the_last() {
     let mut world = World::with_programs(2, 2, 1);

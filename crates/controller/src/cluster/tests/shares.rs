@@ -12,6 +12,7 @@ use crate::view::{Grant, Quota, RefusalKind, Retry, Upgrade};
 
 fn by_team(app: &str, command: Command) -> Command {
     let caller = Caller {
+        cluster_token: Default::default(),
         token: None,
         grant: Grant { apps: [app.to_owned()].into(), ..Grant::EVERYTHING },
         call: String::new(),

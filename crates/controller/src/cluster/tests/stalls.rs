@@ -142,6 +142,29 @@ fn a_move_off_a_leaving_executor_goes_elsewhere_once_it_has_stalled() {
 }
 
 #[test]
+fn a_migration_outlasts_a_long_step_and_a_passing_trouble_of_its_destination() {
+    for has_step_ended in [false, true] {
+        let mut world = World::with_programs(3, 3, 1);
+        let incarnation = world.incarnation("p0");
+        world.node("e1").defers_orders = true;
+        let request = world.ask(migrate("p0", "e1"));
+        world.report("e1", Report::ReplicaStalled(incarnation));
+        if has_step_ended {
+            world.handle_deferred_orders("e1");
+        }
+        let vitals = &mut world.node("e1").vitals;
+        (vitals.metadata_down, vitals.stalled_ms) =
+            if has_step_ended { (true, 0) } else { (false, 1_100) };
+        world.pass(ms(200));
+        let vitals = &mut world.node("e1").vitals;
+        (vitals.metadata_down, vitals.stalled_ms) = (false, 0);
+        world.node("e1").defers_orders = false;
+        world.wait(request).unwrap();
+        assert_eq!(world.owner("p0"), "e1");
+    }
+}
+
+#[test]
 fn where_every_disk_is_bad_that_is_a_problem_and_programs_still_start() {
     let mut world = World::new(2, 2);
     world.nodes.values_mut().for_each(|node| node.vitals.disk_hangs = true);

@@ -17,6 +17,7 @@ fn a_command_that_has_yet_to_act_ends_with_its_token() {
                 TokenRequest { role: TokenRole::Admin, apps: [].into(), name: None, ttl_ms };
             world.command(Command::CreateToken("1".into(), asked)).unwrap();
             let caller = Caller {
+                cluster_token: Default::default(),
                 token: Some("1".into()),
                 grant: Grant::EVERYTHING,
                 call: String::new(),

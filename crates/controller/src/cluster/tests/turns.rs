@@ -13,6 +13,7 @@ fn send(world: &mut World, id: u64, stamp: u64) -> bool {
 
 fn send_with(world: &mut World, id: Option<u64>, stamp: Option<u64>) -> bool {
     let caller = Caller {
+        cluster_token: Default::default(),
         token: None,
         grant: Grant::EVERYTHING,
         call: String::new(),

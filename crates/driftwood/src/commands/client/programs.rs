@@ -94,18 +94,11 @@ impl Fork {
         drop(progress);
         self.format.print(
             &forked?,
-            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade, paused }| {
+            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }| {
                 let mut text = sentence_and_urls(program);
                 if *before_upgrade {
                     text +=
                         &format!("It runs the code that {} had before its upgrade.\n", self.parent);
-                }
-                if *paused {
-                    text += &format!(
-                        "It is paused, since it would fail too: it answers users, but no timer fires.\n\
-                     Deploy code that works, and `driftwood upgrade {}` before you release it.\n",
-                        program.name
-                    );
                 }
                 if *inputs_left_out > 0 {
                     text += &format!(
@@ -154,6 +147,12 @@ pub fn sentence(program: &ProgramView) -> String {
     if program.held && program.outcome.is_none() {
         text += &format!(
             "It is held: its effects and outgoing connections wait for `driftwood release {name}`.\n"
+        );
+    }
+    if program.paused && program.outcome.is_none() {
+        text += &format!(
+            "It is paused, since its code would fail: it answers users, but no timer fires.\n\
+             Deploy code that works, and `driftwood upgrade {name}` before you release it.\n"
         );
     }
     text

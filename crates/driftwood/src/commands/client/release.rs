@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{ProgramQuery, Refusal, RefusalKind, Release};
+use driftwood_controller::view::{ProgramQuery, ProgramView, Refusal, RefusalKind, Release};
 use futures::{TryStreamExt, stream};
 
 use super::bulk::{check_app, naming};
@@ -42,7 +42,9 @@ impl Args {
         let query =
             ProgramQuery { app: self.app.clone(), urls: Some(false), ..ProgramQuery::default() };
         let pages = client.programs(query);
-        let held = pages.map_ok(|page| stream::iter(page.into_iter().filter(|it| it.held).map(Ok)));
+        // A paused program that has ended can never be released.
+        let is_held = |it: &ProgramView| it.held && !(it.paused && it.outcome.is_some());
+        let held = pages.map_ok(|page| stream::iter(page.into_iter().filter(is_held).map(Ok)));
         let releases = held.try_flatten().map_ok(async |program| {
             if program.held_in_original {
                 eprintln!(

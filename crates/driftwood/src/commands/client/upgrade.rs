@@ -72,6 +72,9 @@ struct Roll {
     left_alone: Vec<String>,
     /// Those that had failed before, and have got only the limits and rules.
     had_failed: Vec<String>,
+    /// Paused rescues that are up to date, and so have got no new code.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    still_paused: Vec<String>,
     failed: Vec<Failure>,
     not_tried: usize,
     #[serde(skip)]
@@ -319,6 +322,7 @@ impl Roll {
 
     fn count_as_up_to_date(&mut self, program: &ProgramView) {
         self.up_to_date += 1;
+        self.still_paused.extend(program.paused.then(|| program.name.clone()));
         self.upgraded.insert(program.id);
         self.review(std::slice::from_ref(program));
     }
@@ -352,6 +356,10 @@ impl Roll {
             had_failed.map(|name| {
                 format!("{name} had failed, so it has only the new limits and rules\n")
             }),
+        );
+        let still_paused = self.still_paused.iter();
+        text.extend(
+            still_paused.map(|name| format!("{name} is still paused: it got no new code\n")),
         );
         text.extend(self.failed.iter().map(|failure| format!("{}\n", failure.error)));
         text

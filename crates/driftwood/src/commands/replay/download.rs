@@ -65,6 +65,9 @@ async fn fetch(
             program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
         }
         program.fork_as(spec, parent.is_paused());
+        if parent.breaks_effects() {
+            program.break_effects();
+        }
         return Ok((program, tail(client, spec.id, lineage).await?));
     }
     let (layers, tail) =

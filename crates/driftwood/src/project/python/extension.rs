@@ -10,13 +10,15 @@ use anyhow::{Context, ensure};
 use driftwood_continuation::lower_exceptions;
 use wasm_encoder::reencode::{self, Reencode, utils};
 use wasm_encoder::{
-    CodeSection, EntityType, ImportSection, Module, SectionId, TagSection, TypeSection, ValType,
+    BlockType, CodeSection, EntityType, ImportSection, Module, SectionId, TagSection, TypeSection,
+    ValType,
 };
 use wasmparser::{
     Dylink0Subsection, FunctionBody, Import, ImportSectionReader, KnownCustom, Operator, Parser,
     Payload, TagSectionReader, TypeRef, TypeSectionReader, Validator, WasmFeatures,
 };
 
+use super::numbers::CONVERSIONS;
 use super::{compat, libc};
 
 /// Parsers and containers, which have no use for entropy but the keys of their hash tables. The
@@ -72,6 +74,8 @@ pub fn convert(wasm: &[u8], origin: Origin, package: &str) -> anyhow::Result<Vec
         watches_entropy,
         interface,
         first_added_type: 0,
+        conversion_types: BTreeMap::new(),
+        throwing_type: 0,
         tags: TagSection::new(),
     };
     let mut module = Module::new();
@@ -82,6 +86,13 @@ pub fn convert(wasm: &[u8], origin: Origin, package: &str) -> anyhow::Result<Vec
         .validate_all(&converted)
         .context("it uses a feature of WebAssembly that programs lack")?;
     Ok(converted)
+}
+
+/// Whether a converted extension calls into the library of `numbers.rs`.
+pub fn needs_numbers(converted: &[u8]) -> wasmparser::Result<bool> {
+    let symbols = CONVERSIONS.map(|it| compat::PREFIX.to_owned() + &it.symbol());
+    let functions = Interface::read(converted)?.functions;
+    Ok(symbols.iter().any(|symbol| functions.contains(&symbol.as_str())))
 }
 
 fn list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {
@@ -141,6 +152,10 @@ struct Rewriter<'a> {
     interface: Interface<'a>,
     /// From here on there is a type for each of [`THROWERS`].
     first_added_type: u32,
+    /// For each of [`CONVERSIONS`] that is replaced, by its symbol, the type of its replacement.
+    conversion_types: BTreeMap<String, u32>,
+    /// The type of a block that takes an exception.
+    throwing_type: u32,
     /// The tags that it imports, which become its own, until they are written.
     tags: TagSection,
 }
@@ -177,6 +192,18 @@ impl Reencode for Rewriter<'_> {
         for (_, arguments) in THROWERS {
             types.ty().function(vec![ValType::I32; arguments], [ValType::I32]);
         }
+        self.throwing_type = types.len();
+        types.ty().function([ValType::I32], []);
+        let can_catch = self.origin == Origin::Emscripten && self.interface.tag().is_some();
+        for conversion in CONVERSIONS.iter().filter(|_| can_catch) {
+            let (symbol, Interface { functions, exports, .. }) =
+                (conversion.symbol(), &self.interface);
+            if functions.contains(&&*symbol) && !exports.contains_key(&*symbol) {
+                self.conversion_types.insert(symbol, types.len());
+                let results = [conversion.result, ValType::I32, ValType::I32];
+                types.ty().function(conversion.parameters(), results);
+            }
+        }
         Ok(())
     }
 
@@ -187,6 +214,11 @@ impl Reencode for Rewriter<'_> {
     ) -> Reencoded {
         for import in section.into_imports() {
             let Import { module, name, ty } = import?;
+            if let (TypeRef::Func(_), Some(ty)) = (ty, self.conversion_types.get(name)) {
+                let name = format!("{}{name}", compat::PREFIX);
+                imports.import("env", &name, EntityType::Function(*ty));
+                continue;
+            }
             let ty = match (ty, self.thrower_type(name)) {
                 (TypeRef::Tag(tag), _) => {
                     let tag = self.tag_type(tag)?;
@@ -234,6 +266,20 @@ impl Reencode for Rewriter<'_> {
         let mut function = self.new_function_with_parsed_locals(&body)?;
         for operator in body.get_operators_reader()? {
             let operator = operator?;
+            if let Operator::Call { function_index } | Operator::ReturnCall { function_index } =
+                operator
+                && let Some(name) = self.interface.functions.get(function_index as usize)
+                && self.conversion_types.contains_key(*name)
+                && let Some(tag) = self.interface.tag()
+            {
+                let (mut code, ty) =
+                    (function.instructions(), BlockType::FunctionType(self.throwing_type));
+                code.call(function_index).if_(ty).throw(tag).else_().drop().end();
+                if matches!(operator, Operator::ReturnCall { .. }) {
+                    code.return_();
+                }
+                continue;
+            }
             function.instruction(&self.instruction(operator.clone())?);
             if let Operator::Call { function_index } = operator
                 && let Some(name) = self.interface.functions.get(function_index as usize)

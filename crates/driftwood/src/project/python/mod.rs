@@ -17,6 +17,7 @@ mod extension;
 mod interpreter;
 mod libc;
 mod library;
+mod numbers;
 mod patch;
 
 use std::fs;
@@ -76,6 +77,10 @@ fn convert_extensions(packages: &Path) -> anyhow::Result<()> {
         match extension::convert(&fs::read(&path)?, origin, package) {
             Ok(converted) => {
                 fs::write(packages.join(format!("_driftwood_compat{LINKED}")), compat::library())?;
+                if extension::needs_numbers(&converted)? {
+                    let path = packages.join(format!("_driftwood_numbers{LINKED}"));
+                    fs::write(path, numbers::library())?;
+                }
                 fs::write(path.with_file_name(format!("{module}{LINKED}")), converted)?;
             }
             Err(reason) => {

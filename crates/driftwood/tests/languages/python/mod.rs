@@ -1,5 +1,6 @@
 //! Python's frameworks, its native extensions, and what its build must not share between programs.
 
+mod cxx;
 mod dials;
 mod differential;
 mod libraries;
@@ -119,4 +120,12 @@ fn state_handlers_run_to_their_end_in_the_copy_of_main_that_serves_or_else_refus
     let mut python = Command::new("python3");
     python.env("PYTHONPATH", guest::repository().join("sdk/python/guest/_driftwood"));
     output(python.args(["-B", "-c", include_str!("state_handlers.py")])).map(drop)
+}
+
+#[test]
+fn a_rust_compiler_that_warns_is_used_all_the_same() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", guest::repository().join("sdk/python")).current_dir(&dir);
+    output(python.args(["-B", "-c", include_str!("warning_rustc.py")])).map(drop)
 }

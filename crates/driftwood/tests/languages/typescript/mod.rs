@@ -1,6 +1,7 @@
 //! What TypeScript's frameworks need of the platform, and its errors.
 
 mod departures;
+mod dials;
 mod frameworks;
 mod network;
 

@@ -114,14 +114,26 @@ fn pass_on_a_compressed_answer(url: &str, request: &str, at: &TcpListener) -> Re
 }
 
 fn show_an_old_client_that_an_answer_is_cut(url: &str) -> Result<()> {
-    let (mut user, path) = connect(url)?;
-    write!(user, "GET /{path}cut HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
+    let ask = |page| -> Result<TcpStream> {
+        let (mut user, path) = connect(url)?;
+        write!(user, "GET /{path}{page} HTTP/1.0\r\nHost: anchor\r\n\r\n")?;
+        Ok(user)
+    };
+    let read_until_reset = |mut user: TcpStream| {
+        let mut answer = String::new();
+        let end = user.read_to_string(&mut answer).map_err(|error| error.kind());
+        assert_eq!(end, Err(std::io::ErrorKind::ConnectionReset), "{answer}");
+        let answer = answer.to_lowercase();
+        assert!(!answer.contains("chunked") && !answer.contains("content-length"), "{answer}");
+        answer
+    };
+    read_until_reset(ask("cut")?);
+
+    let user = ask("cut?later")?;
     user.peek(&mut [0])?;
     get(&format!("{url}cut-now"))?;
-    let mut answer = String::new();
-    let end = user.read_to_string(&mut answer).map_err(|error| error.kind());
-    assert!(!answer.contains("chunked") && answer.ends_with("\r\n\r\nhalf"), "{answer}");
-    assert_eq!(end, Err(std::io::ErrorKind::ConnectionReset));
+    let answer = read_until_reset(user);
+    assert!(answer.ends_with("\r\n\r\nhalf"), "{answer}");
     Ok(())
 }
 
@@ -161,8 +173,10 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     connect_again_after_giving_up_an_upload(&url, &raw)?;
     show_an_old_client_that_an_answer_is_cut(&url)?;
     pass_on_a_compressed_answer(&url, "relay HTTP/1.1", &upstream)?;
-    let old = pass_on_a_compressed_answer(&url, "clone HTTP/1.0", &upstream)?;
+    let old = pass_on_a_compressed_answer(&url, "clone HTTP/1.0", &upstream)?.to_lowercase();
     assert!(old.ends_with("\r\n\r\nhello") && !old.contains("-encoding"), "{old}");
+    // Only the close ends it. The server's length was that of the compressed body.
+    assert!(old.contains("connection: close\r\n") && !old.contains("content-length"), "{old}");
 
     let server = thread::spawn(move || -> Result<bool> {
         let socket = upstream.accept()?.0;

@@ -84,7 +84,8 @@ start({
       }
       case "/cut": {
         const start = (output) => output.enqueue(new TextEncoder().encode("half"));
-        const pull = (output) => void (cutNow = () => output.error(new Error("cut")));
+        const cut = (output) => output.error(new Error("cut"));
+        const pull = request.url.endsWith("?later") ? (output) => void (cutNow = () => cut(output)) : cut;
         return new Response(new ReadableStream({ start, pull }));
       }
       case "/cut-now":
@@ -92,6 +93,7 @@ start({
       case "/again": {
         const { hostname, port } = new URL(process.env.RAW!);
         const socket = net.connect(Number(port), hostname);
+        await new Promise((resolve) => socket.once("connect", resolve));
         socket.write(new Uint8Array(30e6));
         await new Promise((resolve) => socket.destroy().once("close", resolve));
         return new Response(await text(socket.connect(Number(port), hostname)));

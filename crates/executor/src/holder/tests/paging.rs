@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::rig::{Cluster, MIB, MINUTE, Node, Owner, PROGRAM, until};
 use crate::holder::Opened;
 use crate::layers::LayerError;
+use crate::progress::Progress;
 
 const HEAP_BYTES: usize = 8 * MIB;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -101,6 +102,21 @@ async fn a_page_waits_out_an_outage_of_the_store() {
     assert!(timeout(5 * MINUTE, &mut page).await.is_err());
     cluster.objects.config_mut(|it| it.wait_get_per_call = ROUND_TRIP);
     assert!(page.await.unwrap() == object[LATE]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_counts_as_downloading_only_while_bytes_keep_coming() {
+    for is_cut in [false, true] {
+        let (cluster, owner, _, [_first, heir]) = stored_heap().await;
+        let progress = Progress::default();
+        let layer = progress.track(from_store(&heir, &owner)).await.unwrap();
+        assert!(progress.is_downloading());
+        if is_cut {
+            cluster.stop_store();
+        }
+        until(|| !progress.is_downloading()).await;
+        assert_eq!(layer.read(LATE).is_err(), is_cut);
+    }
 }
 
 async fn damage_a_late_page(cluster: &Cluster, owner: &Owner) {

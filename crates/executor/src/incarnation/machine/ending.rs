@@ -208,7 +208,7 @@ mod tests {
 
     use driftwood_protocol::control::Assignment;
     use driftwood_protocol::{Boot, Epoch, FormatLevel, History};
-    use driftwood_worker::{Anchor, LinkId};
+    use driftwood_worker::{Anchor, Event, LinkId};
 
     use super::*;
     use crate::incarnation::CheckpointLimits;
@@ -253,6 +253,23 @@ mod tests {
                 actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));
             assert_eq!(actions.iter().any(retires), !diverges, "{actions:?}");
         }
+    }
+
+    #[test]
+    fn a_rebuilt_worker_hears_of_a_stop_before_it_goes_live() {
+        let mut history = History::default();
+        history.open(Epoch(2), Boot(2), Position(0));
+        let (spec, permit, holders, limits, anchors) = Default::default();
+        let witnesses = vec![Boot(1)];
+        let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
+        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        incarnation.handle_stop(Duration::ZERO);
+        actions_after(&mut incarnation, Input::Restored(Box::new(Ok(Default::default()))));
+        let actions = actions_after(&mut incarnation, Input::Event(Event::Agreed));
+        let first = actions
+            .iter()
+            .find(|it| matches!(it, Action::Command(Command::Part | Command::GoLive { .. })));
+        assert!(matches!(first, Some(Action::Command(Command::Part))), "{actions:?}");
     }
 
     #[test]

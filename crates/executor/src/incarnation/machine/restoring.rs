@@ -147,6 +147,8 @@ impl Incarnation {
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));
+        // A worker may run its guest between any two commands.
+        self.resume_stop(now);
         self.command(Command::GoLive { stopped_at, is_from_backup });
         self.actions.push_back(Action::Prefetch);
         if has_arrived {
@@ -154,7 +156,6 @@ impl Incarnation {
         }
         self.repeat_queries();
         self.begin_upgrade();
-        self.resume_stop(now);
     }
 
     /// Takes over a program whose last checkpoint found it idle, and that has done nothing since.

@@ -33,6 +33,9 @@ use crate::restore::Start;
 const STEP_WITHIN: Duration = Duration::from_secs(60);
 /// The same while users do. New code also gets twice as long as its early start took.
 const FROZEN_STEP_WITHIN: Duration = Duration::from_secs(15);
+/// That long is only for a store that is slow. Users wait this long for one that fails its requests.
+const FROZEN_OUTAGE_MAX: Duration = Duration::from_secs(5);
+const STORE_WATCHED_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Upgrade {
     spec: Arc<Spec>,
@@ -53,6 +56,7 @@ pub struct Upgrade {
     layers: Vec<Layer>,
     /// Why the new code did not start with the early copy.
     false_start: Option<NotUpgraded>,
+    is_store_down: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +68,8 @@ enum Step {
     Storing {
         chunks: u64,
         until: Duration,
+        /// When to see next whether the store is down, if users are waiting.
+        watch_at: Option<Duration>,
     },
     Starting {
         has_files: bool,
@@ -74,9 +80,10 @@ enum Step {
 }
 
 impl Upgrade {
-    /// When to [give up](Incarnation::handle_upgrade_timeout) waiting for the store.
+    /// When to see whether to [give up](Incarnation::handle_upgrade_timeout) waiting for the store.
     pub(super) fn deadline(&self) -> Option<Duration> {
-        if let Step::Storing { until, .. } = self.step { Some(until) } else { None }
+        let Step::Storing { until, watch_at, .. } = self.step else { return None };
+        Some(watch_at.map_or(until, |at| at.min(until)))
     }
 
     fn step_within(&self) -> Duration {
@@ -113,6 +120,7 @@ impl Incarnation {
                 legacy: Vec::new(),
                 layers: Vec::new(),
                 false_start: None,
+                is_store_down: false,
             }));
             self.wake();
             self.begin_upgrade();
@@ -172,7 +180,8 @@ impl Incarnation {
             return self.actions.push_back(upgrade.start(now, Vec::new()));
         }
         let (chunks, is_urgent) = (self.usage.chunks, upgrade.is_frozen);
-        upgrade.step = Step::Storing { chunks, until: now + upgrade.step_within() };
+        let watch_at = is_urgent.then(|| now + FROZEN_OUTAGE_MAX);
+        upgrade.step = Step::Storing { chunks, until: now + upgrade.step_within(), watch_at };
         self.checkpointing(|it, _| it.hurry(chunks, is_urgent));
         self.start_successor_if_stored(now);
     }
@@ -186,8 +195,22 @@ impl Incarnation {
         }
     }
 
+    /// Says whether this executor's requests to the checkpoint store are failing.
+    pub fn set_store_down(&mut self, is_down: bool) {
+        if let Some(upgrade) = &mut self.upgrade {
+            upgrade.is_store_down = is_down;
+        }
+    }
+
     pub(super) fn handle_upgrade_timeout(&mut self, now: Duration) {
-        if self.upgrade.as_ref().and_then(|it| it.deadline()).is_some_and(|at| at <= now) {
+        let due =
+            self.upgrade.as_deref_mut().filter(|it| it.deadline().is_some_and(|at| at <= now));
+        let Some(Upgrade { step: Step::Storing { until, watch_at, .. }, is_store_down, .. }) = due
+        else {
+            return;
+        };
+        *watch_at = Some(now + STORE_WATCHED_EVERY);
+        if *is_store_down || *until <= now {
             let why = "the checkpoint store has not taken its files in time";
             self.call_off_upgrade(NotUpgraded::Interrupted(why.into()));
         }
@@ -288,6 +311,29 @@ mod tests {
         it.handle_upgrade_event(NOW, Event::Clock(ClockReading::default()));
         it.handle_successor(NOW, Ok(Position(0)));
         it
+    }
+
+    #[test]
+    fn users_wait_out_a_slow_store_and_a_brief_failure_but_not_an_outage() {
+        let second = Duration::from_secs(1);
+        for (outage, ends_at) in [
+            (NOW..NOW, FROZEN_STEP_WITHIN),
+            (NOW..FROZEN_OUTAGE_MAX - second, FROZEN_STEP_WITHIN),
+            (NOW..Duration::MAX, FROZEN_OUTAGE_MAX),
+            (FROZEN_OUTAGE_MAX + second..Duration::MAX, FROZEN_OUTAGE_MAX + second),
+        ] {
+            let mut it = waiting();
+            it.handle_upgrade_event(NOW, Event::PagedFiles);
+            it.handle_upgrade_event(NOW, Event::HandedOver(Ok(())));
+            let mut now = NOW;
+            while it.upgrade.is_some() {
+                now += STORE_WATCHED_EVERY;
+                it.set_store_down(outage.contains(&now));
+                it.handle_upgrade_timeout(now);
+            }
+            assert_eq!(now, ends_at);
+            assert!(it.actions.iter().any(|it| matches!(it, Action::Command(Command::GoOn))));
+        }
     }
 
     #[test]

@@ -59,6 +59,8 @@ struct Past<'a> {
 struct Moment<'a> {
     past: Arc<Past<'a>>,
     at: Juncture,
+    /// Whether even a paused fork's effects break.
+    breaks_effects: bool,
 }
 
 /// What is rehearsed.
@@ -155,15 +157,23 @@ impl Restorer {
             Some(index) => search.lacks_harmless_input(index).await?,
             None => true,
         };
-        if lacks_input && (old_code.is_none() || search.answered_pieces > 0) {
+        let prefers_pause = match best.filter(|_| !lacks_input && old_code.is_none()) {
+            Some(index) => search.would_pause_keep_more(index, verdict).await?,
+            None => lacks_input,
+        };
+        let is_short_lived = best.is_some_and(|it| search.is_short_lived(it, verdict));
+        if (prefers_pause || is_short_lived) && (old_code.is_none() || search.answered_pieces > 0) {
             // The old code's state is worth more than one that no other code can be given.
             let paused = search.choose_paused(turn).await?;
-            if let Some(paused) = paused.filter(|it| it.hands_over || old_code.is_none()) {
+            if let Some(paused) =
+                paused.filter(|it| it.hands_over || prefers_pause && old_code.is_none())
+            {
                 return search.conclude(paused.index, Some(paused.moment)).await;
             }
         }
         if let Some(refuge) = old_code.filter(|_| lacks_input) {
-            return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade().await?));
+            let is_paused = refuge.old_code.as_ref().is_some_and(|it| it.was_paused);
+            return Ok((refuge.lineage.checkpoint.clone(), search.undo_upgrade(is_paused).await?));
         }
         match best {
             Some(_) if lacks_input => {
@@ -232,7 +242,8 @@ impl<'a> Search<'a> {
         let has_run = |at: &Juncture| at.chunks > 0 || lineage.parent.is_some();
         let new = survey.junctures.into_iter().filter(has_run).filter(is_new);
         let known = self.moments.len();
-        self.moments.splice(..0, new.map(|at| Moment { past: past.clone(), at }));
+        self.moments
+            .splice(..0, new.map(|at| Moment { past: past.clone(), at, breaks_effects: false }));
         let count = self.moments.len() - known;
         if let Some(next) = self.earliest.replace(past) {
             let is_active =
@@ -285,6 +296,14 @@ impl<'a> Search<'a> {
         let next = |from: usize, is_it: fn(&Juncture) -> bool| {
             (from..self.moments.len()).find(|it| is_it(&self.moments[*it].at))
         };
+        // A moment in the middle of a turn lacks that too, if the program went on to answer and finish it.
+        if !self.is_turn(index)
+            && let Some(end) = next(index, |it| it.is_between_turns)
+            && self.moments[index..end].iter().any(|it| it.at.reaches_user)
+            && (self.may_fail(index).await? || !self.is_shown_to_fail(end).await?)
+        {
+            return Ok(true);
+        }
         let Some(answered) = next(index, |it| it.is_answered || it.is_before_gap) else {
             return Ok(false);
         };
@@ -292,7 +311,7 @@ impl<'a> Search<'a> {
         // Nothing tells where a server's messages end, so its fatal one may have come with others.
         let first = next(index, |it| !matches!(it.cause, Cause::Time { .. })).unwrap_or(index);
         if answered <= first && !self.is_turn(answered) && Some(answered) != gap
-            || self.rehearse(&self.moments[index], Role::Itself).await?.0 < Verdict::NeverRests
+            || self.may_fail(index).await?
         {
             return Ok(true);
         }
@@ -304,9 +323,18 @@ impl<'a> Search<'a> {
             // It failed within that turn.
             return Ok(false);
         };
+        Ok(!self.is_shown_to_fail(after).await?)
+    }
+
+    /// Whether the program is not seen to outlive its failure from that moment, with no more input.
+    async fn may_fail(&self, index: usize) -> Result<bool, NoRescue> {
+        Ok(self.rehearse(&self.moments[index], Role::Itself).await?.0 < Verdict::NeverRests)
+    }
+
+    async fn is_shown_to_fail(&self, index: usize) -> Result<bool, NoRescue> {
         let (verdict, _) =
-            self.rehearse_for(&self.moments[after], Role::Itself, PROOF_PATIENCE).await?;
-        Ok(!matches!(verdict, Verdict::FailsAtOnce | Verdict::FailsLater))
+            self.rehearse_for(&self.moments[index], Role::Itself, PROOF_PATIENCE).await?;
+        Ok(matches!(verdict, Verdict::FailsAtOnce | Verdict::FailsLater))
     }
 
     /// The best moment from `turn` until the next, and how a fork would fare there.
@@ -368,7 +396,7 @@ impl<'a> Search<'a> {
                 moment = with_others;
             }
         }
-        let Moment { past, at: Juncture { chunks, cut, .. } } = moment.clone();
+        let Moment { past, at: Juncture { chunks, cut, .. }, breaks_effects } = moment.clone();
         let whole_chunks = chunks - u64::from(cut.is_some());
         let (effects, unlisted_effects) = self.effects_since(&past, whole_chunks).await?;
         let may_have_called = !effects.is_empty()
@@ -380,6 +408,7 @@ impl<'a> Search<'a> {
         let rescue = Rescue {
             is_before_upgrade,
             is_paused,
+            breaks_effects,
             chunks,
             cut,
             needs_hold,
@@ -391,7 +420,7 @@ impl<'a> Search<'a> {
     }
 
     /// A rescue that has all of the old code's past, and none of the new code's.
-    async fn undo_upgrade(&self) -> Result<Rescue, Failed> {
+    async fn undo_upgrade(&self, is_paused: bool) -> Result<Rescue, Failed> {
         let past = self.earliest.as_ref().expect("its takeover has been surveyed");
         let (effects, unlisted_effects) = self.effects_since(past, 0).await?;
         let turns = (0..self.moments.len()).filter(|it| self.is_turn(*it)).count() as u64;
@@ -399,7 +428,8 @@ impl<'a> Search<'a> {
             chunks: u64::MAX,
             cut: None,
             is_before_upgrade: true,
-            is_paused: false,
+            is_paused,
+            breaks_effects: false,
             // The old code may have been about to make the same calls.
             needs_hold: !effects.is_empty()
                 || self.answered_pieces > 0
@@ -457,7 +487,7 @@ impl<'a> Search<'a> {
 
     async fn rehearse_for(
         &self,
-        Moment { past, at }: &Moment<'_>,
+        Moment { past, at, breaks_effects }: &Moment<'_>,
         role: Role,
         patience: Duration,
     ) -> Result<(Verdict, Replica), NoRescue> {
@@ -467,9 +497,16 @@ impl<'a> Search<'a> {
             Role::Itself => {}
             Role::PausedFork => {
                 replica.send(Command::PausedFork(past.spec.clone()));
+                if *breaks_effects {
+                    replica.send(Command::BreakEffects);
+                }
                 replica.send(Command::Hold(Hold::Paused));
             }
-            Role::Fork => replica.send(Command::Fork(past.spec.clone())),
+            Role::Fork => {
+                replica.send(Command::Fork(past.spec.clone()));
+                // The next list then has every call that it makes, and not only those that it still awaits.
+                replica.effects().await?;
+            }
             Role::OfflineFork => {
                 let offline = Spec { egress: Vec::new(), ..Spec::clone(&past.spec) };
                 replica.send(Command::Fork(Arc::new(offline)));

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::fork::Cut;
+use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_runtime::{Cause, Juncture};
 use driftwood_worker::{Command, Event};
 use tokio::time::timeout;
@@ -15,28 +17,59 @@ use crate::restore::{Failed, Replica};
 
 /// How many of the latest moments are tried, besides those between turns.
 const MOMENTS_TRIED_MAX: usize = 8;
+/// A fork that serves for less than this may fail before an upgrade is through.
+const UPGRADE_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Paused<'a> {
     pub index: usize,
     pub moment: Moment<'a>,
     /// Whether it would give its state to new code.
     pub hands_over: bool,
+    /// Whether it does not answer that question at all, like a Go program that sleeps within its panic.
+    is_silent: bool,
 }
 
 impl<'a> Search<'a> {
+    /// Whether a fork from `index`, which fares as the `verdict` says, would lack something that users were told
+    /// only because that came too shortly before the failure.
+    pub(super) async fn would_pause_keep_more(
+        &self,
+        index: usize,
+        verdict: Verdict,
+    ) -> Result<bool, NoRescue> {
+        if self.level < FormatLevel::V3 {
+            return Ok(false);
+        }
+        let mut lacked = self.moments[index..].iter().map(|it| &it.at);
+        if verdict == Verdict::FailsLater {
+            return Ok(lacked.any(|it| it.reaches_user));
+        }
+        // The fatal input did not kill it at once, and it went on serving.
+        let lacks_later_turn = lacked.skip(1).any(|it| it.cause == Cause::Turn && it.is_answered);
+        Ok(lacks_later_turn && !self.is_doomed(index + 1).await?)
+    }
+
+    /// Whether such a fork would fail too soon to be of use, while a pause is possible.
+    pub(super) fn is_short_lived(&self, index: usize, verdict: Verdict) -> bool {
+        self.level >= FormatLevel::V3
+            && verdict == Verdict::FailsLater
+            && self.failed_at < self.moments[index].at.clock + UPGRADE_TIME
+    }
+
     /// `turn` is the last before which the program was not about to fail.
     pub(super) async fn choose_paused(
         &self,
         turn: Option<usize>,
     ) -> Result<Option<Paused<'a>>, NoRescue> {
-        let mut best = None;
+        let (mut best, mut silent) = (None, None);
         for index in self.paused_candidates(turn).await? {
             match self.try_paused(index, self.moments[index].clone()).await? {
                 Some(paused) if paused.hands_over => return Ok(Some(paused)),
+                Some(paused) if paused.is_silent => silent = silent.or(Some(paused)),
                 paused => best = best.or(paused),
             }
         }
-        if best.is_some() { Ok(best) } else { self.cut_last_piece().await }
+        if best.is_some() { Ok(best) } else { Ok(self.cut_last_piece().await?.or(silent)) }
     }
 
     /// Best first. Each has all that the program wrote, and lacks at most its last turn.
@@ -76,7 +109,7 @@ impl<'a> Search<'a> {
             let bytes = lengths.start.midpoint(lengths.end);
             let at =
                 Juncture { chunks, cut: Some(Cut { bytes, ..whole }), ..self.moments[index].at };
-            let moment = Moment { past: past.clone(), at };
+            let moment = Moment { past: past.clone(), at, breaks_effects: false };
             match self.rehearse(&moment, Role::PausedFork).await?.0 {
                 Verdict::Lives => (lengths.start, longest) = (bytes + 1, Some(moment)),
                 _ => lengths.end = bytes,
@@ -93,7 +126,21 @@ impl<'a> Search<'a> {
         self.try_paused(index, moment).await
     }
 
+    /// A guest may give no state during a turn, and one that waits for a silent effect never ends.
     async fn try_paused(
+        &self,
+        index: usize,
+        moment: Moment<'a>,
+    ) -> Result<Option<Paused<'a>>, NoRescue> {
+        let silent = self.rehearse_paused(index, moment.clone()).await?;
+        if moment.at.is_between_turns || silent.as_ref().is_none_or(|it| it.hands_over) {
+            return Ok(silent);
+        }
+        let broken = self.rehearse_paused(index, Moment { breaks_effects: true, ..moment }).await?;
+        Ok(broken.filter(|it| it.hands_over).or(silent))
+    }
+
+    async fn rehearse_paused(
         &self,
         index: usize,
         moment: Moment<'a>,
@@ -101,19 +148,21 @@ impl<'a> Search<'a> {
         let (Verdict::Lives, mut replica) = self.rehearse(&moment, Role::PausedFork).await? else {
             return Ok(None);
         };
-        let hands_over =
-            timeout(SEARCH_PATIENCE, replica.hands_over()).await.unwrap_or(Ok(false))?;
-        Ok(Some(Paused { index, moment, hands_over }))
+        let outcome = timeout(SEARCH_PATIENCE, replica.hand_over()).await.unwrap_or(Ok(None))?;
+        let hands_over = matches!(outcome, Some(Ok(())));
+        let is_silent = matches!(outcome, Some(Err(NotUpgraded::Interrupted(_))));
+        Ok(Some(Paused { index, moment, hands_over, is_silent }))
     }
 }
 
 impl Replica {
-    async fn hands_over(&mut self) -> Result<bool, Failed> {
+    /// Nothing, if it fails of the question.
+    async fn hand_over(&mut self) -> Result<Option<Result<(), NotUpgraded>>, Failed> {
         self.send(Command::HandOver(Duration::MAX));
         loop {
             match self.recv().await? {
-                Event::HandedOver(outcome) => return Ok(outcome.is_ok()),
-                Event::Failed(_) => return Ok(false),
+                Event::HandedOver(outcome) => return Ok(Some(outcome)),
+                Event::Failed(_) => return Ok(None),
                 _ => {}
             }
         }

@@ -334,6 +334,11 @@ impl Net {
         self.advance_all(Connection::fork);
     }
 
+    pub fn break_effects(&mut self) {
+        self.streams.sever_effects();
+        self.advance_all(|_| {});
+    }
+
     /// Lets the connection whose answer comes on `key`, if any does, gather what has arrived.
     fn gather(&mut self, key: Key) {
         let (mut room, mut receiver) = (gathering::BUDGET_BYTES, None);

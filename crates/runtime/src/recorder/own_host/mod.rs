@@ -57,6 +57,7 @@ impl Recorder {
     pub fn has_own_work(&self) -> bool {
         self.is_inheriting_alarms()
             || self.dial_on_trial().is_some()
+            || self.output_for_nobody().is_some()
             || self.state.host.net.own_request().is_some() && !self.awaits_old_alarms()
     }
 
@@ -65,11 +66,21 @@ impl Recorder {
         self.trial().and_then(|_| self.state.host.net.streams.first_dialling())
     }
 
+    /// A paused program is never released, so it must not wait for room on a connection that is held.
+    fn output_for_nobody(&self) -> Option<Arrival<'static>> {
+        let (stream, upto) =
+            self.is_paused.then(|| self.state.host.net.streams.held_and_backed_up())??;
+        Some(Arrival::Ack(stream, upto))
+    }
+
     /// Answers requests and fires alarms, as many as one chunk should hold.
     pub(super) fn serve_own_host(&mut self) {
         self.admit_old_alarms();
         while let Some(stream) = self.dial_on_trial() {
             self.admit_own(Record::Network(Arrival::Dialled(stream)));
+        }
+        while let Some(ack) = self.output_for_nobody() {
+            self.admit_own(Record::Network(ack));
         }
         while let Some((socket, request)) = self.state.host.net.own_request()
             && !self.awaits_old_alarms()

@@ -33,6 +33,7 @@ fn answer(rig: &mut Rig, effect: u64, text: &str) -> Step {
 /// What the stored program did before it was stored.
 pub fn play(fixture: &Fixture) -> (Rig, StreamId) {
     let mut rig = Rig::new(&fixture.code, spec(), FakeWorld::frozen());
+    rig.world.set_format_level(fixture.level);
     let user = rig.connect_user();
     rig.run_until_idle();
     assert!(rig.checkpoint());
@@ -50,6 +51,11 @@ fn a_component_stored_at_level_1_goes_on() {
 #[test]
 fn a_component_stored_at_level_2_goes_on() {
     goes_on(FormatLevel::V2);
+}
+
+#[test]
+fn a_component_stored_at_level_3_goes_on() {
+    goes_on(FormatLevel::V3);
 }
 
 fn goes_on(level: FormatLevel) {

@@ -88,6 +88,7 @@ fn call_every_import(guest: &mut ScriptedGuest) {
 pub fn play(fixture: &Fixture) -> (ScriptedGuest, Open) {
     let mut scripted = ScriptedGuest::running(&fixture.code, spec(), Disruption::Nothing);
     let guest = &mut scripted;
+    guest.world.set_format_level(fixture.level);
     call_every_import(guest);
     guest.call("path_create_directory", &[3, DATA, 9], b"tmp/plans").unwrap();
     guest.call("path_symlink", &[DATA + 4, 7, 3, DATA + 11, 8], b"tmp/plans/atmp/link").unwrap();
@@ -128,6 +129,11 @@ fn a_core_module_stored_at_level_1_goes_on() {
 #[test]
 fn a_core_module_stored_at_level_2_goes_on() {
     goes_on(FormatLevel::V2);
+}
+
+#[test]
+fn a_core_module_stored_at_level_3_goes_on() {
+    goes_on(FormatLevel::V3);
 }
 
 fn goes_on(level: FormatLevel) {

@@ -33,6 +33,8 @@ pub fn level_1_guest() -> Code {
 struct Fixture {
     dir: PathBuf,
     code: Code,
+    /// That of a cluster which has it.
+    level: FormatLevel,
     is_writing: bool,
 }
 
@@ -56,7 +58,8 @@ impl Fixture {
             write(&dir.join("module.zst"), &module);
         }
         let artifact = ENGINE.compile(&read(&dir.join("module.zst"))).expect(ADVICE);
-        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, is_writing }
+        let level = level.max(FormatLevel::OLDEST);
+        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, level, is_writing }
     }
 
     /// The stored history. `rig` has just played the scenario, and replaces it if fixtures are being written.

@@ -12,10 +12,20 @@ use crate::scripted::{self, DATA, ScriptedGuest};
 
 #[test]
 fn a_workspace_and_alarms_stored_at_level_2_go_on() {
+    go_on(FormatLevel::V2);
+}
+
+#[test]
+fn a_workspace_and_alarms_stored_at_level_3_go_on() {
+    go_on(FormatLevel::V3);
+}
+
+fn go_on(level: FormatLevel) {
     let source = scripted::source(r#"(export "_start" (func $run_commands))"#);
-    let fixture = Fixture::open(FormatLevel::V2, "workspace", &source, &scripted::files());
+    let fixture = Fixture::open(level, "workspace", &source, &scripted::files());
     let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
     let guest = &mut ScriptedGuest::running(&fixture.code, spec, Disruption::Nothing);
+    guest.world.set_format_level(level);
     let notes = Vec::from_iter((0..200).map(|it| format!("workspace/notes/{it}")));
 
     guest.call("path_create_directory", &[3, DATA, 15], b"workspace/notes").unwrap();
@@ -29,6 +39,11 @@ fn a_workspace_and_alarms_stored_at_level_2_go_on() {
     let sparse = open(guest, "workspace/sparse", CREATE);
     guest.get("fd_seek", &[sparse, 1 << 30, 0], b"").unwrap();
     guest.write(sparse, "in a layer").unwrap();
+    let has_modes = level >= FormatLevel::V3;
+    if has_modes {
+        guest.crash(Duration::ZERO);
+        guest.call("fd_filestat_set_times", &[sparse, 0o750, 0, 16], b"").unwrap();
+    }
     let request = guest.connect("self.driftwood:80").unwrap();
     let head = format!("PUT /alarms/b HTTP/1.1\r\nContent-Length: {}\r\n\r\n", NINE.len());
     guest.write(request, &head).unwrap();
@@ -45,6 +60,10 @@ fn a_workspace_and_alarms_stored_at_level_2_go_on() {
     guest.write(sparse, ", and new").unwrap();
     guest.get("fd_seek", &[sparse, (1 << 30) - 1, 0], b"").unwrap();
     assert_eq!(guest.read(sparse), Ok("\0in a layer, in the journal, and new".into()));
+    if has_modes {
+        let stat = guest.call("fd_filestat_get", &[sparse, DATA], b"").unwrap();
+        assert_eq!(stat.word(DATA + 16) >> 16, 0o100_750);
+    }
     guest.write(request, NINE).unwrap();
     assert!(rings(guest).is_empty());
     guest.world.advance(Duration::from_secs(3600));

@@ -79,6 +79,39 @@ def case_a_connect_finishes_without_a_poll():
     return named, [repeat(port, call) for port in ("PORT", "CLOSED_PORT") for call in calls]
 
 
+def case_a_socket_that_was_refused_connects_again():
+    def attempt(connection, port):
+        """Linux may answer one call with ECONNABORTED before it tries anew."""
+        waiting = errno.EINPROGRESS, errno.EALREADY, errno.ECONNABORTED
+        while (code := connection.connect_ex(("127.0.0.1", int(os.environ[port])))) in waiting:
+            select.select([], [connection], [])
+        return errno.errorcode.get(code)
+
+    def use(timeout):
+        with socket.socket() as earlier, socket.socket() as connection:
+            earlier.close()
+            descriptor, option = connection.fileno(), (socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            connection.settimeout(timeout)
+            connection.setsockopt(*option, 1)
+            codes = sorted({attempt(connection, "CLOSED_PORT") for _ in range(300)}), attempt(connection, "PORT")
+            kept = connection.fileno() == descriptor, connection.gettimeout(), connection.getsockopt(*option)
+            connection.setblocking(True)
+            connection.sendall(b"again")
+            connection.shutdown(socket.SHUT_WR)
+            return codes, kept, connection.makefile("rb").read()
+
+    return [outcome(use, timeout) for timeout in (None, 600, 0)]
+
+
+def case_shutdown_takes_the_numbers_of_linux():
+    def use(connection):
+        connection.sendall(b"half")
+        connection.shutdown(1)
+        return connection.makefile("rb").read()
+
+    return socket.SHUT_RD, socket.SHUT_WR, socket.SHUT_RDWR, alone_and_not(use)
+
+
 def case_a_read_peeks_or_waits_for_all():
     def read(connection):
         buffer, everything = bytearray(3), socket.MSG_PEEK | socket.MSG_WAITALL

@@ -134,6 +134,34 @@ probeEach("completions", {
     }
     return ended;
   },
+  async "a stream's last read settles before its reader is closed"() {
+    const reader = new ReadableStream({ start: (output) => (output.enqueue("last"), output.close()) }).getReader();
+    const order = [];
+    await Promise.all([reader.read().then(({ value }) => order.push(value)), reader.closed.then(() => order.push("closed"))]);
+    return order;
+  },
+  async "a pipe does not call the project's then"() {
+    const [source, sink] = [new ReadableStream({ start: (output) => output.close() }), new WritableStream()];
+    const [name, { then }] = ["then", Promise.prototype];
+    let calls = 0;
+    Reflect.set(Promise.prototype, name, new Proxy(then, { apply: (...call) => (calls++, Reflect.apply(...call)) }));
+    const piping = source.pipeTo(sink);
+    Reflect.set(Promise.prototype, name, then);
+    await piping;
+    return calls;
+  },
+  async "no write overtakes those that waited for a stream to open"() {
+    const [path, contents] = [`${process.env.SCRATCH}/overtaken`, []];
+    const later = (ticks, act) => (ticks ? process.nextTick(later, ticks - 1, act) : act());
+    for (const ticks of [0, 1, 2, 3]) {
+      const file = fs.createWriteStream(path);
+      file.on("open", () => later(ticks, () => file.end("rows;"))).write("header;");
+      await once(file, "close");
+      contents.push(fs.readFileSync(path, "utf8"));
+    }
+    fs.rmSync(path);
+    return contents;
+  },
   async "a socket closes after every tick"() {
     const socket = net.connect(new URL(process.env.SERVER).port, "127.0.0.1");
     await once(socket, "connect");

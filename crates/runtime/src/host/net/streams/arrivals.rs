@@ -59,11 +59,11 @@ impl Streams {
                 return Err(InvalidArrival);
             }
             Frame::End { ending, .. } => Some(Arrival::End(key, ending)),
-            Frame::Ack(_) if *is_dialling => Some(Arrival::Dialled(key)),
-            Frame::Ack(_) | Frame::Stop if sender.is_stopped() => None,
-            Frame::Ack(offset) => {
-                (offset > sender.acknowledged()).then_some(Arrival::Ack(key, offset))
+            Frame::Ack(offset) if !sender.is_stopped() && offset > sender.acknowledged() => {
+                Some(Arrival::Ack(key, offset))
             }
+            Frame::Ack(_) => is_dialling.then_some(Arrival::Dialled(key)),
+            Frame::Stop if sender.is_stopped() => None,
             Frame::Stop => Some(Arrival::Stop(key)),
             Frame::Reset(failure) => Some(Arrival::Reset(key, failure)),
             Frame::Open(_) | Frame::Release => None,
@@ -167,7 +167,10 @@ impl Streams {
                 self.note_hang_up(key);
             }
             Arrival::Ack(key, offset) => {
-                self.touch_existing(key)?.sender.handle_ack(offset).map_err(|_| InvalidArrival)?;
+                let stream = self.touch_existing(key)?;
+                stream.sender.handle_ack(offset).map_err(|_| InvalidArrival)?;
+                // An anchor sends only its latest receipt, so this may stand for that of the dial too.
+                stream.is_dialling = false;
                 self.collect(key);
             }
             Arrival::Stop(key) => {

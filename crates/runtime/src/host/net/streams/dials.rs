@@ -25,3 +25,27 @@ impl Streams {
         self.all.iter().find_map(|(key, stream)| stream.is_dialling.then_some(*key))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Offset, Serial, StreamId};
+
+    use super::super::Arrival;
+    use super::*;
+
+    #[test]
+    fn a_connection_that_is_closed_while_it_dials_is_forgotten_at_the_one_receipt_for_both() {
+        let (mut streams, anchor) = (Streams::default(), Boot(1));
+        streams.apply(Arrival::Route(Some(anchor))).unwrap();
+        let rule = EgressRule::new("tcp://cache:6379".parse().unwrap());
+        let key = streams.open(Opening::Raw(rule), None);
+        streams.await_dial(key);
+        assert_eq!(streams.first_dialling(), Some(key));
+        streams.close(key);
+
+        let id = StreamId { anchor, serial: Serial::Egress(1) };
+        let receipt = streams.deduplicate(id, &Frame::Ack(Offset(1)), || FormatLevel::V3).unwrap();
+        streams.apply(receipt.unwrap()).unwrap();
+        assert!(streams.all.is_empty());
+    }
+}

@@ -3,9 +3,9 @@
 //! While it is held, no stream is given to an anchor, whatever the route. One that the guest closes is
 //! dropped at once, so that it is never sent and takes up no room.
 
-use driftwood_protocol::Frame;
 use driftwood_protocol::egress::is_earlier_key;
 use driftwood_protocol::stream::Opening;
+use driftwood_protocol::{Frame, Offset};
 
 use super::{Key, Streams};
 use crate::host::net::stream::{Place, Stream};
@@ -29,14 +29,26 @@ impl Streams {
         self.is_held && matches!(stream.place, Place::Unrouted { .. })
     }
 
+    /// The waiting effects, with their keys.
+    pub fn held_effects(&self) -> impl Iterator<Item = (Key, &String)> {
+        let held = self.all.iter().filter(|(_, it)| self.is_holding(it));
+        held.filter_map(|(stream, it)| match it.opening.as_deref()? {
+            Opening::Effect { key, .. } => Some((*stream, key)),
+            _ => None,
+        })
+    }
+
+    /// A waiting connection whose buffer is filling up, and how much has been written to it.
+    pub fn held_and_backed_up(&self) -> Option<(Key, Offset)> {
+        let mut held = self.all.iter().filter(|(_, it)| self.is_holding(it));
+        let (key, stream) = held.find(|(_, it)| it.is_backed_up())?;
+        Some((*key, Offset(stream.sender.acknowledged().0 + stream.sender.kept_bytes() as u64)))
+    }
+
     /// The stream of the waiting effect that has this key. If the guest has given that up, then those
     /// of all that it has made since, as any may be the same under a new key.
     pub fn held_effects_like(&self, wanted: &str) -> Vec<Key> {
-        let held = self.all.iter().filter(|(_, it)| self.is_holding(it));
-        let effects = held.filter_map(|(stream, it)| match it.opening.as_deref()? {
-            Opening::Effect { key, .. } => Some((*stream, key)),
-            _ => None,
-        });
+        let effects = self.held_effects();
         let mut since = Vec::from_iter(effects.filter(|(_, key)| !is_earlier_key(key, wanted)));
         if since.iter().any(|(_, key)| *key == wanted) {
             since.retain(|(_, key)| *key == wanted);

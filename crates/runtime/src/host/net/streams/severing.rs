@@ -60,6 +60,11 @@ impl Streams {
         self.outgoing.forget_anchors(|_| true);
     }
 
+    pub(in crate::host::net) fn sever_effects(&mut self) {
+        let effects = self.all.iter().filter(|(_, it)| it.summary().key.is_some());
+        Vec::from_iter(effects.map(|(key, _)| *key)).into_iter().for_each(|key| self.sever(key));
+    }
+
     /// An effect that is broken in this way is not sent again.
     pub(in crate::host::net) fn sever(&mut self, key: Key) {
         let stream = self.touch(key);

@@ -1,0 +1,90 @@
+//! `net.connect` says whether the connection could be made.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::{FormatLevel, Frame, Offset};
+use driftwood_runtime::{Input, Takeover};
+
+use crate::in_process::compile;
+use crate::project::{Project, output};
+use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
+
+#[test]
+fn connections_to_an_open_and_a_closed_port_go_as_in_node() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let open = listener.local_addr()?;
+    // Nothing can listen on the port of a client that stays connected.
+    let client = TcpStream::connect(open)?;
+    let closed = client.local_addr()?;
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            thread::spawn(move || {
+                let mut request = Vec::new();
+                socket.read_to_end(&mut request).and_then(|_| socket.write_all(&request))
+            });
+        }
+    });
+
+    let source = include_str!("dials.js");
+    let project = Project::bare("typescript", "main.ts", source)?;
+    let [open_port, closed_port] = [open, closed].map(|it| it.port().to_string());
+    let manifest = format!(
+        "name = 'agent'\nmodule = 'agent.wasm'\n\
+         egress = [{{ to = 'tcp://{open}' }}, {{ to = 'tcp://{closed}' }}]\n\
+         env = {{ OPEN = '{open_port}', CLOSED = '{closed_port}' }}"
+    );
+    project.write("driftwood.toml", &manifest)?;
+    let mut node = Command::new("node");
+    node.args(["--input-type=module", "--eval", source]);
+    let expected = output(node.env("OPEN", open_port).env("CLOSED", closed_port))?;
+    let (printed, complaints) = super::run(&project)?;
+    assert!(printed == expected, "{printed}{complaints}\nand in Node.js:\n{expected}");
+    Ok(())
+}
+
+#[test]
+fn a_socket_waits_for_its_peer_through_a_failover_but_not_on_trial_or_at_level_2() -> Result<()> {
+    let source = "import net from 'node:net';
+        for (const text of ['first', 'second']) {
+          const socket = net.connect(6379, 'cache', () => console.log('connected'));
+          socket.on('error', (error) => console.log(error.code)).write(text);
+        }";
+    let code = compile(&Project::bare("typescript", "main.ts", source)?)?;
+    let settle = |rig: &mut Rig| {
+        rig.run_until_idle();
+        rig.world.advance(Duration::from_millis(2));
+        rig.run_until_idle();
+    };
+    let start = |level, is_on_trial| {
+        let world = FakeWorld::running();
+        world.set_format_level(level);
+        let mut rig = Rig::new(&code, spec(), world);
+        if is_on_trial {
+            Takeover::prepare(&mut rig.program);
+        }
+        settle(&mut rig);
+        rig
+    };
+    assert_eq!(start(FormatLevel::V2, false).stdout, b"connected\nconnected\n");
+    assert_eq!(start(FormatLevel::V3, true).stdout, b"connected\nconnected\n");
+
+    let mut rig = start(FormatLevel::V3, false);
+    assert!(rig.checkpoint());
+    rig.crash(Duration::from_secs(1));
+    settle(&mut rig);
+    assert_eq!(rig.stdout, b"");
+    rig.program.deliver(Input::Frame(egress(ANCHOR, 2), Frame::Ack(Offset(0))));
+    settle(&mut rig);
+    assert_eq!(rig.peer(egress(ANCHOR, 2)).read(), "second");
+    rig.crash(Duration::from_secs(1));
+    rig.peer(egress(ANCHOR, 1)).sender.end(Ending::Broken(Failure::Unreachable));
+    settle(&mut rig);
+    assert_eq!(String::from_utf8(rig.stdout)?, "connected\nECONNREFUSED\n");
+    Ok(())
+}
