@@ -112,6 +112,7 @@ lint: lint-scripts
 lint-scripts: .deps/lint/.complete
 	$(call need,go,Go 1.26 or later)
 	.ci/lint
+	.ci/links
 
 .deps/lint/.complete: $(wildcard deps/lint/*)
 	$(call need,python3,Python 3.10 or later with pip)

@@ -1,4 +1,4 @@
-# Prometheus's rules for one cluster. docs/monitoring.md explains them.
+# Prometheus's rules for one cluster. docs/operations/monitoring.md explains them.
 groups:
   - name: driftwood
     rules:

@@ -26,6 +26,9 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The workspace](workspace.md)
 - [Alarms](alarms.md)
 
+**The documents**
+- [The manual's shape](the-manuals-shape.md)
+
 **Operating a fleet**
 - [Measuring what users feel](what-users-feel.md)
 - [Deleting modules](deleting-modules.md)

@@ -251,7 +251,7 @@ tune it, and 138 µs of its cost is Node's.
 
 [`benchmarks/fleet`](../benchmarks/fleet) makes such runs repeatable, and [its first two](twelve-executors.md) are the latest figures. Those below are from before it.
 
-Each role was started as in [the guide](../docs/deploy.md), without TLS, and `driftwood-lab run --api` checked every byte. The VMs' traffic
+Each role was started as in [the guide](../docs/operations/deploy.md), without TLS, and `driftwood-lab run --api` checked every byte. The VMs' traffic
 goes through tunnels that use their own cores and take 2 to 3 ms a round trip. Their processors differ, and their hosts are shared.
 **One run each,** and none broke a promise.
 

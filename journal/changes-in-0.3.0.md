@@ -1,13 +1,13 @@
 # What changed between 0.2.0 and 0.3.0
 
 The first version that later ones must continue: its programs, its metadata and its messages, at format level 1.
-See [Upgrading](../docs/upgrading.md), and the [known issues](../docs/known-issues.md). Each bug has a file in [the journal](.), and
+See [Upgrading](../docs/operations/upgrading.md), and the [known issues](../docs/known-issues.md). Each bug has a file in [the journal](.), and
 [the benchmarks](benchmarks-up-to-0.3.0.md#what-the-fixes-of-030-cost) say what the fixes cost.
 
 ## What you may have to change
 
 - It cannot continue a cluster of an earlier version. Such state is refused with an error, and left as it is.
-- A cluster has an id. A node that is given another cluster's store, disk or controller, or metadata that is missing, [refuses and changes nothing](../docs/recovering.md#the-wrong-disk-or-store).
+- A cluster has an id. A node that is given another cluster's store, disk or controller, or metadata that is missing, [refuses and changes nothing](../docs/operations/runbook.md#the-wrong-disk-or-store).
 - The stores of `up --replicated` use mutual TLS, unless it is given `--insecure`.
 - Metadata nodes check that each other's certificates have the names or addresses in `--peers`.
 - A local cluster's commands send the token only to a listener that proves to be its controller. The token is no longer the node key, and
@@ -27,18 +27,18 @@ See [Upgrading](../docs/upgrading.md), and the [known issues](../docs/known-issu
 
 ## New
 
-- [`driftwood upgrade`](../docs/changing-programs.md) gives running programs new code, limits and egress rules, while their users' WebSockets stay open.
+- [`driftwood upgrade`](../docs/agents/upgrades.md) gives running programs new code, limits and egress rules, while their users' WebSockets stay open.
   `driftwood fork` copies a program, or rescues one that has failed. Users cannot reach `/.driftwood/`, and clients compress each message by itself.
 - An anchor can be replaced in place, with `up --replace` or `systemctl reload`, and keeps every connection. SIGHUP reloads certificates.
 - A cluster has a format level, which `driftwood raise-format` raises after an upgrade. `driftwood forget` removes a
   node that is gone for good.
-- Checkpoints, modules, journal entries and manifests are [encrypted](../docs/encryption.md). `driftwood key` rotates and retires
+- Checkpoints, modules, journal entries and manifests are [encrypted](../docs/operations/keys.md). `driftwood key` rotates and retires
   the keys, and `--old-secrets-key-file` lets the controllers' key file be replaced.
 - Each program that is awake runs in a confined process of its own, and so does the compiler. Sleepers change owner without waking.
 - Stock Go networking, agent frameworks in Python and TypeScript, and `driftwood dev`.
 - `driftwood dev` gives an edited script to its program without a deploy, in about a second.
 - Egress rules can have wildcard hosts, and `allow` only some methods and paths. Refusals are logged. A program can start and call
-  [programs of its own](../docs/programs.md#egress).
+  [programs of its own](../docs/agents/calls.md#when-a-call-fails).
 - One host and port may have an `https://` rule for requests and a `tls://` rule for WebSockets.
 - `secret set --program` gives one program a secret of its own.
 - One URL behind a load balancer: `--public-url`, `/healthz` on the users' port, HTTP keep-alive, and `X-Forwarded-*` headers that users cannot forge.

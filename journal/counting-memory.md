@@ -12,7 +12,7 @@ There are three kinds of memory, and each needs its own rule.
 | Kind | Rule | Why not another |
 |---|---|---|
 | What the guest asks for: linear memory and tables | Counted against `memory` as it grows. Beyond that is a trap, at the same instruction on any machine. | Resident size differs between machines, so a replay would fail somewhere else. |
-| Connections' buffers, requests and `/tmp` | Each has [a fixed limit](../docs/programs.md#limits), which the guest meets as an ordinary error. | `memory` is promised to linear memory, and a user's upload should not make a program fail. |
+| Connections' buffers, requests and `/tmp` | Each has [a fixed limit](../docs/reference/limits.md), which the guest meets as an ordinary error. | `memory` is promised to linear memory, and a user's upload should not make a program fail. |
 | What we make of it: captures, layers and drafts | Bounded by our code, and measured for placement. | The program cannot control it, so it must not fail for it. |
 
 The first 65,536 table elements are free, so that an ordinary module keeps its whole limit. Each further one counts for 64 bytes.

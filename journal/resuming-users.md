@@ -5,7 +5,7 @@
 A turn survived its executor, but not a lost network or its anchor's death: an independent review lost it in 6 tries of 6. Sockets are lost far more often than executors.
 The streams had offsets already. What was missing is that the anchor acknowledged output once it had it, so the bytes between anchor and user were kept nowhere.
 
-The choices below were made by reasoning, and the alternatives were not built. [The protocol](../docs/resuming-protocol.md) has the result.
+The choices below were made by reasoning, and the alternatives were not built. [The protocol](../sdk/client/PROTOCOL.md) has the result.
 
 ## One tunnel for both kinds of connection
 

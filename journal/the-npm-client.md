@@ -1,6 +1,6 @@
 # The resuming client for browsers and Node
 
-2027-01-08. `sdk/client` speaks [the resuming protocol](../docs/resuming-protocol.md). It was written from that page alone, without reading the anchor's side, and its
+2027-01-08. `sdk/client` speaks [the resuming protocol](../sdk/client/PROTOCOL.md). It was written from that page alone, without reading the anchor's side, and its
 three tests passed against real anchors at the first try. That is some evidence that the page is enough for a client in another language.
 
 ## Decisions

@@ -208,7 +208,7 @@ def roll(cluster):
 
 
 def upgrade(cluster, binary):
-    """In the order of docs/upgrading.md, with failovers between the versions at each step."""
+    """In the order of docs/operations/upgrading.md, with failovers between the versions at each step."""
     for role in ["metadata", "journal", "store", "controller", "executor", "anchor"]:
         for name in cluster.names(role):
             cluster.binaries[name] = binary

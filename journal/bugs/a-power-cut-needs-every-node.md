@@ -23,7 +23,7 @@ users have seen, or an epoch, and so a program forks. That holds for any protoco
 | Five nodes, with writes on four | It bears one node down and one old disk together, at the price of another quorum in both stores. |
 | An operator, who knows that no disk was restored | This is what we have. |
 
-**If the third machine never returns,** the operator [starts an empty node at its address](../../docs/recovering.md#a-power-cut). That counts as the one bad disk, and the other two have everything between them.
+**If the third machine never returns,** the operator [starts an empty node at its address](../../docs/operations/runbook.md#a-power-cut). That counts as the one bad disk, and the other two have everything between them.
 
 **Tests.** `after_a_power_cut_an_empty_bookie_stands_in_for_a_machine_that_never_returns`, `after_a_power_cut_an_empty_node_stands_in_for_a_machine_that_never_returns` and
 `after_a_power_cut_two_nodes_with_current_disks_go_on_alone_if_an_operator_trusts_them`. `an_old_disk_that_is_trusted_loses_writes` plays the second history on real servers, and

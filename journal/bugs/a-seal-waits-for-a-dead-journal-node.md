@@ -3,7 +3,7 @@
 This bug is open. No change to the seal can fix it safely. A change to how entries are confirmed could, at a price, and has not been made.
 
 **How it shows.** An executor dies. Of the three bookies of one of its open ledgers, A has restarted since the ledger was made, and C is down. The log cannot be sealed, so its programs wait, and `status` says so.
-Nothing is lost. The wait ends when C returns, or when [an empty node stands in for it](../../docs/deploy.md#when-a-journal-node-is-lost).
+Nothing is lost. The wait ends when C returns, or when [an empty node stands in for it](../../docs/operations/runbook.md#journal-nodes).
 
 **The cause.** A bookie that has restarted [may have an old disk](../old-and-empty-journal-disks.md), so it is not believed when it lacks an entry.
 

@@ -33,7 +33,7 @@ The metadata has one more key, which older versions ignore. No message has chang
 ## What is left
 
 If the mount point has the cluster's claim, because the store was copied to the disk and not moved, or an older version claimed it, nodes that *start* without the disk write there. Programs then
-[wait for those objects to be copied](../../docs/recovering.md) to the disk, or are `diverged` until then if the leader never missed the witness.
+[wait for those objects to be copied](../../docs/operations/runbook.md) to the disk, or are `diverged` until then if the leader never missed the witness.
 `expected_failure_nodes_save_nothing_in_an_old_copy_of_the_store_under_its_mount_point` shows it. To refuse such a store would also stop every cluster whose store has been copied *off* its disk on purpose: both have the claim and the witness.
 
 Nothing is recorded until a controller has started with the disk mounted, and kernels before 5.8 do not say what is a mount point. An empty and immutable mount point (`chattr +i`) rules all that out.

@@ -45,7 +45,7 @@ It is a known issue when the two calls end within one backoff of each other. The
 | 0.1 s | An identical call B is answered, but its timeout wins. | An identical call B is answered. |
 | 0.5 s | B's repeat, which must not be a new effect. | A's repeat, which must be one. |
 
-Only the guest's heap knows which it is. A refusal would serve the first and break the [promise](../../docs/programs.md#egress) to the second, which is what any program does that samples one prompt several times under a rate limit,
+Only the guest's heap knows which it is. A refusal would serve the first and break the [promise](../../docs/agents/calls.md#when-a-call-fails) to the second, which is what any program does that samples one prompt several times under a rate limit,
 with no fault at all. Likewise, a repeat cannot say which of two like calls that were given up together it belongs to. In every case the server carries out no more calls than the program has made.
 A program that gives each call an `Idempotency-Key` of its own is not affected, since no two of its calls are alike.
 

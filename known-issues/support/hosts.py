@@ -1,4 +1,4 @@
-"""A cluster as docs/deploy.md describes it, with a network namespace for each node.
+"""A cluster as docs/operations/deploy.md describes it, with a network namespace for each node.
 
     prepare_network()
     with Hosts() as hosts, Users(hosts) as users:

@@ -1,4 +1,4 @@
-// One connection to a program, over any number of sockets. Driftwood's docs/resuming-protocol.md has the messages.
+// One connection to a program, over any number of sockets. Driftwood's sdk/client/PROTOCOL.md has the messages.
 
 import { isPageLeaving, pageFollowers } from "./page.js";
 import { ByteQueue } from "./queue.js";

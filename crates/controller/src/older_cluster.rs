@@ -32,7 +32,7 @@ pub async fn wait_until_raised(metadata: &dyn Metadata) -> Result<(), Unreadable
 pub(crate) fn older_leader(name: &str, level: FormatLevel) -> Unreadable {
     let problem = format!(
         "{name} leads at format level {level}, and this version of Driftwood cannot run beside it\n\
-         help: stop every node of the older version first; see docs/upgrading.md"
+         help: stop every node of the older version first; see docs/operations/upgrading.md"
     );
     Unreadable { path: LEASE_KEY.to_owned(), problem }
 }

@@ -16,7 +16,7 @@ fn sources(path: &Path) -> String {
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
     let code = sources(&repository().join("crates"));
-    let pages = ["docs/guarantees.md", "docs/guarantees-tests.md"];
+    let pages = ["docs/guarantees.md", "crates/lab/GUARANTEES.md"];
     let text = pages.map(|it| fs::read_to_string(repository().join(it)).unwrap()).concat();
     let quoted = text.split('`').skip(1).step_by(2);
     let names: Vec<_> = quoted.filter(|word| word.matches('_').count() > 2).collect();

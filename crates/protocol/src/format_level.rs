@@ -2,7 +2,7 @@
 //!
 //! A cluster has one level, in its metadata. A node can run at any level in its build's
 //! [`FormatRange`], and writes only the cluster's. The level is raised once every node can read the
-//! next, so whatever one node writes, any other can read. `docs/upgrading.md` has the procedure.
+//! next, so whatever one node writes, any other can read. `docs/operations/upgrading.md` has the procedure.
 //!
 //! What was stored at an earlier level stays readable for ever, though no node runs at that level.
 
@@ -96,7 +96,7 @@ impl fmt::Display for FormatRange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is at format level {level}, and this version of Driftwood works only with {supported}\n\
-     help: run {} version; see docs/upgrading.md",
+     help: run {} version; see docs/operations/upgrading.md",
     if *.level > .supported.newest { "a newer" } else { "an older" }
 )]
 pub struct UnsupportedFormat {

@@ -1,5 +1,5 @@
 //! The protocol by which a user's connection outlives its socket and its anchor, and a client of it.
-//! `docs/resuming-protocol.md` defines it.
+//! `sdk/client/PROTOCOL.md` defines it.
 //!
 //! [`Connection`] is the client, with no sockets and no clock. [`carry`] drives one for an ordinary HTTP or
 //! WebSocket client, which notices nothing. Anchors share the [messages](message) and [frames].

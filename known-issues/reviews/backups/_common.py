@@ -97,7 +97,7 @@ class Cluster(lib.Cluster):
         return (done.stdout + ("" if check else done.stderr)).strip()
 
     def step_up(self):
-        """docs/upgrading.md, for a local cluster."""
+        """docs/operations/upgrading.md, for a local cluster."""
         self.dw("down")
         self.binary = NEW
         self.dw("up", "--detach")

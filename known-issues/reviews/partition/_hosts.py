@@ -1,4 +1,4 @@
-"""A cluster as docs/deploy.md describes it, with a network namespace for each node, and ways to cut them off.
+"""A cluster as docs/operations/deploy.md describes it, with a network namespace for each node, and ways to cut them off.
 
     lib.isolate()
     with Hosts() as hosts, Users(hosts) as users:      # Users is in _users.py

@@ -1,4 +1,4 @@
-//! One socket of a user who can resume, from its `open` on. `docs/resuming-protocol.md` defines the messages.
+//! One socket of a user who can resume, from its `open` on. `sdk/client/PROTOCOL.md` defines the messages.
 //!
 //! Output is consumed, and so acknowledged to the program, only once the user has confirmed it. The program
 //! repeats the answer's head on each stream, so every anchor checks that, and knows what may follow.

@@ -1,7 +1,7 @@
 //! The HTTP API, and a client for it. Bodies are the JSON of [`view`](crate::view), and every
 //! error is a [`Refusal`].
 //!
-//! `table.rs` lists the routes, and `docs/reference.md` describes them.
+//! `table.rs` lists the routes, and `docs/reference/api.md` describes them.
 
 mod access;
 mod backups;

@@ -217,7 +217,7 @@ impl Program {
                 .help(format!("{tries} tries in a row were interrupted; see `driftwood events`")),
             NotUpgraded::NoHandler(_) => NoHandler
                 .because(error)
-                .help("`--keep-code` applies only limits and rules; see docs/changing-programs.md"),
+                .help("`--keep-code` applies only limits and rules; see docs/agents/upgrades.md"),
             NotUpgraded::Busy(_) => Conflict.because(error).help("try again, or raise --wait"),
             NotUpgraded::Refused(_) => Conflict.because(error),
         };

@@ -1,4 +1,4 @@
-//! The metrics and health of each role. `docs/monitoring.md` lists the same figures.
+//! The metrics and health of each role. `docs/reference/metrics.md` lists the same figures.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-// Follows docs/a-product.md, with one server for the login provider, the shop, the model and the shop's page.
+// Follows docs/agents/product.md, with one server for the login provider, the shop, the model and the shop's page.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -34,7 +34,7 @@ const server = createServer(async (request, response) => {
 await once(server.listen(0, "127.0.0.1").unref(), "listening");
 const site = `http://127.0.0.1:${server.address().port}`;
 
-const guide = readFileSync(new URL("../../../../docs/a-product.md", import.meta.url), "utf8");
+const guide = readFileSync(new URL("../../../../docs/agents/product.md", import.meta.url), "utf8");
 const blocks = (language) =>
   Array.from(guide.matchAll(new RegExp("```" + language + "\n(.*?)```", "gs")), ([, code]) =>
     code.replaceAll(/https:\/\/(login|shop)\.example\.com/g, site));

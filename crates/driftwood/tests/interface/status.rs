@@ -1,4 +1,4 @@
-//! What `status` says, and the instructions of docs/recovering.md that rest on it.
+//! What `status` says, and the instructions of docs/operations/runbook.md that rest on it.
 
 use std::time::{Duration, Instant};
 
