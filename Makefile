@@ -194,17 +194,17 @@ deps: jars
 
 jars: .deps/jars/driftwood-plugins.jar
 
-.deps/jars/.complete: deps/pom.xml
+.deps/jars/.complete: plugins/pom.xml
 	$(call need,mvn,Maven and a JDK of version 17 or later)
 	rm -rf $(@D)
 	mvn --batch-mode --quiet --file $< -DincludeScope=runtime -DoutputDirectory=$(CURDIR)/$(@D) \
 		org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies
 	touch $@
 
-.deps/jars/driftwood-plugins.jar: $(wildcard deps/bookie/* deps/zookeeper/*) .deps/jars/.complete
+.deps/jars/driftwood-plugins.jar: $(wildcard plugins/bookie/* plugins/zookeeper/*) .deps/jars/.complete
 	$(call need,javac,a JDK of version 17 or later)
 	rm -rf $@ .deps/classes
-	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes deps/bookie/*.java deps/zookeeper/*.java
+	javac --release 17 -proc:none -classpath '$(@D)/*' -d .deps/classes plugins/bookie/*.java plugins/zookeeper/*.java
 	jar --create --file $@ -C .deps/classes .
 	rm -r .deps/classes
 

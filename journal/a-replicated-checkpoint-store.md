@@ -57,7 +57,7 @@ BookKeeper replicates in the client, so in fairness that code is ours too, but i
 - **A write path for whole ledgers.** The journal's writer opens three connections for each ledger, which is too dear for
   2 MB. This one reserves an id, sends the entries over pooled connections, and publishes ledger and name in one transaction,
   which checks that neither bookie has restarted. A bookie that fails is replaced by another during the write.
-- **A storage plug-in** (`deps/bookie/FilePerLedger.java`): one file for each ledger, synced before the answer, with the
+- **A storage plug-in** (`plugins/bookie/FilePerLedger.java`): one file for each ledger, synced before the answer, with the
   write-ahead log off.
 - **A repairer beside each node.** Through the controller, as for the journal, a node's 500 GB would cross the network twice. It
   publishes what is left to do together with a fingerprint of all bookies' boots, so `status` cannot be green on an old report.

@@ -39,7 +39,7 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A journal ledger's entries | `deps/bookie/Tombstones.java` | It has no metadata, and a tombstone. |
+| A journal ledger's entries | `plugins/bookie/Tombstones.java` | It has no metadata, and a tombstone. |
 | A store ledger's file | `bookkeeper/src/named/garbage.rs` | The same. The tombstone is made with the deletion, or by a writer that gives up. |
 | Either, with no tombstone | the same two | It has been unmentioned for six hours, and then a follower and the leader both lack it. |
 | The ledger that a name meant | `named/index.rs` | Every copy of its replacement is synced, and one transaction swaps them. |
@@ -58,7 +58,7 @@ Each collection also checks that the metadata nodes are still those of the disk'
 |---|---|---|
 | A disk that is old or damaged, or a torn end | nowhere | It is [set aside](bugs/one-bad-block-on-a-metadata-node-lost-programs.md), for an operator to delete. |
 | ZooKeeper's older logs and snapshots | ZooKeeper | There are three newer snapshots. |
-| Its newest writes, and snapshots that hold them | `deps/zookeeper/CheckedFiles.java` | The elected leader lacks them, so [they were never committed](bugs/metadata-node-keeps-a-write-that-was-dropped.md). |
+| Its newest writes, and snapshots that hold them | `plugins/zookeeper/CheckedFiles.java` | The elected leader lacks them, so [they were never committed](bugs/metadata-node-keeps-a-write-that-was-dropped.md). |
 | The end of a follower's log | ZooKeeper | The leader of a later epoch lacks it, so it was never committed. |
 | The embedded store's older commits and snapshots | `metadata/src/files` | A newer snapshot is synced. |
 | Files that were never finished | `numbered_dir.rs`, `checkpoint/src/files.rs` | They never had a name that a reader looks for. |

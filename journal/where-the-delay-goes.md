@@ -63,7 +63,7 @@ BookKeeper's write-ahead logs are sparse, so nearly every sync allocates a block
 | **Filled with zeros** | 108 | 227 | 65 |
 | That, with `O_DIRECT` and `O_DSYNC`, 4 KB at a time | 132 | 269 | 78 |
 
-`deps/bookie/ZeroedJournal.java` plugs into BookKeeper, and keeps the next log ready. In one pair of cluster runs the bookies' stage fell from
+`plugins/bookie/ZeroedJournal.java` plugs into BookKeeper, and keeps the next log ready. In one pair of cluster runs the bookies' stage fell from
 1,182 to 882 µs, and their CPU from 34 to 30 µs an event. The price is that the log's bytes are written twice, and 64 MB of disk. Reusing old
 logs would spare that, but nothing in them tells an old record from a new one.
 

@@ -10,7 +10,7 @@ Three more effects are of that kind:
 - The log that was open at a crash is walked to learn which ledgers it holds. It could be deleted, with no compaction, while ledgers behind the damage lived.
 - Any other log ends in a list of its ledgers, which has no checksum. A wrong ledger there had the same effect.
 
-**The fix.** `deps/bookie/CheckedLogs.java` verifies every entry's checksum when a log is closed or found at a start, and again before it is compacted. A checksum that holds also confirms the size. The list of ledgers is not used.
+**The fix.** `plugins/bookie/CheckedLogs.java` verifies every entry's checksum when a log is closed or found at a start, and again before it is compacted. A checksum that holds also confirms the size. The list of ledgers is not used.
 
 If any of the log is unsound, as a torn tail is too, the index says which ledgers it holds and which entries to move. Such a log is deleted only once the index has no live entry in it.
 If one of those entries cannot be read, nothing is moved, so the attempts take no space. The log then stays until repair replaces that entry, after the next scrub at the latest, or its ledger is deleted.

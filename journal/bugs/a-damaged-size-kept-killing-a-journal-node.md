@@ -5,7 +5,7 @@ Repair reads every entry of a node that has restarted, so it could never replace
 
 **The cause.** BookKeeper allocates a buffer of whatever size the file says, on the heap if there is no room outside it, and our servers exit when the heap is full.
 
-**The fix.** `deps/bookie/BoundedReads.java` limits that buffer to 32 MiB. No entry is over 5 MiB. The read then comes up short, which is an I/O error like any other.
+**The fix.** `plugins/bookie/BoundedReads.java` limits that buffer to 32 MiB. No entry is over 5 MiB. The read then comes up short, which is an I/O error like any other.
 
 **Test.** `a_bookie_outlives_an_entry_whose_damaged_size_exceeds_its_memory_and_is_repaired`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** Each had begun a new session, and waited one session timeout for its old registration to expire. A new leader starts every session's timeout again.
 
-**The fix.** A bookie deletes a registration of its own address that another session holds, since it has the port (`deps/bookie/Registration.java`). It also
+**The fix.** A bookie deletes a registration of its own address that another session holds, since it has the port (`plugins/bookie/Registration.java`). It also
 repeats a registration that ZooKeeper refused, as it does when the answer to the first attempt was lost.
 
 **Test.** `a_bookie_takes_its_registration_over_from_a_session_that_does_not_expire`.

@@ -7,7 +7,7 @@ as the documents allow on green, and 3 of 12 sleepers could not be woken.
 
 **Fix.**
 
-- The node writes, syncs and reads back a block every 2 s, and notes any read or write that has hung for 20 s (`deps/bookie/DiskTest.java`). `status` asks for the result.
+- The node writes, syncs and reads back a block every 2 s, and notes any read or write that has hung for 20 s (`plugins/bookie/DiskTest.java`). `status` asks for the result.
 - After 5 s of failure, or 30 s in which a registered node answers nothing, its repairer takes it out of service (`crates/bookkeeper/src/named/health.rs`). Writers and repair then avoid it,
   and its copies are made again. It does not exit, since a disk that takes no writes may still have the last good copy, and readers go on asking it. Each change raises its boot count, so on its return all its copies are checked.
 - A copy that the scrub finds bad or unreadable is marked in the index, and `status` counts the marks. If its node cannot take it again for 20 s, it is made elsewhere.

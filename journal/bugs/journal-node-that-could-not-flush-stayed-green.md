@@ -5,7 +5,7 @@ on acknowledging entries that it could not serve. `status` and its `/healthz` we
 
 **The cause.** BookKeeper only logs a failed flush, and we doubt a node's copies only when it restarts.
 
-**The fix.** A node whose flush fails exits, and says why (`deps/bookie/ExitUnlessFlushing.java`). It is then down in `status`, and its copies are
+**The fix.** A node whose flush fails exits, and says why (`plugins/bookie/ExitUnlessFlushing.java`). It is then down in `status`, and its copies are
 checked when it is back. It does not wait for a second failure, since the
 next flush can report success without having written those entries. A full disk is left to BookKeeper, which turns read-only and still serves.
 

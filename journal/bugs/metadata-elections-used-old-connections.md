@@ -8,7 +8,7 @@
 **The cause.** ZooKeeper keeps its election connections for ever, and sends only small votes over them. After a partition, TCP's back-off and its own have both
 grown to a minute. And a connection that carries votes says nothing of whether it would carry a commit.
 
-**The fix.** A server that has been in no quorum for 5 s closes those connections and dials again, and so on every 5 s (`deps/zookeeper/Redialler.java`). Each connection begins with a
+**The fix.** A server that has been in no quorum for 5 s closes those connections and dials again, and so on every 5 s (`plugins/zookeeper/Redialler.java`). Each connection begins with a
 greeting of 9 KiB in each direction, so a node that loses large packets drops out of the election. In one run of each case, users waited 2 s after the healing, and
 7.5 s for the failover.
 

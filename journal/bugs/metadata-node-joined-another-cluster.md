@@ -5,7 +5,7 @@
 **The cause.** Only the launcher compared ids, once. ZooKeeper itself compares nothing but epochs.
 
 **The fix.** On each connection to an election port or a leader, both ends first name their cluster. They hang up on any other, and log both ids
-(`deps/zookeeper/ClusterCheck.java`). ZooKeeper's own way, SASL with the id as a password, would have needed its FIPS mode turned off.
+(`plugins/zookeeper/ClusterCheck.java`). ZooKeeper's own way, SASL with the id as a password, would have needed its FIPS mode turned off.
 
 **Test.** `a_node_is_left_alone_by_another_clusters_that_it_could_not_reach_as_it_started`.
 

@@ -5,7 +5,7 @@ A node that was restarted then never rejoined. After a second restart there was 
 
 **Cause.** On both ports, ZooKeeper makes the TLS handshake on the one thread that accepts. Its timeout is for each read, and not for the whole.
 
-**Fix.** Each handshake has a thread of its own, and ZooKeeper is given only connections that have shown a certificate (`deps/zookeeper/PeerPorts.java`). A port has 256 handshakes under way at most, and the oldest makes room.
+**Fix.** Each handshake has a thread of its own, and ZooKeeper is given only connections that have shown a certificate (`plugins/zookeeper/PeerPorts.java`). A port has 256 handshakes under way at most, and the oldest makes room.
 Failed ones are logged once in 10 s, where each had a stack trace.
 
 **Test.** `strangers_whose_handshakes_never_end_keep_no_metadata_node_from_rejoining`.

@@ -21,7 +21,7 @@ use crate::{Address, BookieState, Catalog, Error, ZooKeeper};
 
 const COUNTS: &str = "/bookie-counts";
 pub const GONE_BACK: &str = "/gone-back";
-/// `deps/bookie/Tombstones.java` reads it.
+/// `plugins/bookie/Tombstones.java` reads it.
 const VOUCHED: &str = "/vouched";
 const LEDGERS_PER_READ: usize = 256;
 

@@ -16,7 +16,7 @@
 //! bookies list all ledgers in one reply, which limits a cluster to about 40,000 at a time.
 //!
 //! A bookie deletes a ledger's entries on the strength of that tombstone, and not because the ledger
-//! is missing from a list: see `deps/bookie/Tombstones.java`.
+//! is missing from a list: see `plugins/bookie/Tombstones.java`.
 //!
 //! The bookies of named ledgers have a tree like this under `/named`, but for the ledgers, of which
 //! there are too many for one list. `named/index.rs` shows where those are.

@@ -1,7 +1,7 @@
 //! Whether a bookie's disk works, and taking the bookie out of service while it does not.
 //!
 //! A bookie with a dead disk stays registered and answers promptly, with errors. It tests its disk
-//! itself (`deps/bookie/DiskTest.java`), and a read of ledger 0 gives the result.
+//! itself (`plugins/bookie/DiskTest.java`), and a read of ledger 0 gives the result.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -40,7 +40,7 @@ pub use self::write::Contents;
 use self::write::InFlight;
 use crate::{Client, Error, LedgerId, Transport, ZooKeeper};
 
-/// The payload of every entry but a ledger's last. `deps/bookie/FilePerLedger.java` relies on it.
+/// The payload of every entry but a ledger's last. `plugins/bookie/FilePerLedger.java` relies on it.
 const ENTRY_BYTES: usize = 2 << 20;
 
 /// A client of the bookies that keep named ledgers. Cheap to clone. No call waits for ever.

@@ -28,7 +28,7 @@ use crate::{ports, probe};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Reading it shows that the checkpoint store answers, whether or not it exists.
 const PROBE_KEY: &str = "probe";
-/// What `deps/zookeeper/DiskWatch.java` adds to the answer to `envi`.
+/// What `plugins/zookeeper/DiskWatch.java` adds to the answer to `envi`.
 const DISK_HANGS: &str = "driftwood.hung=true";
 /// Stands for the answer to `srvr` of a node that says so.
 const HUNG: &str = "Mode: hung";

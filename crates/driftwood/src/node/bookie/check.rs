@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use super::disk::{JOURNAL, LEDGERS, SCRATCH};
 use crate::servers;
 
-/// How `deps/bookie/CheckIndex.java` exits if an index is damaged.
+/// How `plugins/bookie/CheckIndex.java` exits if an index is damaged.
 const INDEX_DAMAGED: i32 = 65;
 
 /// What is damaged in `dir`, if anything. An error says nothing about the disk.

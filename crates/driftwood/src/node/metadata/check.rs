@@ -19,7 +19,7 @@ use super::disk::{Disk, Progress};
 use super::files::{Log, Rest, Snapshot};
 use crate::servers;
 
-/// How `deps/zookeeper/CheckedFiles.java` exits if the files cannot be loaded.
+/// How `plugins/zookeeper/CheckedFiles.java` exits if the files cannot be loaded.
 const REPLAY_DAMAGED: i32 = 65;
 
 /// Why a disk cannot be believed.

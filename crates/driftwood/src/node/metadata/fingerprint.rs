@@ -6,7 +6,7 @@
 //! elsewhere the boot, the mount and the marker's inode. A false mismatch is safe: the node
 //! merely waits for its peers.
 //!
-//! Beside that file, the running server notes what it has synced (`deps/zookeeper/MetadataServer.java`).
+//! Beside that file, the running server notes what it has synced (`plugins/zookeeper/MetadataServer.java`).
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

@@ -20,7 +20,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 /// ZooKeeper knows nothing of clusters, and without a quorum answers little but `envi`, which lists
 /// some of Java's properties. So one that it has no use for carries the id.
 const PROPERTY: &str = "user.name=cluster-";
-/// What tells its directory from a copy. `deps/zookeeper/Environment.java` adds it to that list.
+/// What tells its directory from a copy. `plugins/zookeeper/Environment.java` adds it to that list.
 const DISK_PROPERTY: &str = "driftwood.disk=";
 
 /// Orders waiting nodes by how far their disks got. The id breaks ties, so that no two are ahead of
@@ -90,7 +90,7 @@ pub fn has_no_data(report: &str) -> bool {
         .is_some_and(|it| it.is_waiting_empty() || matches!(it, Peer::Waiting(None, _)))
 }
 
-/// Has ZooKeeper name its cluster, and refuse servers of any other (`deps/zookeeper/ClusterCheck.java`).
+/// Has ZooKeeper name its cluster, and refuse servers of any other (`plugins/zookeeper/ClusterCheck.java`).
 pub(super) fn java_options(cluster: ClusterId, disk: &str) -> [String; 3] {
     [
         format!("-D{PROPERTY}{cluster}"),

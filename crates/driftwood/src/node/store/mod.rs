@@ -143,7 +143,7 @@ impl Repairer {
     }
 }
 
-/// The bookie replaces a repairer that stops sending these (`deps/bookie/Main.java`).
+/// The bookie replaces a repairer that stops sending these (`plugins/bookie/Main.java`).
 async fn send_heartbeats() -> Infallible {
     loop {
         _ = writeln!(io::stdout());
