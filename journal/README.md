@@ -2,7 +2,7 @@
 
 One entry for each decision: the problem, the options and their numbers, and what we got wrong. An entry
 is written when its decision is made, so its figures are of that day. Current ones are in
-[the benchmarks](../docs/benchmarks.md).
+[the benchmarks](../docs/benchmarks.md). A benchmark that an entry names, and that is no longer in `benchmarks/`, is in commit `b7b7bdf6`.
 
 [Bugs](bugs/README.md) have a folder of their own, and so do the [verdicts](verdicts) on the failures that older entries admit.
 [What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
@@ -103,7 +103,7 @@ is written when its decision is made, so its figures are of that day. Current on
 
 **Cost and scale**
 - [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)
-- What lost: [packing workers on a core](packing-workers-on-a-core.md), and [pacing checkpoints by the journal](pacing-by-the-journal.md)
+- What lost: [packing workers on a core](packing-workers-on-a-core.md), [pacing checkpoints by the journal](pacing-by-the-journal.md), [many programs on one thread](many-programs-on-one-thread.md), and [appending drafts without merging](appending-drafts-without-merging.md)
 - [A profile of an event](profile-of-an-event.md), and [peers on one job](peers-on-one-job.md)
 - [Other waits](other-waits.md), and [the benchmarks up to 0.3.0](benchmarks-up-to-0.3.0.md)
 - [Where an event's CPU goes](cpu-per-event.md), and [where its delay goes](where-the-delay-goes.md)
