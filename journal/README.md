@@ -4,6 +4,8 @@ One entry for each decision: the problem, the options and their numbers, and wha
 is written when its decision is made, so its figures are of that day. Current ones are in
 [the benchmarks](../docs/benchmarks.md). A benchmark that an entry names, and that is no longer in `benchmarks/`, is in commit `b7b7bdf6`.
 
+† marks a decision that a later one has replaced, wholly or in part.
+
 [Bugs](bugs/README.md) have a folder of their own, and so do the [verdicts](verdicts) on the failures that older entries admit.
 [What deletes what](what-deletes-what.md) has every place that deletes data, with the evidence that it needs.
 
@@ -39,7 +41,7 @@ is written when its decision is made, so its figures are of that day. Current on
 **Connections**
 - [Witnesses of a replay](witnesses.md), [absent users](absent-users.md), and [what shows that turns do not break](unbroken-turns.md)
 - [Holding output, not input](output-gate.md)
-- [The stream between a program and an anchor](stream-protocol.md)
+- [The stream between a program and an anchor](stream-protocol.md)†
 - [Attaching on demand](attach-on-demand.md), which overturns attaching to every anchor
 - [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), and [taking a model's answer up again](resuming-a-models-answer.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
@@ -72,22 +74,22 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Holders](holders.md), which overturn much of drafts and of when to checkpoint; [two standbys](two-standbys.md); and [encrypting their files](encrypting-executors-files.md)
 - [Repair by a new checkpoint](repair-by-a-new-checkpoint.md), which overturns the audit's rounds
 - [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
-- [When to checkpoint](checkpoint-cadence.md)
+- [When to checkpoint](checkpoint-cadence.md)†
 - [The worst stall was our own checkpoints](sharing-a-disk.md)
 - [Cheaper checkpoints](cheaper-checkpoints.md)
 - [Sleep](sleep.md), and [letting cold pages leave](cold-pages.md)
-- [Auditing the store](auditing-the-store.md)
-- [Encrypting what is stored](encrypting-what-is-stored.md)
+- [Auditing the store](auditing-the-store.md)†
+- [Encrypting what is stored](encrypting-what-is-stored.md)†
 - [A replicated checkpoint store](a-replicated-checkpoint-store.md), and [what its CPU goes on](the-stores-cpu.md)
-- [A guest that makes no host call for hours](long-computations.md)
+- [A guest that makes no host call for hours](long-computations.md)†
 
 **Failover and moves**
 - [Fencing](fencing.md)
 - [Failure detection](failure-detection.md), and [noticing a kill](noticing-a-kill.md)
-- [New owners read the dead log themselves](no-splitter.md)
+- [New owners read the dead log themselves](no-splitter.md)†
 - [Restoring lazily or eagerly](lazy-or-eager-restore.md)
-- [Restore storms](restore-storms.md)
-- [Drafts: keeping a standby within a second](drafts.md)
+- [Restore storms](restore-storms.md)†
+- [Drafts: keeping a standby within a second](drafts.md)†
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
 - [Paging a restore in](paging-in.md), and [why the store collapsed under eight moves](bugs/the-store-collapsed-under-eight-moves.md)
 - [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
@@ -97,8 +99,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
-- [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)
-- [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), and [forking one](forking-programs.md)
+- [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)†
+- [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), and [forking one](forking-programs.md)†
 - [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**
@@ -110,9 +112,9 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Giving Go its branches back](go-control-flow.md)
 - [How an anchor uses threads](anchor-threading.md)
 - [A process for each program](a-process-for-each-program.md)
-- [Letting events gather](gathering-events.md)
+- [Letting events gather](gathering-events.md)†
 - [What an idle cluster spends, and what a journal entry costs](idle-for-less.md)
-- [What broke at 40,000 programs](forty-thousand-programs.md), and [what gives first at ten times the load](ten-times.md)
+- [What broke at 40,000 programs](forty-thousand-programs.md)†, and [what gives first at ten times the load](ten-times.md)
 
 **Trying to break it**
 - [Checking and timing from outside](checking-from-outside.md), and [measuring without disturbing](measuring-without-disturbing.md)
@@ -120,7 +122,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Mutation testing](mutation-testing.md)
 - [Reviewing the promises](reviewing-the-promises.md)
 - [Damaging each kind of file](damaging-each-file.md)
-- [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md)
+- [Why store nodes' disks grow in a soak](store-disks-in-a-soak.md)†
 - [A quick and steady CI](a-quick-and-steady-ci.md), and [whether any test got weaker](review-of-the-tests.md)
 - Independent reviews of the fixes after 0.3.0: [calls](review-of-calls.md), [children, secrets and forks](review-of-lifecycle.md), [custody and the controller](review-of-custody-and-the-controllers-parts.md),
   [layers, disks, anchors and Python](review-of-layers-disks-anchors-and-python.md), and [TypeScript and Go](review-of-typescript-and-go.md)
