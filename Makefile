@@ -1,5 +1,5 @@
 .PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue roll s3 soak sqlite-faults test test-build test-deps
+.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue s3 soak sqlite-faults test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -45,7 +45,7 @@ test:
 # What is too slow for that, or differs from run to run.
 nightly:
 	$(together) test-build test-deps
-	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds model roll sqlite-faults soak mutants
+	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds model sqlite-faults soak mutants
 
 together = $(MAKE) --no-print-directory --jobs --output-sync=target
 nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
@@ -139,20 +139,6 @@ fresh-seeds:
 model:
 	$(nextest) --run-ignored only --filterset 'package(driftwood-anchor)'
 
-# A cluster of the last release's own binary is upgraded to this build, one node at a time.
-RELEASED = 74d2ac04
-roll: deps nextest .deps/released/$(RELEASED)
-	$(nextest) --run-ignored only a_cluster_rolls_from_the_last_release
-
-.deps/released/$(RELEASED):
-	rm -rf $(@D)
-	mkdir -p $(@D)/source
-	git archive $(@F) | tar --extract --directory $(@D)/source
-	cd $(@D)/source && cargo build --locked --target-dir target --bin driftwood
-	mv $(@D)/source/target/debug/driftwood $(@D)
-	rm -r $(@D)/source
-	touch $@
-
 sqlite-faults:
 	DRIFTWOOD_SQLITE_FAULTS=100 $(MAKE) queue ONLY=sqlite::
 
@@ -182,7 +168,7 @@ nextest: .deps/nextest/$(NEXTEST_VERSION)
 # formats" in CONTRIBUTING.md first.
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption \
-		--test messages --test runtime -- fixture at_level_3
+		--test runtime -- fixture at_level_4
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

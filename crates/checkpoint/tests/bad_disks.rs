@@ -153,7 +153,7 @@ async fn a_write_to_the_cache_does_not_hold_up_a_keys_rotation() {
         let mut ring = Keys::ring_for_tests();
         ring.keys.insert(KeyId(2), Secret("second".into()));
         ring.current = KeyId(2);
-        keys.set(&ring, FormatLevel::OLDEST);
+        keys.set(&ring, FormatLevel::CURRENT);
         assert_eq!(keys.progress().writes, KeyId(2));
     };
     let disk = Scripted { read_ms: Arc::default(), while_writing: Box::new(rotate) };

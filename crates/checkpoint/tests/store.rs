@@ -45,7 +45,7 @@ async fn a_file_is_given_up_if_it_cannot_be_read_but_not_for_want_of_its_key() {
     let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
     ring.current = ring.current.next();
     ring.keys.insert(ring.current, Secret("second".into()));
-    keys.set(&ring, FormatLevel::OLDEST);
+    keys.set(&ring, FormatLevel::CURRENT);
     Store::open(&url, None, keys).unwrap().put("newer", "x".into()).await.unwrap();
     std::os::unix::fs::symlink("bad", dir.path().join("bad")).unwrap();
 

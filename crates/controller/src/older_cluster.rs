@@ -16,7 +16,7 @@ pub async fn wait_until_raised(metadata: &dyn Metadata) -> Result<(), Unreadable
     loop {
         // Before the level, so that a new leader's claim is not taken for a renewal.
         let lease = retry(CALL_TIMEOUT, || metadata.get(LEASE_KEY)).await.map(|it| it.version);
-        let Some(level) = cluster_format(metadata).await?.filter(|it| *it < FormatLevel::OLDEST)
+        let Some(level) = cluster_format(metadata).await?.filter(|it| *it < FormatLevel::CURRENT)
         else {
             return Ok(());
         };
@@ -56,7 +56,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_node_waits_for_a_new_leader_and_is_refused_beside_an_old_one() {
-        for (leader, may_join) in [(FormatLevel::OLDEST, true), (FormatLevel::V1, false)] {
+        for (leader, may_join) in [(FormatLevel::CURRENT, true), (FormatLevel::V1, false)] {
             let metadata = Memory::new();
             write_lease(&metadata, FormatLevel::V1).await;
             let mut waiting = pin!(wait_until_raised(&metadata));

@@ -47,7 +47,7 @@ impl Keys {
     /// A ring that anybody can know, for stores that belong to no cluster.
     pub fn for_tests() -> Self {
         let keys = Self::new(StdRng::seed_from_u64(0));
-        keys.set(&Self::ring_for_tests(), FormatLevel::OLDEST);
+        keys.set(&Self::ring_for_tests(), FormatLevel::CURRENT);
         keys
     }
 

@@ -79,7 +79,7 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
-        Self { platform, format_level: FormatLevel::OLDEST.0.into() }
+        Self { platform, format_level: FormatLevel::CURRENT.0.into() }
     }
 
     pub fn uptime(&self) -> Duration {

@@ -85,7 +85,7 @@ impl Fold {
         let stored = last.state.verified(&last.source)?.to_vec();
         let memories = last.headers().into_iter().map(|it| (it, Newer::none(it.pages())));
         Ok(Self {
-            level: last.level.max(FormatLevel::OLDEST),
+            level: last.level.max(FormatLevel::CURRENT),
             state: StoredState { stored, bytes: last.state.bytes },
             memories: memories.collect(),
             bottom: Vec::new(),

@@ -144,13 +144,13 @@ impl Snapshot {
             .finalize();
         let id = Id(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")));
         let header = Header { id, parent, baseline_bytes, memory_bytes, sum: copies.sum };
-        Self { level: FormatLevel::OLDEST, memories: vec![(header, copies)], state }
+        Self { level: FormatLevel::CURRENT, memories: vec![(header, copies)], state }
     }
 
     /// One that has no page and no state.
     pub(crate) fn empty(header: Header) -> Self {
         let memories = vec![(header, Copies::default())];
-        Self { level: FormatLevel::OLDEST, memories, state: Vec::new() }
+        Self { level: FormatLevel::CURRENT, memories, state: Vec::new() }
     }
 
     /// Makes it a layer at `level` rather than at the oldest. A merge takes its last layer's level.
@@ -216,7 +216,7 @@ fn repack(
     writer: &mut Writer<Spool>,
 ) -> Result<(), Corrupt> {
     let memory = [(*header, LinesByPage::new())];
-    let layer = first_pass.finish(FormatLevel::OLDEST, &memory, &StoredState::default());
+    let layer = first_pass.finish(FormatLevel::CURRENT, &memory, &StoredState::default());
     let layer = Layer::reopen(layer.finish())?;
     let plan = Plan::beneath(&[layer], 0, &mut Newer::none(header.pages()))?;
     copy_live_pages(&plan, header.memory_bytes, writer)

@@ -42,7 +42,7 @@ pub struct Journal {
 impl Journal {
     /// A journal that keeps its entries in `ledgers`, encrypted with `keys`, and its chains in `metadata`.
     pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>, keys: Keys) -> Self {
-        let format_level = watch::Sender::new(FormatLevel::OLDEST);
+        let format_level = watch::Sender::new(FormatLevel::CURRENT);
         Self {
             ledgers,
             chains: Chains { metadata, format_level: format_level.subscribe() },

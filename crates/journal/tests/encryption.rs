@@ -59,11 +59,11 @@ async fn a_log_that_spans_a_rotation_is_unavailable_to_a_reader_until_it_has_the
     let mut writer = journal.create(LOG).await.unwrap();
     assert_eq!(journal.oldest_key(LOG).await, Ok(None));
     commit(&mut writer, 0..1).await;
-    keys[0].set(&ring, FormatLevel::OLDEST);
+    keys[0].set(&ring, FormatLevel::CURRENT);
     commit(&mut writer, 1..2).await;
     assert_eq!(journal.oldest_key(LOG).await, Ok(Some(KeyId(1))));
 
     assert!(matches!(reader.read(LOG, positions(0..2)).await, Err(Error::Unavailable(_))));
-    keys[1].set(&ring, FormatLevel::OLDEST);
+    keys[1].set(&ring, FormatLevel::CURRENT);
     assert_eq!(reader.read(LOG, positions(0..2)).await, Ok(vec![entry(0), entry(1)]));
 }

@@ -19,9 +19,6 @@ const BACKLOG_BYTES: usize = 256 << 10;
 const PADDED_BYTES: usize = 10_000;
 const READ_BYTES: usize = 32 << 10;
 const IDLE_BUFFER_BYTES_MAX: usize = 256 << 10;
-/// Begins each message at the level that tests invent, so that no other build can read it.
-#[cfg(feature = "next-format")]
-const NEXT_FORMAT: &[u8] = &[0xff; 16];
 
 /// How messages become bytes.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +44,7 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         buffer: Vec::new(),
         written: 0,
         is_flushed: true,
-        level: FormatLevel::OLDEST,
+        level: FormatLevel::CURRENT,
         refused_bytes: None,
         pads_next: false,
     };
@@ -100,8 +97,6 @@ impl Inbound {
             return Err(invalid(format!("a message of {length} bytes is too long")));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
-        #[cfg(feature = "next-format")]
-        let body = body.strip_prefix(NEXT_FORMAT).unwrap_or(body);
         let message = match self.encoding {
             Encoding::Compact => postcard::from_bytes(body).map_err(invalid)?,
             Encoding::Json => serde_json::from_slice(body).map_err(invalid)?,
@@ -149,10 +144,6 @@ impl Outbound {
     pub fn push(&mut self, message: &impl Serialize) {
         let start = self.buffer.len();
         self.buffer.extend([0; LENGTH_BYTES]);
-        #[cfg(feature = "next-format")]
-        if self.level == FormatLevel::NEWEST {
-            self.buffer.extend(NEXT_FORMAT);
-        }
         let encoded = match self.encoding {
             Encoding::Compact => postcard::to_io(message, &mut self.buffer).is_ok(),
             Encoding::Json => serde_json::to_writer(&mut self.buffer, message).is_ok(),

@@ -4,7 +4,7 @@
 //! should be doing and the node states all that it is doing, so a lost message costs only time.
 //! An order that changes ownership is sent only once the metadata store holds it.
 //!
-//! Messages travel as JSON, and these types are their format: `tests/fixtures` has a sample of each.
+//! Messages travel as JSON.
 //! No message grows with the number of programs or modules. Such lists come in [`Page`]s, or as
 //! several messages of at most [`LIST_ITEMS_MAX`] items.
 

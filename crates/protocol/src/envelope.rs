@@ -81,14 +81,14 @@ mod tests {
 
     #[test]
     fn newer_and_older_bytes_are_unsupported_and_not_damaged() {
-        let next = FormatLevel::NEWEST.0 + 1;
+        let next = FormatLevel::CURRENT.0 + 1;
         assert_eq!(refused_level(&wrap(FormatLevel(next), b"body")), Some(next));
         assert_eq!(refused_level(&wrap(FormatLevel(0), b"body")), Some(0));
     }
 
     #[test]
     fn any_changed_byte_is_damage_even_if_it_is_the_version() {
-        let sound = wrap(FormatLevel::NEWEST, b"body");
+        let sound = wrap(FormatLevel::CURRENT, b"body");
         for at in 0..sound.len() {
             assert_eq!(open(&sound[..at]), Err(Unreadable::Damaged));
             for mask in 1..=u8::MAX {

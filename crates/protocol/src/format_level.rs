@@ -1,17 +1,12 @@
-//! Which generation of formats a cluster writes.
+//! Which generation of formats a build writes.
 //!
-//! A cluster has one level, in its metadata. A node can run at any level in its build's
-//! [`FormatRange`], and writes only the cluster's. The level is raised once every node can read the
-//! next, so whatever one node writes, any other can read. `docs/operations/upgrading.md` has the procedure.
-//!
-//! What was stored at an earlier level stays readable for ever, though no node runs at that level.
+//! A build writes and speaks one level, [`FormatLevel::CURRENT`], and nodes of two levels never work
+//! together. What was stored at an earlier level stays readable for ever. A cluster's level is that
+//! of its lease, so the first leader of a newer build raises it.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-
-#[cfg(all(feature = "next-format", not(debug_assertions)))]
-compile_error!("the `next-format` feature invents a level for tests, and must never be released");
 
 /// A generation of everything that nodes store or send to each other.
 ///
@@ -26,12 +21,12 @@ impl FormatLevel {
     pub const V1: Self = Self(1);
     /// The level of Driftwood 0.4.0.
     pub const V2: Self = Self(2);
-    /// The level of Driftwood 0.4.1.
+    /// The level of the builds between 0.4.0 and 0.5.0.
     pub const V3: Self = Self(3);
-    /// The oldest that this build runs at. It is safe to write at any time.
-    pub const OLDEST: Self = Self::V2;
-    /// The newest that this build runs at, and the level of a cluster that it creates.
-    pub const NEWEST: Self = Self(Self::V3.0 + cfg!(feature = "next-format") as u8);
+    /// The level of Driftwood 0.5.0.
+    pub const V4: Self = Self(4);
+    /// The only one that this build writes and speaks.
+    pub const CURRENT: Self = Self::V4;
 
     /// Fails unless this build can read what was written at this level.
     pub fn check(self) -> Result<Self, UnsupportedFormat> {
@@ -41,7 +36,7 @@ impl FormatLevel {
 
 impl Default for FormatLevel {
     fn default() -> Self {
-        Self::OLDEST
+        Self::CURRENT
     }
 }
 
@@ -62,9 +57,9 @@ pub struct FormatRange {
 
 impl FormatRange {
     /// Those at which this build writes, and talks to other nodes.
-    pub const SUPPORTED: Self = Self { oldest: FormatLevel::OLDEST, newest: FormatLevel::NEWEST };
+    pub const SUPPORTED: Self = Self { oldest: FormatLevel::CURRENT, newest: FormatLevel::CURRENT };
     /// Those whose stored data this build reads.
-    pub const READABLE: Self = Self { oldest: FormatLevel::V1, newest: FormatLevel::NEWEST };
+    pub const READABLE: Self = Self { oldest: FormatLevel::V1, newest: FormatLevel::CURRENT };
 
     /// Each of them, oldest first.
     pub fn levels(self) -> impl Iterator<Item = FormatLevel> {
@@ -96,7 +91,7 @@ impl fmt::Display for FormatRange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is at format level {level}, and this version of Driftwood works only with {supported}\n\
-     help: run {} version; see docs/operations/upgrading.md",
+     help: run {} version; see docs/upgrading.md",
     if *.level > .supported.newest { "a newer" } else { "an older" }
 )]
 pub struct UnsupportedFormat {

@@ -16,7 +16,7 @@ pub trait World: Send + Sync {
     fn entropy(&self, out: &mut [u8]);
     /// The level at which to write chunks and checkpoints. It may rise at any time.
     fn format_level(&self) -> FormatLevel {
-        FormatLevel::OLDEST
+        FormatLevel::CURRENT
     }
 }
 

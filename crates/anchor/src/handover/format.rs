@@ -11,8 +11,7 @@
 //! by how much each TLS key has been used, by whether each session takes chunks apart, and by each effect's offers to a child
 //! and what it knows of its answer.
 //!
-//! As with messages, these types are the format, with all that they contain, and the fixtures notice
-//! any change to them. It is written at the newest level that both processes know.
+//! As with messages, both processes are of one format level.
 
 use std::io;
 
@@ -174,18 +173,10 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::fixtures::check_compact;
-
     use driftwood_http::Body;
 
     use super::*;
     use crate::session::Shutdown;
-
-    #[test]
-    fn what_is_handed_over_matches_its_fixtures() {
-        check_compact::<State>("handover-state");
-        check_compact::<Visitor>("handover-visitor");
-    }
 
     #[test]
     fn a_tls_key_is_as_worn_after_a_handover_as_before() {
@@ -231,9 +222,9 @@ mod tests {
 
     #[test]
     fn a_state_from_a_later_level_or_of_another_length_is_refused() {
-        let bytes = encode(FormatLevel::NEWEST, &Visitor { tls: None, received: b"GET".into() });
+        let bytes = encode(FormatLevel::CURRENT, &Visitor { tls: None, received: b"GET".into() });
         assert!(decode::<Visitor>(&bytes).is_ok());
-        let later = [&[FormatLevel::NEWEST.0 + 1], &bytes[1..]].concat();
+        let later = [&[FormatLevel::CURRENT.0 + 1], &bytes[1..]].concat();
         for bad in [&later[..], &bytes[..bytes.len() - 1], &[&bytes[..], &[0]].concat(), &[]] {
             assert!(decode::<Visitor>(bad).is_err());
         }

@@ -123,7 +123,7 @@ impl Rig {
 
     /// For an anchor on pipes. Its successor has other ports.
     pub async fn replace_anchor(&mut self) {
-        self.replace_anchor_at(FormatLevel::NEWEST).await;
+        self.replace_anchor_at(FormatLevel::CURRENT).await;
     }
 
     /// The same, if `level` is the newest that both processes know.

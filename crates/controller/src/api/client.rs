@@ -488,7 +488,7 @@ impl Client {
             let stamp = self.stamp.load(Relaxed);
             request.headers_mut().insert(CALL_HEADER, id.into());
             request.headers_mut().insert(STAMP_HEADER, stamp.into());
-            request.headers_mut().insert(READS_HEADER, u16::from(FormatLevel::NEWEST.0).into());
+            request.headers_mut().insert(READS_HEADER, u16::from(FormatLevel::CURRENT.0).into());
             let sent_at = Instant::now();
             let answer = self.transport.exchange_while_alive(api, request).await;
             let was_cut_off = answer.as_ref().is_err_and(|broken| broken.is_in_doubt);

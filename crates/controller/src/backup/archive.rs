@@ -59,7 +59,7 @@ impl Repository {
         let [data, labels] = ["backups", "labels of backups"]
             .map(|purpose| Secret(hex::encode(hmac::sign(&key, purpose.as_bytes()))));
         let keys = Keys::new(StdRng::from_os_rng());
-        keys.set(&KeyRing::new(data, labels), FormatLevel::OLDEST);
+        keys.set(&KeyRing::new(data, labels), FormatLevel::CURRENT);
         Ok(Self { store: Store::open(url, None, keys).map_err(refusal)? })
     }
 

@@ -338,7 +338,7 @@ async fn load(metadata: &dyn Metadata) -> Result<(Record, Expect), Failure> {
 }
 
 async fn save(metadata: &dyn Metadata, record: &Record, expect: Expect) -> Result<Expect, Failure> {
-    let put = Op::Put { key: KEY.into(), value: encode(FormatLevel::OLDEST, record), expect };
+    let put = Op::Put { key: KEY.into(), value: encode(FormatLevel::CURRENT, record), expect };
     Ok(within(CALL_TIMEOUT, metadata.commit(vec![put])).await?.first().copied().into())
 }
 

@@ -118,7 +118,7 @@ impl LeaseWatch {
         version: Version,
         level: FormatLevel,
     ) -> Result<(), Unreadable> {
-        if level >= FormatLevel::OLDEST || lease.term != self.term || version == self.version {
+        if level >= FormatLevel::CURRENT || lease.term != self.term || version == self.version {
             return Ok(());
         }
         Err(older_leader(&lease.holder.name, level))
@@ -185,7 +185,7 @@ impl Candidate {
                     }
                     // The claim itself raises a stopped cluster of an older release.
                     let format =
-                        format.map_or(FormatLevel::NEWEST, |it| it.max(FormatLevel::OLDEST));
+                        format.map_or(FormatLevel::CURRENT, |it| it.max(FormatLevel::CURRENT));
                     following.level.send_replace(Some(format));
                     following.target.send_replace(Target::AtLeast(
                         found.as_ref().map_or(0, |(lease, _)| lease.changes),

@@ -292,7 +292,7 @@ mod tests {
 
     fn stored(manifest: &Manifest) -> Result<Manifest, String> {
         let app = App { manifest: manifest.clone(), module: Default::default() };
-        let value = encode(FormatLevel::NEWEST, &app);
+        let value = encode(FormatLevel::CURRENT, &app);
         decode::<App>(&value).map(|app| app.manifest)
     }
 

@@ -91,7 +91,7 @@ async fn a_leader_that_says_nothing_is_replaced_sooner_than_one_that_is_only_stu
     {
         let rig = Rig::new();
         let lease = r#"{"term":1,"holder":{"name":"c0","control_address":"c0:1","api_url":""},"nonce":7,"serial":9}"#;
-        let value = format!("v{} {lease}", FormatLevel::NEWEST).into();
+        let value = format!("v{} {lease}", FormatLevel::CURRENT).into();
         rig.metadata
             .commit(vec![Op::Put { key: "cluster/leader".into(), value, expect: Expect::Absent }])
             .await

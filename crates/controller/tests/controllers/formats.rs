@@ -108,7 +108,7 @@ async fn a_controller_carries_on_with_the_programs_in_the_fixtures_of_each_level
 #[tokio::test(start_paused = true)]
 async fn older_and_newer_metadata_is_refused_and_left_as_it_was_even_without_a_lease() {
     let without_level = r#"{"term":1,"holder":{"name":"c0","control_address":"c0:1","api_url":""},"nonce":7,"serial":9}"#;
-    let next = FormatLevel::NEWEST.0 + 1;
+    let next = FormatLevel::CURRENT.0 + 1;
     for key in ["cluster/leader", "cluster/settings"] {
         for (value, complaint) in [
             (without_level.to_owned(), "unknown format".to_owned()),
@@ -148,19 +148,19 @@ async fn a_controller_takes_over_from_a_leader_of_level_1_only_if_that_has_stopp
 
     let handle = &rig.controller("c1", "").await.handle;
     until("it leads", async || handle.status().await.is_ok()).await;
-    assert_eq!(handle.status().await.unwrap().format.unwrap().level, FormatLevel::V2);
-    assert!(contents(&rig).await[KEY].value.starts_with(b"v2 "));
+    assert_eq!(handle.status().await.unwrap().format.unwrap().level, FormatLevel::CURRENT);
+    assert!(contents(&rig).await[KEY].value.starts_with(b"v4 "));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_cannot_read_the_clusters_level_is_told_so_and_does_not_join() {
     let rig = Rig::new();
     let controller = rig.controller("c0", "").await;
-    for level in [FormatLevel::NEWEST.0 - 1, FormatLevel::NEWEST.0 + 1] {
+    for level in [FormatLevel::CURRENT.0 - 1, FormatLevel::CURRENT.0 + 1] {
         let (_reports, mut events, _uplink) =
             rig.uplink(CLUSTER, 1, FormatRange::only(FormatLevel(level)));
         let Some(UplinkEvent::Refused(why)) = events.recv().await else { panic!("it was let in") };
-        assert_eq!(why.level, FormatLevel::NEWEST);
+        assert_eq!(why.level, FormatLevel::CURRENT);
     }
     assert_eq!(controller.handle.nodes().await.unwrap().len(), 1);
 }

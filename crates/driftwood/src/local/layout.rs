@@ -116,7 +116,7 @@ pub(super) fn plan(shape: &Shape, dir: &Path, ports: &mut Ports) -> anyhow::Resu
         _ => format!("{scheme}://127.0.0.1:{}", ports.take(1)?[0]),
     };
     let tls_for_stores_only = shape.replicated && !shape.tls && !shape.insecure;
-    let made_at_format = Some(FormatLevel::NEWEST);
+    let made_at_format = Some(FormatLevel::CURRENT);
     Ok(ClusterFile { made_at_format, api, apis, token, node_key, tls_for_stores_only, nodes })
 }
 

@@ -272,7 +272,7 @@ impl Locked {
                 format!("{cannot}: it is in an unknown format"),
                 "go on with the version that made it, or choose another --dir",
             )),
-            Some(level) if level > FormatLevel::NEWEST => level.check().map(drop).context(cannot),
+            Some(level) if level > FormatLevel::CURRENT => level.check().map(drop).context(cannot),
             Some(_) => Ok(()),
         }
     }

@@ -148,7 +148,7 @@ impl World for ThisMachine {
     }
 
     fn format_level(&self) -> driftwood_protocol::FormatLevel {
-        driftwood_protocol::FormatLevel::NEWEST
+        driftwood_protocol::FormatLevel::CURRENT
     }
 }
 

@@ -98,7 +98,7 @@ fn put_encrypted(cluster: &Cluster, key: &str, contents: &[u8]) -> Result<()> {
         let record = record.context("the cluster has no keys")?.value;
         let ring = record.strip_prefix(b"v3 ").and_then(|ring| vault.decrypt(ring));
         let keys = Keys::for_tests();
-        keys.set(&serde_json::from_slice(&ring.context("bad keys")?)?, FormatLevel::NEWEST);
+        keys.set(&serde_json::from_slice(&ring.context("bad keys")?)?, FormatLevel::CURRENT);
         Ok(Store::open(&url("store"), None, keys)?.put(key, contents.to_vec().into()).await?)
     })
 }

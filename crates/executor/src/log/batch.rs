@@ -169,7 +169,7 @@ mod tests {
         chunks
             .iter()
             .for_each(|chunk| batch.push(chunk.incarnation, chunk.sequence, &chunk.records));
-        Encoder::default().encode(&mut batch, UPTIME, FormatLevel::NEWEST).into()
+        Encoder::default().encode(&mut batch, UPTIME, FormatLevel::CURRENT).into()
     }
 
     #[test]

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::rig::{PROGRAM, Rig};
 
 /// One that is too old, and the next release's.
-const OTHER_LEVELS: [FormatLevel; 2] = [FormatLevel(0), FormatLevel(FormatLevel::NEWEST.0 + 1)];
+const OTHER_LEVELS: [FormatLevel; 2] = [FormatLevel(0), FormatLevel(FormatLevel::CURRENT.0 + 1)];
 
 /// Assigns the program, which must be refused for its `part` and in no other way.
 async fn assert_refused(rig: &mut Rig, part: &str, level: FormatLevel) {
@@ -96,7 +96,8 @@ async fn an_entry_or_a_chunk_of_another_level_is_refused_and_not_called_a_diverg
 
 #[tokio::test(start_paused = true)]
 async fn an_entry_whose_version_is_damaged_is_not_taken_for_a_newer_one() {
-    let mut entry = envelope::wrap(FormatLevel::NEWEST, &zstd::bulk::compress(&[0; 8], 1).unwrap());
+    let mut entry =
+        envelope::wrap(FormatLevel::CURRENT, &zstd::bulk::compress(&[0; 8], 1).unwrap());
     entry[0] += 1;
     let mut rig = after_entry(entry).await;
     rig.assign();

@@ -59,7 +59,7 @@ async fn a_restore_that_waits_for_its_fallback_goes_on_once_the_latest_checkpoin
     let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
     ring.current = ring.current.next();
     ring.keys.insert(ring.current, Secret("second".into()));
-    keys.set(&ring, FormatLevel::OLDEST);
+    keys.set(&ring, FormatLevel::CURRENT);
     let writer = Store::new(rig.objects.clone(), keys);
     writer.put(&unavailable.key(PROGRAM), sound.clone()).await.unwrap();
     history.fallback.insert(history.latest.clone()).checkpoint.layers = vec![unavailable];

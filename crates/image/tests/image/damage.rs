@@ -108,7 +108,7 @@ fn layers_written_at_level_1_still_load() {
 
 #[test]
 fn a_layer_from_a_newer_build_is_not_called_damaged() {
-    let next = FormatLevel(FormatLevel::NEWEST.0 + 1);
+    let next = FormatLevel(FormatLevel::CURRENT.0 + 1);
     let mut memory = Memory::start(&module_data(DATA_PAGES), Mode::Portable);
     let newer = memory.capture(b"state").at_level(next).encode();
     let expected = Corrupt::Unsupported(next.check().unwrap_err());
@@ -123,7 +123,7 @@ fn forge(layer: &[u8], edits: &[(Index, u8)], cut: usize) -> Vec<u8> {
     let mut index = index[..index.len().saturating_sub(cut).max(1)].to_vec();
     edits.iter().for_each(|(at, byte)| *at.get_mut(&mut index) = *byte);
     let length = u32::try_from(index.len()).unwrap();
-    let checksum = xxh3_64_with_seed(&index, FormatLevel::OLDEST.0.into());
+    let checksum = xxh3_64_with_seed(&index, FormatLevel::CURRENT.0.into());
     [blocks, &index, &length.to_le_bytes(), &checksum.to_le_bytes()].concat()
 }
 

@@ -160,7 +160,7 @@ fn a_chain_of_level_1_goes_on_at_level_2_and_is_merged_into_it() {
             .unwrap()
     };
     let merged = merge(&old).unwrap();
-    assert_eq!(merged[4], FormatLevel::OLDEST.version());
+    assert_eq!(merged[4], FormatLevel::CURRENT.version());
     for mut layers in [old.to_vec(), vec![merged]] {
         let mut memory = restore(&layers);
         memory.tracker().store_lines_of(16);
@@ -178,7 +178,7 @@ fn with_index(layer: &[u8], edit: impl FnOnce(&mut [u8])) -> Bytes {
     let (body, trailer) = layer.split_last_chunk_mut::<12>().unwrap();
     let start = body.len() - u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
     edit(&mut body[start..]);
-    let checksum = xxh3_64_with_seed(&body[start..], FormatLevel::OLDEST.0.into());
+    let checksum = xxh3_64_with_seed(&body[start..], FormatLevel::CURRENT.0.into());
     trailer[4..].copy_from_slice(&checksum.to_le_bytes());
     layer.into()
 }

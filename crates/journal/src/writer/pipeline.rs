@@ -86,7 +86,7 @@ impl Pipeline {
     /// A pipeline that expects its first spare without asking.
     pub fn new(rolling: Rolling) -> Self {
         Self {
-            format_level: FormatLevel::OLDEST,
+            format_level: FormatLevel::CURRENT,
             rolling,
             committed: Position(0),
             pending: VecDeque::new(),

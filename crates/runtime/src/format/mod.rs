@@ -6,8 +6,8 @@
 //! whether it is stored.
 //!
 //! A released level never changes. The next one defines the types that differ, and [`stored`]
-//! points at it. [`decode_at`] brings what an earlier level wrote up to date. Level 3 has the types of
-//! level 2. It may add variants at the ends of their enums, which are written only at that level.
+//! points at it. [`decode_at`] brings what an earlier level wrote up to date. Levels 3 and 4 have the
+//! types of level 2, with more variants at the ends of their enums.
 
 mod convert;
 mod foreign;
@@ -26,7 +26,7 @@ pub(crate) use self::v2 as stored;
 
 /// A spec in the form in which a recording keeps it.
 pub fn encode_spec(spec: &Spec) -> Vec<u8> {
-    wrap::<stored::Spec>(FormatLevel::OLDEST, &spec.store())
+    wrap::<stored::Spec>(FormatLevel::CURRENT, &spec.store())
 }
 
 /// Reads what [`encode_spec`] wrote.

@@ -100,16 +100,21 @@ fn every_stored_type_has_the_layout_in_its_fixture() {
     driftwood_protocol::fixtures::check_text("layout", &newest_layout());
 }
 
-/// What level 2 wrote is read with the newest types, and they write at level 2 until the raise.
+/// What levels 2 and 3 wrote is read with these types.
 #[test]
-fn the_types_of_level_2_have_gained_nothing_but_variants_at_their_ends() {
+fn the_types_of_levels_2_and_3_have_gained_nothing_but_variants_at_their_ends() {
     // The route's `Option` has become an enum of our own, so that it could gain one. Its sample was `Some`.
     assert_eq!(super::encode(&v2::OutgoingStreams::Unrouted), super::encode(&None::<u64>));
     let mut routed = tracer().trace_simple_type::<v2::Checkpoint>().unwrap().1.remove(0);
     routed.state.host.net.streams.route = v2::OutgoingStreams::Routed(0x84);
     let types = newest_layout().replace("route: OutgoingStreams,", "route: u64?,");
-    let newest = format!("{types}Checkpoint {}", hex_of(&routed));
-    for old in include_str!("../../tests/fixtures/level-2/layout.txt").lines() {
+    let as_at_level_2 = format!("{types}Checkpoint {}", hex_of(&routed));
+    assert_only_extended(include_str!("../../tests/fixtures/level-2/layout.txt"), &as_at_level_2);
+    assert_only_extended(include_str!("../../tests/fixtures/level-3/layout.txt"), &newest_layout());
+}
+
+fn assert_only_extended(released: &str, newest: &str) {
+    for old in released.lines() {
         let mut additions = newest.lines().filter_map(|line| line.strip_prefix(old));
         assert!(additions.any(|it| it.is_empty() || it.starts_with(" | ")), "changed: {old}");
     }

@@ -36,7 +36,7 @@ impl Recorder {
             Mode::Replay { .. } if self.state.host.net.streams.are_outgoing_apart() => {
                 FormatLevel::V3
             }
-            Mode::Replay { .. } => FormatLevel::OLDEST,
+            Mode::Replay { .. } => FormatLevel::CURRENT,
         }
     }
 

@@ -49,7 +49,7 @@ impl FakeWorld {
     fn new(wall: Duration, tick: Duration) -> Arc<Self> {
         let uptime_ns = rand::random_range(0..1 << 50);
         let boot_wall_ns = (nanos(wall) - uptime_ns).into();
-        let format_level = FormatLevel::OLDEST.0.into();
+        let format_level = FormatLevel::V2.0.into();
         Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns, format_level })
     }
 

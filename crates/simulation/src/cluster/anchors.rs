@@ -76,7 +76,7 @@ impl Cluster {
         old: Handover,
         make: impl Fn() -> Anchor,
     ) -> Anchor {
-        let (asked, level) = (self.on(host, |it| it.replace.clone()), FormatLevel::NEWEST);
+        let (asked, level) = (self.on(host, |it| it.replace.clone()), FormatLevel::CURRENT);
         let (frozen, state) = loop {
             asked.notified().await;
             let frozen = old.freeze().await;

@@ -4,7 +4,7 @@ use super::world::*;
 use crate::cluster::{Command, Input};
 use crate::view::{NodeState, RefusalKind};
 
-const NOW: FormatLevel = FormatLevel::NEWEST;
+const NOW: FormatLevel = FormatLevel::CURRENT;
 const NEXT: FormatLevel = FormatLevel(NOW.0 + 1);
 const OLD: FormatRange = FormatRange::SUPPORTED;
 const NEW: FormatRange = FormatRange { newest: NEXT, ..OLD };

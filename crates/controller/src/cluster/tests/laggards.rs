@@ -86,7 +86,7 @@ fn read(following: &mut Following, commits: Range<usize>, world: &World) {
 }
 
 fn lead(following: Following, world: &World) -> Vec<String> {
-    derived(&mut following.follower.take_over(TERM, FormatLevel::NEWEST, Vec::new(), world.now))
+    derived(&mut following.follower.take_over(TERM, FormatLevel::CURRENT, Vec::new(), world.now))
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
     Leader {
         name,
         term,
-        format: FormatLevel::NEWEST,
+        format: FormatLevel::CURRENT,
         formats,
         policy: Policy::default(),
         store_pace: crate::StorePace::FREE,
@@ -117,7 +117,7 @@ impl World {
             )
         };
         let mut world = Self {
-            cluster: follow(1).follower.take_over(Term(1), FormatLevel::NEWEST, Vec::new(), now),
+            cluster: follow(1).follower.take_over(Term(1), FormatLevel::CURRENT, Vec::new(), now),
             following: follow(2),
             heard: Vec::new(),
             now,
@@ -228,7 +228,7 @@ impl World {
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
         let (term, level) =
-            (self.cluster.leader.term.next(), FormatLevel::NEWEST.min(self.formats.newest));
+            (self.cluster.leader.term.next(), FormatLevel::CURRENT.min(self.formats.newest));
         let next = self.follow(term.next());
         let (warm, cold) =
             (std::mem::replace(&mut self.following, next), self.follow(term).follower);

@@ -141,7 +141,7 @@ impl Incumbent {
         };
         channel.send(Step::Offer, &serde_json::to_vec(&offer)?, &listeners).await?;
         channel.receive(Step::Freeze).await?;
-        Ok(theirs.check(FormatLevel::NEWEST.min(theirs.newest))?.check()?)
+        Ok(theirs.check(FormatLevel::CURRENT.min(theirs.newest))?.check()?)
     }
 }
 
@@ -182,7 +182,7 @@ impl Predecessor {
     pub async fn call(dir: &Path) -> anyhow::Result<(Self, Ports)> {
         let (channel, offer, listeners) = request_offer(dir).await?;
         let offer: Offer = serde_json::from_slice(&offer)?;
-        offer.formats.check(FormatLevel::NEWEST.min(offer.formats.newest))?.check()?;
+        offer.formats.check(FormatLevel::CURRENT.min(offer.formats.newest))?.check()?;
 
         let mut listeners = listeners.into_iter();
         let [Some(successors), Some(users), Some(links), metrics] =

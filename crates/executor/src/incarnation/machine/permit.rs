@@ -101,7 +101,7 @@ mod tests {
         };
         let limits = CheckpointLimits::default();
         let mut incarnation =
-            Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::NEWEST);
+            Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::CURRENT);
         [1, 2].into_iter().for_each(|anchor| incarnation.handle_sought(Boot(anchor)));
         let mut is_reported_after = |mail| {
             incarnation.handle(Duration::ZERO, Input::Mail(mail));

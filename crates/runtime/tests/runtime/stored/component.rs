@@ -54,8 +54,8 @@ fn a_component_stored_at_level_2_goes_on() {
 }
 
 #[test]
-fn a_component_stored_at_level_3_goes_on() {
-    goes_on(FormatLevel::V3);
+fn a_component_stored_at_level_4_goes_on() {
+    goes_on(FormatLevel::V4);
 }
 
 fn goes_on(level: FormatLevel) {

@@ -51,14 +51,14 @@ impl Fixture {
     fn open(level: FormatLevel, name: &str, source: &str, files: &Files) -> Self {
         let dir = fixtures().join(format!("level-{level}")).join(name);
         let is_writing =
-            level == FormatLevel::NEWEST && std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some();
+            level == FormatLevel::CURRENT && std::env::var_os("DRIFTWOOD_WRITE_FIXTURES").is_some();
         if is_writing {
             fs::create_dir_all(&dir).unwrap();
             let module = prepare(&wat::parse_str(source).unwrap(), files).unwrap();
             write(&dir.join("module.zst"), &module);
         }
         let artifact = ENGINE.compile(&read(&dir.join("module.zst"))).expect(ADVICE);
-        let level = level.max(FormatLevel::OLDEST);
+        let level = level.max(FormatLevel::V2);
         Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, level, is_writing }
     }
 

@@ -14,7 +14,7 @@ use crate::guests::ENGINE;
 use crate::rig::{ANCHOR, Rig, spec};
 use crate::scripted::{self, DATA, OUT, ScriptedGuest};
 
-const NEWER: FormatLevel = FormatLevel(FormatLevel::NEWEST.0 + 1);
+const NEWER: FormatLevel = FormatLevel(FormatLevel::CURRENT.0 + 1);
 const OLDER: FormatLevel = FormatLevel(0);
 
 /// The same memories with another state, under a sound checksum.
@@ -67,7 +67,7 @@ fn a_module_of_another_level_is_not_compiled() {
 #[test]
 fn chunks_and_checkpoints_follow_the_clusters_level_as_it_rises() {
     let mut guest = ScriptedGuest::new();
-    for level in [FormatLevel::OLDEST, NEWER] {
+    for level in [FormatLevel::CURRENT, NEWER] {
         guest.world.set_format_level(level);
         guest.call("sched_yield", &[], b"").unwrap();
         assert_eq!(guest.chunks.last().unwrap()[0], level.version());

@@ -16,8 +16,8 @@ fn a_workspace_and_alarms_stored_at_level_2_go_on() {
 }
 
 #[test]
-fn a_workspace_and_alarms_stored_at_level_3_go_on() {
-    go_on(FormatLevel::V3);
+fn a_workspace_and_alarms_stored_at_level_4_go_on() {
+    go_on(FormatLevel::V4);
 }
 
 fn go_on(level: FormatLevel) {
