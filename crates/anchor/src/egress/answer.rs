@@ -6,7 +6,7 @@
 use driftwood_http::{Body, HEAD_BYTES_MAX, Malformed, Outcome, Response, ResponseReader};
 use serde::{Deserialize, Serialize};
 
-use super::resuming::{Coding, Inflater};
+use super::resuming::{Coding, Inflater, Protocol};
 
 /// What must be known of a request to read its answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +20,7 @@ pub struct RequestInfo {
     pub in_isolation: bool,
     /// If its answer is a stream of events, that can be taken up again.
     pub is_resumable: bool,
-    /// It is handed over apart: an anchor of level 2 could not read it.
-    #[serde(skip)]
-    pub is_mcp_call: bool,
+    pub protocol: Protocol,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

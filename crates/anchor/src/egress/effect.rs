@@ -15,13 +15,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_http::{
-    Doubt, Malformed, Notice, Outcome, Request, Response, ResponseReader, StatusCode,
-};
+use driftwood_http::{Doubt, Malformed, Notice, Outcome, Response, ResponseReader, StatusCode};
 use driftwood_net::within;
 use driftwood_protocol::answer_pieces::FollowUp;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, Resume, Retry};
+use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use driftwood_tasks::yield_turn;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,8 +31,7 @@ use super::offers::{Offer, Offers};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
-    self, ASKED_PAUSE_MAX, Break, Cursor, Events, Evidence, Known, Setback, Verdict, Wait,
-    inquiries,
+    self, ASKED_PAUSE_MAX, Break, Cursor, Events, Includes, Next, Protocol, Retries, Setback, Wait,
 };
 use super::secrets::Secrets;
 use super::unsent::Turn;
@@ -61,8 +58,6 @@ const DELIVERY_CHECK_EVERY: Duration = Duration::from_millis(100);
 const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
 const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
-/// How long a provider has for each of the [`inquiries`].
-const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 const READS_PER_TURN: usize = 4;
 
 /// All that outlasts a wait is kept here, so that the task can be stopped at any one and go on in
@@ -114,6 +109,7 @@ struct Question {
     upload: Upload,
     info: RequestInfo,
     received: ResponseReader,
+    includes: Includes,
 }
 
 impl Effect {
@@ -131,29 +127,6 @@ impl Effect {
             follow_up,
             stage: Stage::Receiving { key, outgoing: Box::default() },
             offers: Offers::default(),
-        }
-    }
-
-    /// What it knows of its answer, for a successor.
-    pub fn known(&self) -> Option<Known> {
-        Some(match &self.stage {
-            Stage::Receiving { outgoing, .. } => Known::of_request(outgoing.is_mcp_call),
-            Stage::Dialling { info, .. } | Stage::Asking(Question { info, .. }) => {
-                Known::of_request(info.is_mcp_call)
-            }
-            Stage::Answering(reply) => reply.events.as_ref()?.known.clone(),
-            Stage::BackingOff => return None,
-        })
-    }
-
-    pub fn set_known(&mut self, known: Known) {
-        match &mut self.stage {
-            Stage::Receiving { outgoing, .. } => outgoing.is_mcp_call = known.is_mcp_call,
-            Stage::Dialling { info, .. } | Stage::Asking(Question { info, .. }) => {
-                info.is_mcp_call = known.is_mcp_call
-            }
-            Stage::Answering(Reply { events: Some(events), .. }) => events.known = known,
-            Stage::Answering(_) | Stage::BackingOff => {}
         }
     }
 
@@ -180,9 +153,7 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
         };
         // What an earlier stream or process has seen of the server is not known here.
         if attempt.number > 1 || !matches!(stage, Stage::Receiving { .. }) {
-            let server = &mut *attempt.server.lock();
-            server.evidence.handle_gap();
-            server.may_have_accepted = true;
+            attempt.server.lock().may_have_accepted = true;
         }
         let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
         if stage.key_if_unsent().is_some() {
@@ -208,7 +179,7 @@ struct Attempt<'a> {
 #[derive(Default)]
 struct Observed {
     asked_pause: Duration,
-    evidence: Evidence,
+    retries: Retries,
     /// The request for the rest of an answer, which has no effect and can be made again.
     resumption: Option<(Bytes, RequestInfo)>,
     /// It may have acted on that request, and taken the answer off an earlier stream that is still open.
@@ -248,11 +219,14 @@ impl Attempt<'_> {
                     self.port.hub.upstreams.unsent.remove(self.port);
                     self.server.lock().resumption =
                         self.resumed().map(|_| (request.clone(), *info));
+                    let dialect = self.rule.resume.filter(|_| info.is_resumable);
+                    let includes = dialect.map(|it| Includes::of(it, request)).unwrap_or_default();
                     let upload = Upload::new(std::mem::take(request));
                     Stage::Asking(Question {
                         upload,
                         info: *info,
                         received: ResponseReader::default(),
+                        includes,
                     })
                 }
                 Stage::Asking(question) => {
@@ -319,16 +293,16 @@ impl Attempt<'_> {
         let for_head = outgoing.asks_for_head();
         match std::mem::take(outgoing).finish() {
             Ok(_)
-                if self.follow_up.is_some_and(|it| resuming::is_needless(self.rule.resume, it)) =>
+                if self
+                    .rule
+                    .resume
+                    .zip(self.follow_up)
+                    .is_some_and(|(dialect, it)| resuming::is_needless(dialect, it)) =>
             {
                 self.answer(&resuming::end_of_answer())
             }
             Ok((request, mut info)) => {
                 info.is_resumable |= self.resumed().is_some();
-                // Only its response ends such a call, though an anchor that did not know it for one saw a close.
-                if info.is_mcp_call {
-                    self.server.lock().evidence.handle_gap();
-                }
                 Some(Stage::Dialling { key: key.to_owned(), request, info, failures: 0 })
             }
             Err(notice) => self.refuse(&notice, for_head),
@@ -452,7 +426,6 @@ impl Attempt<'_> {
                 Err(error) => error,
             };
             *failures += 1;
-            self.server.lock().evidence.handle_gap();
             if *failures >= DIALS_MAX || error.kind() == io::ErrorKind::PermissionDenied {
                 let notice = bad_gateway(format!("cannot connect to {to}: {error}"));
                 return self.explain(&notice, self.earlier_attempts(), info.for_head);
@@ -483,9 +456,8 @@ impl Attempt<'_> {
 
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
         let (to, attempt, for_head) = (&self.rule.to, self.number, question.info.for_head);
-        let resumed = self.rule.resume.zip(self.resumed());
-        let is_limited =
-            resumed.is_some_and(|(dialect, (_, at))| Wait::after(dialect, at.stage).is_some());
+        let protocol = question.info.protocol;
+        let is_limited = self.resumed().is_some_and(|(_, at)| Wait::after(protocol, &at).is_some());
         let head = tokio::select! {
             biased;
             head = self.await_head(question, wire.as_mut()?) => head,
@@ -504,7 +476,7 @@ impl Attempt<'_> {
                 let (status, pause) = (answer.status(), retry_after(&head));
                 self.server.lock().asked_pause = pause.unwrap_or_default();
                 let setback = match status {
-                    409 | 500 if pause.is_none() => Setback::Stumble,
+                    204 => Setback::NoContent,
                     408 | 409 | 429 | 500 | 502.. => Setback::Outage,
                     _ => Setback::Refusal,
                 };
@@ -516,11 +488,11 @@ impl Attempt<'_> {
             }
             Some(Err(AttemptError::Lost(error))) => match error.kind() {
                 io::ErrorKind::TimedOut => (Setback::Silence, error),
-                _ => (Box::pin(self.examine_hang_up()).await, error),
+                _ => (Setback::Outage, error),
             },
             None => {
                 wire.take_if(|_| question.upload.is_done()).into_iter().for_each(upstreams::close);
-                (Setback::Failure, io::Error::other("the program has closed the connection"))
+                (Setback::Refusal, io::Error::other("the program has closed the connection"))
             }
         };
         *wire = None;
@@ -549,14 +521,15 @@ impl Attempt<'_> {
         wire: &mut Option<Wire>,
     ) -> Option<Stage> {
         let events = self.rule.resume.filter(|_| answer.has_events()).map(|dialect| {
-            let head = std::mem::take(&mut head);
-            let events = match self.resumed() {
+            let (head, protocol) = (std::mem::take(&mut head), question.info.protocol);
+            Box::new(match self.resumed() {
                 Some((id, cursor)) => {
-                    Events::resume(dialect, id.into(), cursor, &self.server.lock().evidence)
+                    Events::resume(dialect, protocol, id, cursor, &self.server.lock().retries)
                 }
-                None => Events::begin(dialect, head),
-            };
-            Box::new(events.with_mcp(question.info.is_mcp_call))
+                None => {
+                    Events::begin(dialect, protocol, std::mem::take(&mut question.includes), head)
+                }
+            })
         });
         let upload = std::mem::take(&mut question.upload);
         let is_early = answer.is_success() && !upload.is_delivered(wire.as_ref()?);
@@ -580,64 +553,50 @@ impl Attempt<'_> {
         *wire = None;
         let events = reply.events.as_ref()?;
         let (has_advanced, asked_pause) = (events.has_advanced(), events.retry());
-        self.note_priming(reply);
+        let (protocol, left_out) = (events.protocol(), events.left_out());
+        self.server.lock().asked_pause = asked_pause;
+        left_out.into_iter().for_each(|it| self.server.lock().retries.handle_left_out(it));
         match cause {
             Break::Splice if has_advanced => self.give_up(STRAYS),
             Break::Splice => self.handle_setback(Setback::Refusal, STRAYS),
-            Break::Offer(name) => self.handle_setback(Setback::Offer(name.clone()), STRAYS),
-            Break::BlankOffer(name) => {
-                self.handle_setback(Setback::BlankOffer(name.clone()), STRAYS)
+            Break::Offer { name, is_blank } => {
+                let offer = Setback::Offer { name: name.clone(), is_blank: *is_blank };
+                self.handle_setback(offer, STRAYS)
             }
-            Break::LoneBlank => self.handle_setback(Setback::LoneBlank, STRAYS),
-            Break::Cut if events.left_out().is_some() && !has_advanced => self
-                .handle_setback(Setback::Deferral(asked_pause), "the server keeps putting it off"),
-            Break::Cut => {
-                self.server.lock().asked_pause = asked_pause;
-                if has_advanced {
-                    self.port.with(|stream| reply.release(stream));
-                } else if self.resumed().is_some() {
-                    let setback = if events.known.is_mcp_call {
-                        Setback::Empty(asked_pause)
-                    } else {
-                        Setback::Outage
-                    };
-                    return self.handle_setback(setback, "the rest has broken off too");
-                } else if self.rule.resume.is_some_and(resuming::marks_its_end) {
-                    // It runs in the background, and another attempt would run beside it.
-                    let message = format!("{} accepted it, and sent no event", self.rule.to);
-                    return self.explain(&bad_gateway(message), self.in_doubt(), false);
-                }
-                (!has_advanced || !asked_pause.is_zero()).then_some(Stage::BackingOff)
+            Break::Cut if has_advanced => {
+                let is_whole = self.port.with(|stream| reply.handle_cut(stream));
+                (!is_whole && !asked_pause.is_zero()).then_some(Stage::BackingOff)
             }
-        }
-    }
-
-    fn note_priming(&self, reply: &Reply) {
-        if let Some(name) = reply.events.as_ref().and_then(|it| it.left_out()) {
-            self.server.lock().evidence.handle_left_out(name);
+            Break::Cut if self.resumed().is_some() => {
+                let is_put_off = left_out.is_some() || protocol == Protocol::McpCall;
+                let setback = if is_put_off { Setback::Deferral } else { Setback::Outage };
+                self.handle_setback(setback, "the server has ended the rest before any event")
+            }
+            Break::Cut if protocol == Protocol::Model => {
+                // It runs in the background, and another attempt would run beside it.
+                let message = format!("{} accepted it, and sent no event", self.rule.to);
+                self.explain(&bad_gateway(message), self.in_doubt(), false)
+            }
+            Break::Cut => Some(Stage::BackingOff),
         }
     }
 
     /// The request for the rest of an answer has brought no event.
     fn handle_setback(&self, setback: Setback, why: &str) -> Option<Stage> {
-        let Some((dialect, (_, at))) = self.rule.resume.zip(self.resumed()) else {
-            return self.give_up(why);
+        let Some((_, at)) = self.resumed() else { return self.give_up(why) };
+        let (next, resumption) = {
+            let Observed { asked_pause, retries, resumption, .. } = &mut *self.server.lock();
+            *asked_pause = at.retry.max(*asked_pause);
+            let protocol = resumption.as_ref().map(|it| it.1.protocol).unwrap_or_default();
+            (retries.handle(setback, protocol, &at, *asked_pause), resumption.take())
         };
-        let verdict = self.server.lock().evidence.judge(dialect, at.stage, setback);
-        let resumption = self.server.lock().resumption.take();
-        let again = |(request, info), pause| {
-            self.server.lock().asked_pause = pause;
-            Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
-        };
-        match (verdict, resumption) {
-            (Verdict::Whole, _) => self.answer(&resuming::end_of_answer()),
-            (Verdict::Repeat(count), Some(resumption)) => again(resumption, backoff(count)),
-            (Verdict::Poll(pause), Some(resumption)) => again(resumption, pause),
-            (Verdict::Repeat(_) | Verdict::Poll(_) | Verdict::NextAttempt, _)
-                if !self.is_last() =>
-            {
-                Some(Stage::BackingOff)
+        match (next, resumption) {
+            (Next::Finish, _) => self.answer(&resuming::end_of_answer()),
+            (Next::Repeat(pause), Some((request, info))) => {
+                self.server.lock().asked_pause = pause;
+                Some(Stage::Dialling { key: String::new(), request, info, failures: 0 })
             }
+            (Next::Repeat(_) | Next::NewAttempt, _) if !self.is_last() => Some(Stage::BackingOff),
             _ => self.give_up(why),
         }
     }
@@ -645,7 +604,7 @@ impl Attempt<'_> {
     /// The answer that this attempt takes up again, and where.
     fn resumed(&self) -> Option<(&str, Cursor)> {
         let FollowUp::Resume { id, cursor } = self.follow_up? else { return None };
-        Some((id, Cursor::parse(cursor)?))
+        Some((id, Cursor::parse(self.rule.resume?, cursor)?))
     }
 
     /// The guest is in the middle of an answer, where it can only be told that the connection broke.
@@ -689,7 +648,7 @@ impl Attempt<'_> {
     /// Reads while it writes, because a server may refuse a long request without reading it all.
     fn poll_head(
         &self,
-        Question { upload, info, received }: &mut Question,
+        Question { upload, info, received, .. }: &mut Question,
         wire: &mut Wire,
         cx: &mut Context<'_>,
     ) -> Poll<Head> {
@@ -711,7 +670,6 @@ impl Attempt<'_> {
 
     async fn finish(&self, reply: &mut Reply, wire: &mut Option<Wire>) -> Option<Stage> {
         let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
-        let mut has_had_grace = false;
         let read = loop {
             let wait = reply.wait();
             let reading = poll_fn(|cx| {
@@ -735,15 +693,9 @@ impl Attempt<'_> {
                     self.port.with(|stream| reply.release(stream))
                 }
                 Err(Wait::Progress | Wait::Remainder) => {
-                    // Where the provider does not say, signs of life earn it one more wait.
-                    let shows_life = reply.events.as_ref().is_some_and(|it| it.has_shown_life());
-                    let grace = || shows_life && !std::mem::replace(&mut has_had_grace, true);
-                    if !Box::pin(self.is_in_progress()).await.unwrap_or_else(grace) {
-                        self.note_priming(reply);
-                        *wire = None;
-                        let why = "the server neither goes on nor ends, so it may not be whole";
-                        return self.handle_setback(Setback::Silence, why);
-                    }
+                    *wire = None;
+                    let why = "the server neither goes on nor ends, so it may not be whole";
+                    return self.handle_setback(Setback::Silence, why);
                 }
             }
         };
@@ -771,35 +723,6 @@ impl Attempt<'_> {
             upstreams::close(wire);
         }
         None
-    }
-
-    /// What the provider says of the answer that is being taken up, if it can be asked.
-    async fn is_in_progress(&self) -> Option<bool> {
-        self.rule.resume.filter(|it| resuming::marks_its_end(*it))?;
-        self.resumed().filter(|(_, at)| at.stage == resuming::Stage::Running)?;
-        self.inquire(inquiries::is_in_progress).await
-    }
-
-    async fn examine_hang_up(&self) -> Setback {
-        let is_alive =
-            self.closed_answer().is_some() && self.inquire(inquiries::is_alive).await == Some(true);
-        if is_alive { Setback::Stumble } else { Setback::Outage }
-    }
-
-    /// As [`Self::resumed`], if the answer ended with its connection, and its server may yet stand by that.
-    fn closed_answer(&self) -> Option<(&str, Cursor)> {
-        self.rule.resume.filter(|it| *it == Resume::LastEventId)?;
-        self.resumed().filter(|(_, at)| self.server.lock().evidence.may_be_whole(at.stage))
-    }
-
-    async fn inquire<F>(&self, inquiry: impl FnOnce(Request, Wire) -> F) -> Option<bool>
-    where
-        F: Future<Output = Option<bool>>,
-    {
-        let (resumption, _) = self.server.lock().resumption.clone()?;
-        let (request, _) = Request::parse(&resumption).ok()??;
-        let asking = async { inquiry(request, dial_once(self.port, self.rule).await.ok()?).await };
-        timeout(INQUIRY_TIMEOUT, asking).await.ok()?
     }
 
     async fn until_upload_is_abandoned(&self) {
@@ -874,7 +797,7 @@ impl Attempt<'_> {
 
     fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
         if self.follow_up.is_some() {
-            return self.handle_setback(Setback::Failure, &notice.message).and(None);
+            return self.handle_setback(Setback::Refusal, &notice.message).and(None);
         }
         self.count_failure(outcome);
         self.answer(&notice.to_guest(outcome, !for_head))

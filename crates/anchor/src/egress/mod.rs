@@ -29,7 +29,6 @@ use driftwood_protocol::{EgressRule, Retry};
 pub use effect::{Effect, resume};
 pub use local_ports::{LOCAL_PORTS_DEFAULT, Lease};
 pub use offers::Offers;
-pub use resuming::Known;
 pub use smuggling::has_override;
 pub use upstreams::Upstreams;
 

@@ -37,9 +37,24 @@ impl Reply {
 
     /// Hands the program all pieces that are withheld, of an answer that is not complete.
     pub fn release(&mut self, stream: &mut Stream) {
+        self.write_with(Events::release, stream);
+    }
+
+    /// Hands the program what is left of a stream that was cut. Returns whether the answer is whole.
+    pub fn handle_cut(&mut self, stream: &mut Stream) -> bool {
+        let may_end = self.held.is_none();
+        self.write_with(if may_end { Events::handle_cut } else { Events::release }, stream);
+        let is_whole = may_end && self.events.as_ref().is_some_and(|it| it.is_over());
+        if is_whole {
+            stream.end(Ending::Clean);
+        }
+        is_whole
+    }
+
+    fn write_with(&mut self, take: fn(&mut Events, &mut Vec<u8>), stream: &mut Stream) {
         let Some(events) = &mut self.events else { return };
         let mut pieces = self.held.as_mut().map(std::mem::take).unwrap_or_default();
-        events.release(&mut pieces);
+        take(events, &mut pieces);
         if !pieces.is_empty() {
             stream.write(&pieces);
         }
@@ -78,8 +93,7 @@ impl Reply {
         }
         if let Some(events) = &mut self.events {
             let is_cut = has_ended && self.inflater.as_ref().is_some_and(|it| !it.is_whole());
-            let is_framed = bytes.is_some() || self.inflater.is_some();
-            let end = if is_framed { End::Framed } else { End::Closed };
+            let end = if bytes.is_some() { End::Framed } else { End::Closed };
             let mut pieces = Vec::new();
             let polled = events.poll((has_ended && !is_cut).then_some(end), has_room, &mut pieces);
             send(&pieces);

@@ -10,7 +10,7 @@ use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
 use super::answer::RequestInfo;
-use super::resuming;
+use super::resuming::{self, Protocol};
 use super::secrets::Secrets;
 use super::smuggling::{self, BodyScan};
 
@@ -45,8 +45,7 @@ pub struct Outgoing {
     asks_for_head: bool,
     in_http_1_0: bool,
     resume: Option<Resume>,
-    #[serde(skip)]
-    pub is_mcp_call: bool,
+    protocol: Protocol,
 }
 
 impl Outgoing {
@@ -87,7 +86,7 @@ impl Outgoing {
             in_http_1_0: self.in_http_1_0,
             in_isolation,
             is_resumable: dialect.is_some(),
-            is_mcp_call: self.is_mcp_call,
+            protocol: self.protocol,
         };
         // One plain length is the only framing that all servers read alike. Trailers are dropped.
         let headers = &mut head.headers;
@@ -115,7 +114,10 @@ impl Outgoing {
                     self.asks_for_head = request.method == "HEAD";
                     self.in_http_1_0 = request.minor_version == 0;
                     self.resume = grant.rule.resume;
-                    self.is_mcp_call = resuming::is_mcp_call(&request);
+                    self.protocol = self
+                        .resume
+                        .map(|it| resuming::protocol_of(it, &request))
+                        .unwrap_or_default();
                     let body =
                         if grant.follow_up.is_some() { Body::Sized(0) } else { request.body()? };
                     self.stage = Stage::Body(grant.rewrite(request)?, body);

@@ -42,13 +42,6 @@ impl State {
         })
     }
 
-    fn effects(&mut self) -> impl Iterator<Item = &mut egress::Effect> {
-        self.connections.iter_mut().filter_map(|it| match &mut it.task {
-            Task::Effect(effect) => Some(&mut **effect),
-            Task::Relay(_) | Task::Dial(_) => None,
-        })
-    }
-
     fn offers(&mut self) -> impl Iterator<Item = &mut egress::Offers> {
         self.connections.iter_mut().filter_map(|it| it.task.offers())
     }
@@ -102,7 +95,6 @@ struct Details {
     key_uses: Vec<u64>,
     unchunking: Vec<bool>,
     offers: Vec<egress::Offers>,
-    answers: Vec<Option<egress::Known>>,
 }
 
 pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) -> Vec<u8> {
@@ -112,7 +104,6 @@ pub fn encode_state(level: FormatLevel, state: &mut State, more: &Supplement) ->
             key_uses: all.map(|it| it.key_use()).collect(),
             unchunking: state.sessions().map(|it| it.unchunks).collect(),
             offers: state.offers().map(|it| it.clone()).collect(),
-            answers: state.effects().map(|it| it.known()).collect(),
         };
         encode(level, &(state, more, details))
     } else {
@@ -130,9 +121,6 @@ pub fn decode_state(bytes: &[u8]) -> io::Result<(State, Supplement)> {
     all.enumerate().for_each(|(index, it)| it.set_key_use(details.key_uses.get(index).copied()));
     state.sessions().zip(details.unchunking).for_each(|(it, unchunks)| it.unchunks = unchunks);
     state.offers().zip(details.offers).for_each(|(it, offers)| *it = offers);
-    for (effect, known) in state.effects().zip(details.answers) {
-        known.into_iter().for_each(|it| effect.set_known(it));
-    }
     Ok((state, more))
 }
 

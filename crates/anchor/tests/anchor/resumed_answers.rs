@@ -16,24 +16,19 @@ use crate::rig::{Rig, Server};
 
 pub const HEAD: &str = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
 pub const NOT_FOUND: &str = "HTTP/1.1 404 Not Found\r\n\r\n";
-pub const BODY: &str = r#"{"background":true}"#;
+pub const NO_CONTENT: &str = "HTTP/1.1 204 No Content\r\n\r\n";
+pub const BODY: &str = r#"{"background":true,"include":["reasoning.encrypted_content","new"]}"#;
 pub const HOUR: Duration = Duration::from_secs(3600);
 
 /// Gives each connection the next of `streams`. `~` is a pause of 100 ms, `^` one of 20 s, and `$` one of two
-/// hours. A request for the stored answer is told `status`.
-pub async fn serve(mut server: Server, streams: Vec<String>, status: &str) {
-    for stream in streams {
-        let (mut peer, head) = loop {
-            let mut peer = server.accept().await;
-            let head = peer.read_head().await;
-            if !head.starts_with("GET /responses/r ") {
-                break (peer, head);
-            }
-            peer.write(HEAD.replace("text/event-stream", "application/json") + status).await;
-        };
-        assert!(!head.starts_with("OPTIONS"), "a proxy may answer that for a dead server");
-        if head.starts_with("HEAD") {
-            assert!(head.contains("Last-Event-ID"), "a server may begin a new answer for that");
+/// hours. A stream that begins `?TEXT?` must have been asked for with that text in the request's head.
+pub async fn serve(mut server: Server, streams: Vec<String>) {
+    for mut stream in streams {
+        let mut peer = server.accept().await;
+        let head = peer.read_head().await;
+        if let Some((wanted, rest)) = stream.strip_prefix('?').and_then(|it| it.split_once('?')) {
+            assert!(head.contains(wanted), "{head}");
+            stream = rest.into();
         }
         if head.starts_with("POST") {
             assert!(head.contains("Accept-Encoding: gzip\r\n"), "{head}");
@@ -117,28 +112,15 @@ pub async fn follow_with(
 }
 
 async fn answer(dialect: Resume, streams: &[&str]) -> (String, bool) {
-    answer_with_status(dialect, streams, "{}").await
-}
-
-async fn answer_with_status(
-    dialect: Resume,
-    streams: &[&str],
-    status: &'static str,
-) -> (String, bool) {
     let path = if dialect == GeminiInteractions { "/interactions" } else { "/responses" };
-    answer_at(path, dialect, streams, status).await
+    answer_at(path, dialect, streams).await
 }
 
-pub async fn answer_at(
-    path: &str,
-    dialect: Resume,
-    streams: &[&str],
-    status: &'static str,
-) -> (String, bool) {
+pub async fn answer_at(path: &str, dialect: Resume, streams: &[&str]) -> (String, bool) {
     let rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(dialect);
-    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect(), status));
+    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect()));
     let (shown, is_whole) = timeout(HOUR, follow(executor, rule, path)).await.expect("it hangs");
     (body_of(&shown), is_whole)
 }
@@ -173,17 +155,17 @@ pub fn openai(kind: &str, number: usize) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_answer_that_ends_with_its_connection_is_whole_only_if_its_server_has_no_more() {
+async fn an_answer_that_ends_with_its_connection_is_whole_only_after_a_204() {
     let (start, rest, torn) = (ids("1 2"), ids("3"), ids("1 2") + "id: 3\nda");
     for (streams, text, is_whole) in [
-        (&[&*torn, &rest, ""][..], "1 2 3", true),
+        (&[&*torn, &rest, NO_CONTENT][..], "1 2 3", true),
         (&[&sized(&torn, 0), &sized(&rest, 0)], "1 2 3", true),
-        (&[&start, &rest, &rest, ""], "1 2 3", true),
-        (&[&torn, NOT_FOUND], "1 2", false),
-        (&[&start], "1 2", false),
-        (&[&start, "HTTP/1.1 502 Bad Gateway\r\n\r\n", NOT_FOUND], "1 2", false),
-        (&[&start, NOT_FOUND], "1 2", true),
-        (&[&start, &start], "1 2", true),
+        (&[&start, &rest, &rest, NO_CONTENT], "1 2 3", true),
+        (&[&start, &rest, &rest, ""], "1 2 3", false),
+        (&[&start, &rest, NO_CONTENT], "1 2", false),
+        (&[&torn, NO_CONTENT], "1 2", false),
+        (&[&start, "HTTP/1.1 502 Bad Gateway\r\n\r\n", NO_CONTENT], "1 2", true),
+        (&[&start, NOT_FOUND], "1 2", false),
     ] {
         assert_eq!(answer(LastEventId, streams).await, (ids(text), is_whole), "{streams:?}");
     }
@@ -211,8 +193,11 @@ async fn a_server_that_begins_each_stream_with_a_fresh_empty_event_is_resumed() 
 #[derive(Clone, Copy, Debug)]
 enum Shows {
     Whole,
+    /// There is more.
     More,
     Nothing,
+    /// Nothing, and the server cannot be asked either.
+    NoCursor,
 }
 
 /// How a server may take the requests that follow the events `start`. `rest` is what it has left, if anything.
@@ -223,43 +208,49 @@ fn reactions(start: &str, rest: &str) -> Vec<(Vec<String>, Shows)> {
     let each = |stream: fn(usize) -> String| Vec::from_iter((1..80).map(stream));
     let more = sized(rest, 0);
     let mut all = vec![
-        (always(""), Shows::Whole),
-        (always(&sized("", 0)), Shows::Whole),
-        (always("HTTP"), Shows::Nothing),
-        (always(start), Shows::Whole),
-        (always(&format!("data: hello\n\n{start}")), Shows::Whole),
-        (each(|n| ids(&format!("{n}x {n}y"))), Shows::Whole),
+        (always(NO_CONTENT), Shows::Whole),
         (always(&more), Shows::More),
         (always(&sized(&format!("^{rest}"), 0)), Shows::More),
-        (always(&sized(&format!(":\n\n^:\n\n^{rest}"), 0)), Shows::More),
+        (always(&sized(&format!(":\n\n^{rest}"), 0)), Shows::More),
         (after("HTTP", &more), Shows::More),
-        (Vec::new(), Shows::Nothing),
-        (always(&sized("", 1)), Shows::Nothing),
-        (always("HTTP/1.1 what\r\n\r\n"), Shows::Nothing),
-        (after(&ids("z"), NOT_FOUND), Shows::Nothing),
     ];
-    all.extend(
-        [200, 204, 400, 404, 405, 409, 500, 501].map(|it| (always(&status(it)), Shows::Whole)),
-    );
-    all.extend([408, 429, 502, 503, 504].map(|it| (always(&status(it)), Shows::Nothing)));
+    let mut fruitless = vec![
+        always(""),
+        always(&sized("", 0)),
+        always(&sized("", 1)),
+        always("HTTP"),
+        always("HTTP/1.1 what\r\n\r\n"),
+        always(start),
+        always(&format!("data: hello\n\n{start}")),
+        each(|n| ids(&format!("{n}x {n}y"))),
+        each(|n| format!("id: {n}x\ndata:\n\n")),
+        Vec::new(),
+        after(&ids("z"), NOT_FOUND),
+        after(&ids("z"), NO_CONTENT),
+    ];
+    let codes = [200, 301, 307, 400, 401, 403, 404, 405, 407, 408, 409, 429, 500, 501, 502, 503];
+    fruitless.extend(codes.map(|it| always(&status(it))));
     for first in [409, 429, 500, 502].map(status) {
         all.push((after(&first, &more), Shows::More));
-        all.extend([NOT_FOUND, "", start].map(|then| (after(&first, then), Shows::Nothing)));
+        fruitless.extend([NOT_FOUND, "", start].map(|then| after(&first, then)));
     }
+    all.extend(fruitless.into_iter().map(|it| (it, Shows::Nothing)));
     all
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_answer_is_whole_only_on_its_servers_word_however_it_ends_and_whatever_follows() {
+async fn an_answer_is_whole_only_if_its_protocol_says_so_however_it_ends_and_whatever_follows() {
     for (start, rest) in [("1 2", "3"), ("b a", "c")].map(|(start, rest)| (ids(start), ids(rest))) {
         let with = |tail: &str| start.clone() + tail;
         let mut ends = vec![
             (start.clone(), "", Shows::Nothing),
+            (sized(&start, 1), "", Shows::Nothing),
             (with("data: [DONE]"), "data: [DONE]", Shows::Whole),
-            (with("data: bye\n\n"), "data: bye\n\n", Shows::Whole),
+            (sized(&with("data: [DONE]\n\n"), 1), "data: [DONE]\n\n", Shows::Whole),
+            (with("data: bye\n\n"), "data: bye\n\n", Shows::NoCursor),
             (with("id: 3\nda"), "", Shows::More),
+            (sized(&with("id: 3\nda"), 1), "", Shows::More),
             (sized(&with("data: {\"a\":"), 0), "", Shows::More),
-            (sized(&start, 1), "", Shows::More),
         ];
         let tails = ["", "data: [DONE]", "data: {}", "id: 3\ndata: bye\n"];
         ends.extend(tails.map(|tail| (sized(&with(tail), 0), tail, Shows::Whole)));
@@ -267,8 +258,8 @@ async fn an_answer_is_whole_only_on_its_servers_word_however_it_ends_and_whateve
             for (next, reaction) in reactions(&start, &rest) {
                 let expected = match (end, reaction) {
                     (Shows::Whole, _) | (Shows::Nothing, Shows::Whole) => (with(tail), true),
-                    (_, Shows::More) => (with(&rest), true),
-                    _ => (start.clone(), false),
+                    (Shows::Nothing | Shows::More, Shows::More) => (with(&rest), true),
+                    _ => (with(tail), false),
                 };
                 let streams = Vec::from_iter([&first].into_iter().chain(&next).map(String::as_str));
                 let (text, is_whole) = answer(LastEventId, &streams).await;
@@ -280,47 +271,110 @@ async fn an_answer_is_whole_only_on_its_servers_word_however_it_ends_and_whateve
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
-    let start = ids("1 2");
-    for next in ["$", "HTTP$", "data: hello\n\n"] {
-        assert_eq!(answer(LastEventId, &[&start, next]).await, (start.clone(), false), "{next}");
-    }
-    assert_eq!(answer(LastEventId, &[&start, &ids("3 4"), &ids("5 6")]).await, (start, true));
-}
-
-#[tokio::test(start_paused = true)]
-async fn silence_confirms_no_close_whatever_a_replay_would_bring() {
-    let (start, replay) = (ids("1 2 3"), ids("2 3"));
-    for silence in [&["$"][..], &["HTTP$"], &[":\n\n$"], &["id: x\n\n$", "id: y\n\n$"]] {
-        for replay in [
-            replay.clone(),
-            sized(&replay, 0),
-            sized(&replay, 1),
-            replay.clone() + "$",
-            replay.clone() + "id: 4",
-            ids("2 3 4"),
-            ids("2"),
-            String::new(),
-        ] {
-            let (text, is_whole) =
-                answer(LastEventId, &[&[&*start], silence, &[&replay]].concat()).await;
-            assert_eq!(text.replace(":\n\n", ""), start, "{silence:?} {replay}");
-            assert!(!is_whole, "it must not be whole: {silence:?} {replay}");
+async fn a_models_answer_is_not_whole_without_its_last_event_whatever_follows() {
+    let done = "data: [DONE]\n\n";
+    for (dialect, start) in [
+        (OpenaiResponses, openai("response.created", 0)),
+        (GeminiInteractions, gemini("interaction.created", "a")),
+    ] {
+        for first in [start.clone(), sized(&start, 0), sized(&(start.clone() + done), 0)] {
+            for next in [NO_CONTENT, NOT_FOUND, done, &sized("", 0)] {
+                let streams = [vec![&*first], vec![next; 9]].concat();
+                assert_eq!(answer(dialect, &streams).await, (start.clone(), false), "{streams:?}");
+            }
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn hang_ups_confirm_a_close_only_if_the_server_shows_each_time_that_it_lives() {
-    let (start, alive) = (ids("1 2"), "HTTP/1.1 501 Not Implemented\r\n\r\n");
-    for (reply, times, is_whole) in
-        [(alive, 8, true), (alive, 7, false), ("HTTP/1.1 502 Bad Gateway\r\n\r\n", 8, false)]
-    {
-        let streams = [vec![&*start], ["HTTP", reply].repeat(times), vec!["HTTP"; 20]].concat();
-        assert_eq!(answer(LastEventId, &streams).await, (start.clone(), is_whole), "{streams:?}");
+async fn after_a_close_neither_silence_nor_the_next_number_proves_anything() {
+    let start = ids("1 2");
+    for next in ["$", "HTTP$"] {
+        assert_eq!(answer(LastEventId, &[&start, next]).await, (start.clone(), false), "{next}");
     }
-    // It has restarted, and forgotten the answer.
-    assert_eq!(answer(LastEventId, &[&start, "HTTP", alive, NOT_FOUND]).await, (start, false));
+    assert_eq!(answer(LastEventId, &[&start, &ids("3 4"), &ids("5 6")]).await, (start, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rest_without_ids_cannot_end_an_answer_unless_it_is_done() {
+    for start in [ids("1 2"), sized(&ids("1 2"), 1)] {
+        for (rest, is_whole) in [("data: no such id\n\n", false), ("data: [DONE]\n\n", true)] {
+            let got = answer(LastEventId, &[&start, &sized(rest, 0)]).await;
+            assert_eq!(got, (ids("1 2") + rest, is_whole));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_goes_on_after_keepalives_whether_or_not_its_provider_stores_them() {
+    let idle = |number| openai("keepalive", number);
+    let start = openai("response.created", 0) + &idle(1) + &idle(2);
+    let end = |number| openai("response.completed", number);
+    for (replayed, rest, is_whole) in [
+        (idle(1) + &idle(2), end(3), true),
+        (idle(1) + &idle(2), idle(3) + &end(4), true),
+        (String::new(), end(3), true),
+        // Its keepalives have used up no number.
+        (String::new(), openai("response.delta", 1) + &end(2), true),
+        (idle(1) + &idle(2), end(4), false),
+    ] {
+        let next = format!("?starting_after=0?{replayed}{rest}");
+        let expected = start.clone() + if is_whole { &rest } else { "" };
+        assert_eq!(answer(OpenaiResponses, &[&start, &next]).await, (expected, is_whole), "{next}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_the_rest_includes_what_the_first_did() {
+    let (start, end) = (openai("response.created", 0), openai("response.completed", 1));
+    let query = "starting_after=0&include%5B%5D=reasoning.encrypted_content&include%5B%5D=new ";
+    let got = answer(OpenaiResponses, &[&start, &format!("?{query}?{end}")]).await;
+    assert_eq!(got, (start + &end, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_model_may_be_silent_for_half_an_hour_and_think_for_as_long_as_it_numbers_keepalives() {
+    let (start, end) = (openai("response.created", 0), openai("response.completed", 1));
+    for (silences, is_whole) in [(50, true), (70, false)] {
+        let streams = [vec![&*start], vec!["$"; silences], vec![&*end]].concat();
+        assert_eq!(answer(OpenaiResponses, &streams).await.1, is_whole);
+    }
+    let rest = String::from_iter((1..150).map(|n| openai("keepalive", n) + "^"));
+    assert!(
+        answer(OpenaiResponses, &[&start, &(rest + &openai("response.completed", 150))]).await.1
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interaction_goes_on_after_events_without_ids_if_they_come_again_as_they_were() {
+    let [created, step, other, end] =
+        ["interaction.created", "step", "other", "interaction.completed"]
+            .map(|kind| gemini(kind, ""));
+    for (named, asked, unnamed) in [
+        (String::new(), "stream=true ", created + &step),
+        (gemini("interaction.created", "a"), "last_event_id=a ", step.repeat(2)),
+    ] {
+        let start = named + &unnamed;
+        let replay = format!("?{asked}?{unnamed}");
+        let streams = [&*start, &(replay.clone() + &other), &(replay + &other + &end)];
+        assert_eq!(
+            answer(GeminiInteractions, &streams).await,
+            (start.clone() + &other + &end, true)
+        );
+        for stray in [end.clone(), other.repeat(2) + &end] {
+            assert_eq!(answer(GeminiInteractions, &[&start, &stray]).await, (start.clone(), false));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_to_wait_that_a_server_names_holds_for_every_later_break() {
+    let first = sized(&("retry: 20000\n".to_owned() + &ids("1")), 1);
+    let [second, third, last] =
+        [("2", 1), ("3", 1), ("4", 0)].map(|(id, cut)| sized(&ids(id), cut));
+    let began_at = Instant::now();
+    assert!(answer(LastEventId, &[&first, &second, "HTTP", &third, &last]).await.1);
+    assert_eq!(began_at.elapsed().as_secs(), 80);
 }
 
 #[tokio::test(start_paused = true)]
@@ -345,18 +399,22 @@ async fn an_empty_event_that_comes_twice_is_kept_though_the_server_has_primed_be
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_calls_response() {
+async fn a_close_is_an_end_after_a_last_word_and_a_cut_before_it() {
     let done = ids("1") + "id: 2\ndata: [DONE]\n\n";
     assert_eq!(answer(LastEventId, &[&done, "$"]).await, (done, true));
 
     let (start, response) = (ids("1"), "id: 2\ndata: {\"id\":1,\"result\":{}}\n\n");
     let (all, slow) = (start.clone() + response, "^".repeat(9) + response);
     for streams in [&[&*all, "$"][..], &[&start, "", &slow, "$"]] {
-        assert_eq!(answer_at("/mcp", LastEventId, streams, "").await, (all.clone(), true));
+        assert_eq!(answer_at("/mcp", LastEventId, streams).await, (all.clone(), true));
     }
-    assert_eq!(answer_at("/mcp", LastEventId, &[&start, NOT_FOUND], "").await, (start, false));
+    assert_eq!(answer_at("/mcp", LastEventId, &[&start, NOT_FOUND]).await, (start, false));
+    for next in [NO_CONTENT, NOT_FOUND] {
+        let got = answer_at("/mcp", LastEventId, &[&sized(&ids("1"), 0), next]).await;
+        assert_eq!(got, (ids("1"), false));
+    }
     let logged = all.clone() + &ids("3");
-    assert_eq!(answer_at("/mcp", LastEventId, &[&logged], "").await, (logged, true));
+    assert_eq!(answer_at("/mcp", LastEventId, &[&logged]).await, (logged, true));
     // Other protocols send many results.
     assert_eq!(answer(LastEventId, &[&all]).await, (all, false));
 }
@@ -365,11 +423,10 @@ async fn a_close_needs_no_confirming_after_a_last_word_and_is_a_cut_before_a_cal
 async fn a_resumed_call_of_mcp_ends_with_its_response_wherever_its_stream_ends() {
     let (start, response) = (ids("a"), "id: z\ndata: {\"id\":1,\"result\":{}}\n\n");
     let (rest, so_far) = (ids("m") + response, sized(&ids("m"), 0));
-    let got =
-        answer_at("/mcp", LastEventId, &[&start, &so_far, &so_far, response, response], "").await;
+    let got = answer_at("/mcp", LastEventId, &[&start, &so_far, response]).await;
     assert_eq!(got, (start.clone() + &rest, true));
     for open in [rest.clone() + "$", rest.clone() + "id: p\ndata:\n\n$"] {
-        let got = answer_at("/mcp", LastEventId, &[&start, &open, &open], "").await;
+        let got = answer_at("/mcp", LastEventId, &[&start, &open, &open]).await;
         assert_eq!(got, (start.clone() + &rest, true));
     }
 }
@@ -389,10 +446,10 @@ async fn an_event_may_come_in_place_of_the_fresh_empty_one_that_the_request_befo
 async fn a_server_that_has_nothing_yet_is_polled_for_long_but_not_for_ever() {
     let (start, rest) = (sized(&ids("a"), 1), sized(&ids("z"), 0));
     for (retry, polls, is_whole) in [
-        ("", 50, true),
-        ("", 70, false),
+        ("", 100, true),
+        ("", 200, false),
         ("retry: 10000\n", 170, true),
-        ("retry: 10000\n", 190, false),
+        ("retry: 10000\n", 230, false),
     ] {
         let empty = (0..polls).map(|n| sized(&format!("id: {n}x\n{retry}data:\n\n"), n % 2));
         let streams = [vec![start.clone()], empty.collect(), vec![rest.clone(); 2]].concat();
@@ -414,21 +471,6 @@ async fn an_empty_event_that_every_request_brings_is_part_of_the_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a whole answer broke"]
-async fn a_whole_answer_ends_cleanly_though_its_server_holds_every_later_request_open() {
-    assert!(answer(LastEventId, &[&ids("1 2"), "$", "$"]).await.1, "a whole answer broke");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "a whole answer broke"]
-async fn a_whole_answer_ends_cleanly_though_its_server_greets_as_one_that_polls() {
-    let greetings = (0..4000).map(|n| format!("id: {n}x\nretry: 500\ndata:\n\n"));
-    let streams = Vec::from_iter([ids("a")].into_iter().chain(greetings));
-    let streams = Vec::from_iter(streams.iter().map(String::as_str));
-    assert!(answer(LastEventId, &streams).await.1, "a whole answer broke");
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
 async fn an_answer_breaks_if_its_server_skips_an_event_and_numbers_none() {
     // The event `m` was on its way at the cut.
@@ -447,21 +489,6 @@ async fn a_last_event_with_no_data_is_not_taken_for_priming() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_empty_event_before_a_close_is_priming_only_if_the_next_request_brings_another() {
-    let [p, q, r] = ["p", "q", "r"].map(|id| format!("id: {id}\ndata:\n\n"));
-    let (start, last) = (ids("a"), "id: z\nevent: error\ndata:\n\n");
-    for (streams, rest, is_whole) in [
-        (&[&*start, &p, last, last, &q, &r, &p][..], last, true),
-        (&[&start, &p, &q, &r], "", true),
-        (&[&start, &p, last, NOT_FOUND], "", false),
-        (&[&start, &p, last, ""], "", false),
-    ] {
-        let expected = (start.clone() + rest, is_whole);
-        assert_eq!(answer(LastEventId, streams).await, expected, "{streams:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_empty_event_is_kept_if_one_without_an_id_follows_it() {
     let (start, rest) = (ids("a"), "id: z\nevent: error\ndata:\n\ndata: [DONE]\n\n");
     let streams = [&*sized(&start, 1), "id: p\ndata:\n\n", &sized(rest, 0)];
@@ -471,7 +498,7 @@ async fn an_empty_event_is_kept_if_one_without_an_id_follows_it() {
 #[tokio::test(start_paused = true)]
 async fn a_resumed_call_of_mcp_needs_its_response_though_its_last_event_has_no_id() {
     let rest = ids("m") + "data: log\n\n";
-    let (_, is_whole) = answer_at("/mcp", LastEventId, &[&ids("a"), &rest, &rest], "").await;
+    let (_, is_whole) = answer_at("/mcp", LastEventId, &[&ids("a"), &rest, &rest]).await;
     assert!(!is_whole, "it ended cleanly");
 }
 
@@ -505,18 +532,6 @@ async fn an_event_that_is_too_long_to_hold_may_end_an_answer_or_be_the_first_of_
     }
     for cut in [&all[..all.len() - 9], &(start + &long("response.delta"))] {
         assert!(!answer(OpenaiResponses, &[cut]).await.1);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_model_may_think_for_as_long_as_its_provider_says_that_it_does() {
-    let (start, end) = (openai("response.created", 0), openai("response.completed", 1));
-    let rest = ":\n\n^".repeat(90) + &end;
-    let streams = [&[&*start][..], &[&*rest; 8]].concat();
-    for (status, is_whole) in
-        [(r#"{"status":"in_progress"}"#, true), (r#"{"status":"completed"}"#, false), ("{}", false)]
-    {
-        assert_eq!(answer_with_status(OpenaiResponses, &streams, status).await.1, is_whole);
     }
 }
 
@@ -558,13 +573,11 @@ async fn events_that_a_server_replays_are_dropped_or_else_end_in_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_provider_that_agrees_to_go_on_and_does_not_is_asked_again_and_then_given_up() {
+async fn a_provider_that_agrees_to_go_on_and_does_not_is_asked_again() {
     let (start, end) = (openai("response.created", 0), openai("response.completed", 1));
     let idle = openai("keepalive", 9);
     let got = answer(OpenaiResponses, &[&start, &format!("{idle}$"), "HTTP$", &end]).await;
     assert_eq!(got, (format!("{start}{idle}{end}"), true));
-    let streams = [&[&*start][..], &["$"; 8]].concat();
-    assert_eq!(answer(OpenaiResponses, &streams).await, (start, false));
 }
 
 #[tokio::test(start_paused = true)]
@@ -595,7 +608,7 @@ async fn a_background_answer_that_breaks_before_its_first_event_is_not_asked_for
     let rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(OpenaiResponses);
-    tokio::spawn(serve(server, vec![sized("", 1), openai("response.completed", 0)], "{}"));
+    tokio::spawn(serve(server, vec![sized("", 1), openai("response.completed", 0)]));
     assert!(follow(executor, rule, "/responses").await.0.starts_with(b"HTTP/1.1 424"));
 }
 
@@ -608,7 +621,7 @@ async fn a_failed_resumption_says_whether_the_server_may_have_accepted_it() {
         let rig = Rig::on_pipes().await;
         let (mut executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
         rule.resume = Some(LastEventId);
-        tokio::spawn(serve(server, streams, ""));
+        tokio::spawn(serve(server, streams));
         let serial = executor.open(Opening::Effect {
             rule,
             key: "key-1".into(),

@@ -20,7 +20,7 @@ const REPLACED_AFTER: Duration = Duration::from_secs(10);
 
 /// What the guest reads, and whether that ends cleanly.
 async fn call(streams: &[&str]) -> (String, bool) {
-    answer_at("/mcp", LastEventId, streams, "").await
+    answer_at("/mcp", LastEventId, streams).await
 }
 
 /// The same, and how each of the program's streams ends. With a `level`, the anchor is replaced once.
@@ -32,7 +32,7 @@ async fn watch(
     let mut rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(if path == "/responses" { OpenaiResponses } else { LastEventId });
-    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect(), ""));
+    tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect()));
     let (due, mut level, mut endings) = (Instant::now() + REPLACED_AFTER, level, Vec::new());
     let read = async |executor: &mut Executor, serial| {
         let read = loop {
@@ -163,21 +163,6 @@ async fn a_moved_answer_can_go_back_if_its_server_has_declined_every_request() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a whole call broke"]
-async fn a_call_ends_with_its_response_across_a_handover_at_level_2() {
-    let all = ids("1 2") + "^" + RESPONSE;
-    let (got, _) = watch("/mcp", Some(FormatLevel::V2), &[&all, NOT_FOUND]).await;
-    assert!(got.1, "a whole call broke");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "it hangs"]
-async fn a_resumed_call_ends_with_its_response_across_a_handover_at_level_2() {
-    watch("/mcp", Some(FormatLevel::V2), &[&ids("1"), &format!("{}^{RESPONSE}$", ids("2"))]).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "it ended cleanly"]
 async fn a_cut_answer_breaks_if_its_server_restarts_while_its_anchor_is_paused() {
     let rig = Rig::on_pipes().await;
     let (executor, (mut server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
@@ -191,7 +176,7 @@ async fn a_cut_answer_breaks_if_its_server_restarts_while_its_anchor_is_paused()
         drop(peer);
         // No task runs meanwhile.
         tokio::time::advance(Duration::from_secs(2)).await;
-        serve(server, vec![NOT_FOUND.into()], "").await;
+        serve(server, vec![NOT_FOUND.into()]).await;
     });
     let (_, is_whole) = follow_with(executor, rule, "/", Executor::read_bytes_to_end).await;
     assert!(!is_whole, "it ended cleanly");

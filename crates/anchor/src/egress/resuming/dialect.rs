@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 
 use driftwood_http::{Malformed, Request};
 use driftwood_protocol::Resume;
-use driftwood_protocol::answer_pieces::FollowUp;
+use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX};
 use http::HeaderValue;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::{IgnoredAny, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Cursor, sse};
+use super::{Cursor, Protocol, sse};
 
 /// These are about the effect's body, or name the effect, or could make the rest unreadable.
 const NOT_REPEATED: [&str; 7] = [
@@ -24,14 +24,69 @@ const NOT_REPEATED: [&str; 7] = [
     "accept-encoding",
 ];
 
+/// What OpenAI's `include` may name today. A label has room for all of them only as their places here, so
+/// this list may grow only at its end.
+const INCLUDES: [&str; 8] = [
+    "code_interpreter_call.outputs",
+    "computer_call_output.output.image_url",
+    "file_search_call.results",
+    "message.input_image.image_url",
+    "message.output_text.logprobs",
+    "reasoning.encrypted_content",
+    "web_search_call.action.sources",
+    "web_search_call.results",
+];
+const RESERVED: &percent_encoding::AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+
+/// The fields that a request to OpenAI has asked to have included, which one for the rest must ask for again.
+/// A program does not keep the request's body, so they follow the answer's id in its label.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Includes {
+    include: Vec<String>,
+}
+
+impl Includes {
+    /// `request` is a head and its body.
+    pub fn of(dialect: Resume, request: &[u8]) -> Self {
+        let read = || {
+            memchr::memmem::find(request, b"\"include\"")?;
+            serde_json::from_slice(&request[Request::parse(request).ok()??.1..]).ok()
+        };
+        (dialect == Resume::OpenaiResponses).then(read).flatten().unwrap_or_default()
+    }
+
+    /// Returns nothing if they do not fit, and the answer then cannot be taken up.
+    pub fn label(&self, id: &str) -> Option<String> {
+        let mut label = id.to_owned();
+        for name in &self.include {
+            label += &match INCLUDES.iter().position(|it| it == name) {
+                Some(place) => format!(" {place}"),
+                None => format!(" {name}"),
+            };
+        }
+        Some(label).filter(|it| it.len() <= LABEL_BYTES_MAX)
+    }
+
+    /// The id and the fields in a label.
+    pub fn split(dialect: Resume, label: &str) -> (&str, impl Iterator<Item = &str>) {
+        let parts = label.split_once(' ').filter(|_| dialect == Resume::OpenaiResponses);
+        let (id, words) = parts.unwrap_or((label, ""));
+        let known = |word: &str| INCLUDES.get(word.parse::<usize>().ok()?).copied();
+        (id, words.split_whitespace().map(move |word| known(word).unwrap_or(word)))
+    }
+}
+
 /// What an event says about where the answer stands.
 #[derive(PartialEq, Eq)]
 pub enum Meaning {
     /// It is no part of the answer, so it may be lost or come twice.
     SignOfLife,
     Part(Part),
-    /// `[DONE]`.
-    Done,
+    /// OpenAI's sign of life, which takes a number as the answer's events do.
+    Keepalive(u64),
+    /// The `[DONE]` that may follow a model's last event.
+    Trailer,
 }
 
 /// As much as an event of the answer says of itself.
@@ -124,6 +179,7 @@ pub fn redirect(
     }
     NOT_REPEATED.into_iter().for_each(|name| request.headers.remove(name));
     let (FollowUp::Resume { id, .. } | FollowUp::Cancel { id, .. }) = follow_up;
+    let (id, includes) = Includes::split(dialect, id);
     let is_segment = |byte: u8| byte.is_ascii_alphanumeric() || b"-_=".contains(&byte);
     if dialect != Resume::LastEventId && (id.is_empty() || !id.bytes().all(is_segment)) {
         return Err(STRANGE);
@@ -136,7 +192,7 @@ pub fn redirect(
         request.headers.set("Content-Length", "0");
         return Ok(());
     };
-    let Cursor { event, .. } = Cursor::parse(cursor).ok_or(STRANGE)?;
+    let Cursor { event, .. } = Cursor::parse(dialect, cursor).ok_or(STRANGE)?;
     request.method = "GET".into();
     let parameter = match dialect {
         Resume::OpenaiResponses => "starting_after",
@@ -147,38 +203,36 @@ pub fn redirect(
             return Ok(());
         }
     };
-    const RESERVED: &percent_encoding::AsciiSet =
-        &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    let (joint, event) =
-        (if query.is_empty() { '?' } else { '&' }, utf8_percent_encode(&event, RESERVED));
-    request.target = format!("{path}/{id}{query}{joint}stream=true&{parameter}={event}");
+    let joint = if query.is_empty() { '?' } else { '&' };
+    let mut target = format!("{path}/{id}{query}{joint}stream=true");
+    let after = Some((parameter, &*event)).filter(|_| !event.is_empty());
+    for (name, value) in after.into_iter().chain(includes.map(|it| ("include%5B%5D", it))) {
+        target += &format!("&{name}={}", utf8_percent_encode(value, RESERVED));
+    }
+    request.target = target;
     Ok(())
 }
 
-/// Turns a request for the rest of an answer that has an id into one for the answer as it is stored.
-pub fn redirect_to_stored(request: &mut Request) -> Option<()> {
-    let (target, _) = request.target.rsplit_once("stream=true&")?;
-    request.target = target.trim_end_matches(['?', '&']).into();
-    request.headers.set("Accept", "application/json");
-    Some(())
-}
-
-/// Whether an event says that the answer is over.
-pub fn marks_its_end(dialect: Resume) -> bool {
-    dialect != Resume::LastEventId
-}
-
-/// Whether the answer ends with one response of JSON-RPC. Earlier versions of MCP had batches.
-pub fn is_mcp_call(request: &Request) -> bool {
+/// How the answer to this request will say that it is over. Earlier versions of MCP had batches of calls.
+pub fn protocol_of(dialect: Resume, request: &Request) -> Protocol {
     let mut versions = request.headers.values("mcp-protocol-version");
-    request.method == "POST" && versions.any(|it| it >= &b"2025-06-18"[..])
+    match dialect {
+        Resume::OpenaiResponses | Resume::GeminiInteractions => Protocol::Model,
+        _ if request.method == "POST" && versions.any(|it| it >= &b"2025-06-18"[..]) => {
+            Protocol::McpCall
+        }
+        Resume::LastEventId => Protocol::Plain,
+    }
 }
 
-/// Whether no plain event follows the one that has this data.
-pub fn is_last_word(data: &[u8], is_mcp_call: bool) -> bool {
+/// Whether an event with this data is the last, under `Last-Event-ID`.
+fn is_last_word(protocol: Protocol, data: &[u8]) -> bool {
     let is_response =
-        |it: BTreeMap<&str, IgnoredAny>| it.contains_key("result") || it.contains_key("error");
-    data == b"[DONE]" || is_mcp_call && serde_json::from_slice(data).is_ok_and(is_response)
+        |it: BTreeMap<String, IgnoredAny>| it.contains_key("result") || it.contains_key("error");
+    match protocol {
+        Protocol::McpCall => serde_json::from_slice(data).is_ok_and(is_response),
+        _ => data == b"[DONE]",
+    }
 }
 
 /// Whether an event has no data. It may have any name, as a greeting does.
@@ -186,14 +240,14 @@ pub fn is_blank(event: &[u8]) -> bool {
     sse::data(event).is_none_or(|it| it.is_empty())
 }
 
-pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
+pub fn meaning(dialect: Resume, protocol: Protocol, event: &[u8]) -> Meaning {
     let meaning = match (dialect, sse::data(event)) {
-        (Resume::LastEventId, data) => match sse::values(event, "id").last() {
-            Some(id) => of_id(id),
-            None => data.is_none().then_some(Meaning::SignOfLife),
+        (Resume::LastEventId, data) => match (sse::values(event, "id").last(), data) {
+            (None, None) => Some(Meaning::SignOfLife),
+            (id, data) => Some(of_plain(id, data.is_some_and(|it| is_last_word(protocol, &it)))),
         },
         (_, None) => Some(Meaning::SignOfLife),
-        (_, Some(data)) if *data == *b"[DONE]" => Some(Meaning::Done),
+        (_, Some(data)) if *data == *b"[DONE]" => Some(Meaning::Trailer),
         (Resume::OpenaiResponses, Some(data)) => of_openai(&data),
         (Resume::GeminiInteractions, Some(data)) => of_gemini(&data),
     };
@@ -201,15 +255,9 @@ pub fn meaning(dialect: Resume, event: &[u8]) -> Meaning {
 }
 
 /// As much as the start of an event says of its kind and its number.
-pub fn meaning_of_start(dialect: Resume, start: &[u8]) -> Meaning {
+pub fn meaning_of_start(dialect: Resume, protocol: Protocol, start: &[u8]) -> Meaning {
     let fields = serde_json::Value::Object(first_fields(start));
-    meaning(dialect, format!("data: {fields}").as_bytes())
-}
-
-/// Whether an event that starts so is a response of JSON-RPC.
-pub fn begins_response(start: &[u8]) -> bool {
-    let fields = first_fields(start);
-    fields.contains_key("result") || fields.contains_key("error")
+    meaning(dialect, protocol, format!("data: {fields}").as_bytes())
 }
 
 fn first_fields(start: &[u8]) -> serde_json::Map<String, serde_json::Value> {
@@ -247,17 +295,16 @@ impl<'de> Visitor<'de> for FirstFields<'_> {
 }
 
 /// Such an answer has no id of its own, and is known by that of its first event.
-fn of_id(id: &[u8]) -> Option<Meaning> {
-    let id =
-        str::from_utf8(id).ok().filter(|id| !id.is_empty() && !id.contains(char::is_control))?;
-    Some(Meaning::Part(Part { name: Some(id.into()), answer: Some(id.into()), ..Part::default() }))
+fn of_plain(id: Option<&[u8]>, is_last: bool) -> Meaning {
+    let id = id.and_then(|id| str::from_utf8(id).ok());
+    let name = id.filter(|id| !id.is_empty() && !id.contains(char::is_control)).map(String::from);
+    Meaning::Part(Part { answer: name.clone(), name, is_first: false, is_last })
 }
 
 fn of_openai(data: &[u8]) -> Option<Meaning> {
     let OpenAiEvent { kind, sequence_number, response } = serde_json::from_slice(data).ok()?;
-    // Its number is not one of the answer's.
     if kind == "keepalive" {
-        return Some(Meaning::SignOfLife);
+        return Some(sequence_number.map_or(Meaning::SignOfLife, Meaning::Keepalive));
     }
     let kind = kind.strip_prefix("response.").unwrap_or(&kind);
     let is_last = matches!(kind, "completed" | "failed" | "incomplete" | "cancelled" | "error");
@@ -277,22 +324,24 @@ fn of_gemini(data: &[u8]) -> Option<Meaning> {
     Some(Meaning::Part(Part { name, answer, is_first, is_last }))
 }
 
-pub fn succession(dialect: Resume, id: &str, cursor: &str, part: &Part) -> Succession {
+pub fn succession(dialect: Resume, id: &str, cursor: &Cursor, part: &Part) -> Succession {
     let is_of_another = part.answer.as_ref().is_some_and(|answer| answer != id);
     match (dialect, part.name.as_deref()) {
         (Resume::OpenaiResponses | Resume::GeminiInteractions, _) if is_of_another => {
             Succession::Strays
         }
         (Resume::OpenaiResponses, name) => {
-            match (cursor.parse::<u64>(), name.unwrap_or_default().parse::<u64>()) {
-                (Ok(cursor), Ok(number)) if number <= cursor => Succession::Repeats,
-                (Ok(cursor), Ok(number)) if number - 1 == cursor => Succession::Follows,
+            // The provider may or may not have stored the keepalives that took the numbers between.
+            let skips_no_event = |gap: u64| gap - 1 <= cursor.passed.count;
+            match (cursor.event.parse::<u64>(), name.unwrap_or_default().parse::<u64>()) {
+                (Ok(last), Ok(number)) if number <= last => Succession::Repeats,
+                (Ok(last), Ok(number)) if skips_no_event(number - last) => Succession::Follows,
                 _ => Succession::Strays,
             }
         }
         // The server has ignored the header, and begun again. That may be another answer.
         (Resume::LastEventId, Some(name)) if name == id => Succession::Strays,
-        (_, Some(name)) if name == cursor => Succession::Repeats,
+        (_, Some(name)) if name == cursor.event => Succession::Repeats,
         _ if part.is_first => Succession::Strays,
         (_, Some(_)) => Succession::Follows,
         (_, None) => Succession::Unknown,

@@ -2,31 +2,36 @@
 //! each where the provider would go on.
 //!
 //! An answer that is taken up again must go on exactly there. What the provider sends is checked as far
-//! as its format allows, and anything doubtful ends the answer with an error.
+//! as its format allows, and anything doubtful ends the answer with an error. Only [`completion`] says
+//! that an answer is whole.
 
+mod completion;
+mod cursor;
 mod dialect;
 mod inflater;
-pub mod inquiries;
+mod retries;
 mod seam;
 mod sse;
 #[cfg(test)]
 mod tests;
-mod verdict;
 
 use std::time::Duration;
 
 use driftwood_protocol::Resume;
-use driftwood_protocol::answer_pieces::{FollowUp, LABEL_BYTES_MAX, Piece};
+use driftwood_protocol::answer_pieces::{FollowUp, Piece};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::WINDOW_BYTES_MIN;
 use serde::{Deserialize, Serialize};
 
+pub use self::completion::Protocol;
+use self::completion::{Sign, Stage};
+pub use self::cursor::Cursor;
+pub use self::dialect::{Includes, asks_for_resumable, narrow_codings, protocol_of, redirect};
 use self::dialect::{Meaning, Part, Succession};
-pub use self::dialect::{asks_for_resumable, is_mcp_call, marks_its_end, narrow_codings, redirect};
 pub use self::inflater::{Coding, Inflater};
-use self::seam::{Doubt, Priming, Proof, Seam};
+pub use self::retries::{ASKED_PAUSE_MAX, Next, Retries, Setback};
+use self::seam::{Doubt, Seam};
 use self::sse::Splitter;
-pub use self::verdict::{ASKED_PAUSE_MAX, Evidence, Setback, Verdict};
 
 /// A longer event is passed on as it comes, and the answer cannot be taken up until the next.
 const EVENT_BYTES_MAX: usize = 4 << 20;
@@ -39,50 +44,34 @@ const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Events {
     dialect: Resume,
+    protocol: Protocol,
     splitter: Splitter,
     /// The answer's head, until there is an event to go with it.
     head: Option<Vec<u8>>,
     /// Whole events that have not been passed on.
     ready: Vec<u8>,
     id: Option<String>,
-    is_id_told: bool,
-    /// That of the last event that had one.
-    cursor: Option<Cursor>,
+    /// They go to the program with the id, and are gone once that has.
+    includes: Option<Includes>,
+    cursor: Cursor,
     /// An event has followed which the provider may or may not send again.
     is_past_cursor: bool,
+    /// The latest `retry:`. The cursor takes it only with an event, since a new cursor counts as progress.
+    retry: Duration,
     /// Whether this stream has brought an event of the answer, and not only signs of life.
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
-    #[serde(skip)]
-    pub known: Known,
-}
-
-/// What else is known of an answer. It is handed over apart: an anchor of level 2 could not read it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Known {
-    /// Each stream reads this off the request. That the call has had its response is in the [cursor](Stage::Done).
-    pub is_mcp_call: bool,
-    /// The latest event is one that its protocol sends last, though it is a plain one, or has come only in part.
-    /// In a call of MCP it may be any so far.
-    seems_last: bool,
     seam: Option<Seam>,
-    retry: Duration,
-    has_shown_life: bool,
+    /// `Some` while an event is being passed on in parts, with whether it is the answer's last.
+    long_event: Option<bool>,
     is_over: bool,
-}
-
-impl Known {
-    /// Before the answer has begun.
-    pub fn of_request(is_mcp_call: bool) -> Self {
-        Self { is_mcp_call, ..Self::default() }
-    }
 }
 
 /// How a body has ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum End {
-    /// Where its length, its chunks or its compression said.
+    /// Where its length or its chunks said.
     Framed,
     /// With its connection, as it also would if the server died.
     Closed,
@@ -102,12 +91,12 @@ pub enum Wait {
 }
 
 impl Wait {
-    /// For a stream that is to go on at `stage`. A subscription may be silent for any time.
-    pub fn after(dialect: Resume, stage: Stage) -> Option<Self> {
-        match (stage, dialect::marks_its_end(dialect)) {
-            (Stage::Running, false) => None,
-            (Stage::Running, true) | (_, false) => Some(Self::Progress),
-            (_, true) => Some(Self::Remainder),
+    /// For a stream that is to go on at `cursor`. A subscription or a tool may be silent for any time.
+    pub fn after(protocol: Protocol, cursor: &Cursor) -> Option<Self> {
+        match (protocol, cursor.stage) {
+            (_, Stage::Finished | Stage::Done) => Some(Self::Remainder),
+            (Protocol::Model, _) | (Protocol::Plain, Stage::Closed) => Some(Self::Progress),
+            _ => None,
         }
     }
 
@@ -120,23 +109,6 @@ impl Wait {
     }
 }
 
-/// The provider's name for an event, and how far the answer has come with it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
-    pub stage: Stage,
-    pub event: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stage {
-    Running,
-    /// The model has finished, but `[DONE]` may follow. Where no event says so, the server has
-    /// [closed](End::Closed) after this one.
-    Finished,
-    /// `[DONE]` has passed, or the response to a call of MCP. Nothing more is asked for.
-    Done,
-}
-
 /// Why no more of an answer comes on this stream.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Break {
@@ -144,23 +116,17 @@ pub enum Break {
     Cut,
     /// The provider has not gone on where the answer stopped.
     Splice,
-    /// It has gone on with the event of this name, and has yet to [prove](Proof) that it is of this answer.
-    Offer(String),
-    /// The same, with an event that may only be [priming](Priming).
-    BlankOffer(String),
-    /// After a close it has closed again, with nothing but what was taken for priming.
-    LoneBlank,
+    /// It has gone on with this event, and has yet to [show](seam) that it is of this answer.
+    Offer { name: String, is_blank: bool },
 }
 
 /// Whether the provider has nothing more to send, or nothing to cancel.
-pub fn is_needless(dialect: Option<Resume>, follow_up: &FollowUp) -> bool {
-    let stage = |label| Cursor::parse(label).map_or(Stage::Running, |cursor| cursor.stage);
+pub fn is_needless(dialect: Resume, follow_up: &FollowUp) -> bool {
+    let stage = |label| Cursor::parse(dialect, label).unwrap_or_default().stage;
     match follow_up {
         FollowUp::Resume { cursor, .. } => stage(cursor) == Stage::Done,
-        FollowUp::Cancel { .. } if dialect == Some(Resume::LastEventId) => true,
-        FollowUp::Cancel { cursor, .. } => {
-            cursor.as_ref().is_some_and(|it| stage(it) != Stage::Running)
-        }
+        FollowUp::Cancel { .. } if dialect == Resume::LastEventId => true,
+        FollowUp::Cancel { cursor, .. } => cursor.as_ref().is_some_and(|it| stage(it).is_whole()),
     }
 }
 
@@ -171,103 +137,81 @@ pub fn end_of_answer() -> Vec<u8> {
     piece
 }
 
-impl Cursor {
-    const STAGES: [(Stage, char); 3] =
-        [(Stage::Running, 'r'), (Stage::Finished, 'f'), (Stage::Done, 'd')];
-
-    /// Reads a piece's label. Programs store those, so this must always read what it has once written.
-    pub fn parse(label: &str) -> Option<Self> {
-        Self::STAGES.into_iter().find_map(|(stage, letter)| {
-            Some(Self { stage, event: label.strip_prefix(letter)?.into() })
-        })
-    }
-
-    fn label(&self) -> String {
-        let letters = Self::STAGES.into_iter().filter(|(stage, _)| *stage == self.stage);
-        letters.map(|(_, letter)| letter).chain(self.event.chars()).collect()
-    }
-}
-
 impl Events {
     /// For an answer that begins with `head`.
-    pub fn begin(dialect: Resume, head: Vec<u8>) -> Self {
+    pub fn begin(dialect: Resume, protocol: Protocol, includes: Includes, head: Vec<u8>) -> Self {
         Self {
             dialect,
+            protocol,
             splitter: Splitter::default(),
             head: Some(head),
             ready: Vec::new(),
             id: None,
-            is_id_told: false,
-            cursor: None,
-            is_past_cursor: false,
+            includes: Some(includes),
+            cursor: Cursor::default(),
+            // Only Gemini can be asked for an answer from its start.
+            is_past_cursor: dialect != Resume::GeminiInteractions,
+            retry: Duration::ZERO,
             has_advanced: false,
             is_at_seam: false,
-            known: Known::default(),
+            seam: None,
+            long_event: None,
+            is_over: false,
         }
     }
 
-    pub fn with_mcp(self, is_mcp_call: bool) -> Self {
-        let is_mcp_call = is_mcp_call && self.dialect == Resume::LastEventId;
-        Self { known: Known { is_mcp_call, ..self.known }, ..self }
-    }
-
-    /// For the rest of one. `evidence` has what the same request has [just brought](Break::Offer).
-    pub fn resume(dialect: Resume, id: String, cursor: Cursor, evidence: &Evidence) -> Self {
-        let proof = if dialect == Resume::LastEventId {
-            Proof::Wanted(evidence.offer())
-        } else {
-            Proof::Given
-        };
+    /// For the rest of the answer whose id has this label.
+    pub fn resume(
+        dialect: Resume,
+        protocol: Protocol,
+        label: &str,
+        cursor: Cursor,
+        retries: &Retries,
+    ) -> Self {
         let is_at_seam = !Safeguard::SeamCheck.is_disabled();
-        let seam = (is_at_seam && dialect != Resume::OpenaiResponses).then(|| Seam {
-            cursor: cursor.clone(),
-            doubt: None,
-            proof,
-            priming: if evidence.expects_priming() { Priming::Expected } else { Priming::Unknown },
-            left_out: evidence.left_out(),
-            blank: Vec::new(),
-        });
-        let (id, cursor) = (Some(id), Some(cursor));
+        let has_seam = is_at_seam && dialect != Resume::OpenaiResponses;
         Self {
             head: None,
-            id,
-            is_id_told: true,
+            id: Some(Includes::split(dialect, label).0.into()),
+            includes: None,
+            seam: has_seam.then(|| Seam::new(cursor.clone(), protocol, retries.first_ids())),
+            retry: cursor.retry,
             cursor,
+            is_past_cursor: false,
             is_at_seam,
-            known: Known { seam, ..Known::default() },
-            ..Self::begin(dialect, Vec::new())
+            ..Self::begin(dialect, protocol, Includes::default(), Vec::new())
         }
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
     }
 
     pub fn has_advanced(&self) -> bool {
         self.has_advanced
     }
 
-    /// The name of the event with which this stream began, if that was [left out](Priming).
+    /// The id of the event with which this stream began, if that was [left out](Seam::left_out).
     pub fn left_out(&self) -> Option<&str> {
-        self.known.seam.as_ref().filter(|it| it.priming == Priming::LeftOut)?.left_out.as_deref()
+        Some(&self.seam.as_ref()?.left_out.as_ref()?.0)
     }
 
     /// Whether the last piece is out. The body may go on.
     pub fn is_over(&self) -> bool {
-        self.known.is_over
-    }
-
-    pub fn has_shown_life(&self) -> bool {
-        self.known.has_shown_life
+        self.is_over
     }
 
     /// How long the server has asked to be left alone if this stream breaks.
     pub fn retry(&self) -> Duration {
-        if self.stage() == Stage::Running { self.known.retry } else { Duration::ZERO }
+        self.retry
     }
 
     pub fn wait(&self) -> Option<Wait> {
         match self.doubt() {
             Some(Doubt::Unordered) => Some(Wait::Repeats),
-            Some(Doubt::Earlier | Doubt::Unnamed) => Some(Wait::Progress),
-            None if self.is_at_seam && !self.has_advanced => {
-                Wait::after(self.dialect, self.stage())
+            Some(Doubt::Earlier) => Some(Wait::Progress),
+            None if (self.is_at_seam || self.seam.is_some()) && !self.has_advanced => {
+                Wait::after(self.protocol, &self.cursor)
             }
             None => (self.head.is_some() && self.dialect == Resume::LastEventId)
                 .then_some(Wait::FirstEvent),
@@ -277,13 +221,13 @@ impl Events {
     /// Appends all whole events to `out`, and the head even if there are none.
     pub fn release(&mut self, out: &mut Vec<u8>) {
         if self.settle_doubt().is_ok() {
-            self.write_piece(false, out);
+            self.write_piece(out);
         }
     }
 
     pub fn held_bytes(&self) -> usize {
-        let blank_bytes = self.known.seam.as_ref().map_or(0, |it| it.blank.len());
-        self.ready.len() + self.splitter.held_bytes() + blank_bytes
+        let left_out = self.seam.as_ref().and_then(|it| it.left_out.as_ref());
+        self.ready.len() + self.splitter.held_bytes() + left_out.map_or(0, |it| it.1.len())
     }
 
     /// Takes the next bytes of the body.
@@ -291,8 +235,8 @@ impl Events {
         self.splitter.push(content);
     }
 
-    /// Appends the pieces that are whole to `out`, also if it then fails. With `has_room` false it keeps
-    /// back no more than the first bytes of an event.
+    /// Appends the pieces that are whole to `out`, also if it then fails. With `has_room` false it keeps back no more than the
+    /// first bytes of an event.
     pub fn poll(
         &mut self,
         end: Option<End>,
@@ -300,34 +244,56 @@ impl Events {
         out: &mut Vec<u8>,
     ) -> Result<(), Break> {
         let mut splitter = std::mem::take(&mut self.splitter);
+        let taken = self.take_events(&mut splitter, end, has_room);
+        self.splitter = splitter;
+        // The events before a stray one are sound, unless they are in doubt.
+        if self.doubt().is_none() && (self.head.is_none() || self.has_advanced || self.is_over) {
+            self.write_piece(out);
+        }
+        taken
+    }
+
+    /// The stream has been [cut](Break::Cut) after it had advanced. Appends what is left for the program: the
+    /// answer's end if it is whole, and otherwise where it would go on.
+    pub fn handle_cut(&mut self, out: &mut Vec<u8>) {
+        if self.settle_doubt().is_err() {
+            return;
+        }
+        if self.splitter.unfinished().is_some_and(sse::has_fields) {
+            self.handle_sign(Sign::Tear);
+        }
+        self.is_over = self.position().is_some_and(|it| it.stage == Stage::Done);
+        self.write_piece(out);
+        if matches!(self.cursor.stage, Stage::Closed | Stage::Torn) {
+            Piece::Events { cursor: self.label().as_deref(), content: &[] }.encode(out);
+        }
+    }
+
+    fn take_events(
+        &mut self,
+        splitter: &mut Splitter,
+        end: Option<End>,
+        has_room: bool,
+    ) -> Result<(), Break> {
         while let Some(event) = splitter.poll_event() {
-            let meaning = match event.is_whole {
-                true => dialect::meaning(self.dialect, event.bytes),
-                false => Meaning::Part(Part {
-                    is_last: self.known.seems_last && dialect::marks_its_end(self.dialect),
-                    ..Part::default()
-                }),
+            let meaning = match self.long_event.take() {
+                Some(is_last) => Meaning::Part(Part { is_last, ..Part::default() }),
+                None => {
+                    if self.dialect == Resume::LastEventId {
+                        self.retry = sse::retry(event).unwrap_or(self.retry);
+                    }
+                    dialect::meaning(self.dialect, self.protocol, event)
+                }
             };
-            if self.dialect == Resume::LastEventId && event.is_whole {
-                self.known.retry = sse::retry(event.bytes).unwrap_or(self.known.retry);
-                if let Some(data) = sse::data(event.bytes) {
-                    self.known.seems_last = self.known.is_mcp_call && self.known.seems_last
-                        || dialect::is_last_word(&data, self.known.is_mcp_call);
-                }
-            }
-            self.handle_event(meaning, event.bytes)?;
-            if self.known.is_mcp_call && self.known.seems_last && self.has_advanced {
-                self.cursor = Some(Cursor { stage: Stage::Done, event: String::new() });
-                self.is_past_cursor = false;
-                if self.is_rest_of_mcp_call() {
-                    self.settle_doubt()?;
-                    self.write_piece(true, out);
-                    return Ok(());
-                }
+            self.handle_event(meaning, event)?;
+            // A server of MCP may hold a resumed stream open after the response.
+            let is_resumed_call = self.protocol == Protocol::McpCall && self.seam.is_some();
+            if is_resumed_call && self.cursor.stage.is_whole() {
+                return self.finish();
             }
         }
         if let Some(end) = end {
-            return self.handle_end(end, splitter, out);
+            return self.handle_end(end, splitter);
         }
         if !has_room || self.ready.len() + splitter.held_bytes() > EVENT_BYTES_MAX {
             let is_short = splitter.unfinished().is_some_and(|it| it.len() < START_BYTES_MIN);
@@ -337,123 +303,67 @@ impl Events {
             }
             self.settle_doubt()?;
         }
-        self.splitter = splitter;
-        if self.doubt().is_none() && (self.head.is_none() || self.has_advanced) {
-            self.write_piece(false, out);
-        }
         Ok(())
     }
 
     /// An event is about to be passed on before it is whole.
     fn handle_start(&mut self, start: &[u8]) {
-        let meaning = dialect::meaning_of_start(self.dialect, start);
-        self.known.seems_last = match self.known.is_mcp_call {
-            true => self.known.seems_last || dialect::begins_response(start),
-            false => matches!(meaning, Meaning::Part(Part { is_last: true, .. })),
-        };
-        self.is_at_seam &= !matches!(self.succession(&meaning), Succession::Follows);
+        let meaning = dialect::meaning_of_start(self.dialect, self.protocol, start);
+        let is_last = matches!(meaning, Meaning::Part(Part { is_last: true, .. }));
+        self.long_event = (!start.is_empty()).then_some(is_last);
+        self.is_past_cursor = true;
+        if let Meaning::Part(part) = meaning {
+            self.is_at_seam &= !matches!(self.succession(&part), Succession::Follows);
+        }
     }
 
     /// A provider, or a proxy before it, may end a body cleanly in the middle of an answer.
-    fn handle_end(&mut self, end: End, mut rest: Splitter, out: &mut Vec<u8>) -> Result<(), Break> {
-        let is_whole = if dialect::marks_its_end(self.dialect) {
-            // The mark counts even if it lacks its empty line.
-            if let Some(mark @ (Meaning::Done | Meaning::Part(Part { is_last: true, .. }))) =
-                rest.unfinished().map(|it| dialect::meaning(self.dialect, it))
-            {
-                self.handle_event(mark, rest.take_unfinished())?;
-            }
-            self.stage() != Stage::Running
-        } else {
-            rest.unfinished().is_some_and(|rest| self.may_end_with(rest, end))
-        };
-        if !is_whole {
-            self.release(out);
-            return Err(Break::Cut);
-        }
-        self.settle_doubt()?;
-        let has_tail = rest.unfinished().is_some_and(sse::has_fields);
-        if self.is_after_close() && !has_tail {
-            return Err(match self.left_out() {
-                None => Break::Splice,
-                Some(_) if self.known.retry.is_zero() => Break::LoneBlank,
-                // A fresh id with a time to come back is how a server says that there is more to come.
-                Some(_) => Break::Cut,
-            });
-        }
-        let may_be_cut = end == End::Closed || self.is_rest_of_mcp_call();
-        let can_ask = self.cursor.is_some() && !self.is_past_cursor && !has_tail;
-        if self.known.is_mcp_call {
-            let tail = rest.unfinished().and_then(sse::data);
-            let has_response = self.stage() == Stage::Done
-                || tail.is_some_and(|it| dialect::is_last_word(&it, true));
-            if may_be_cut && !has_response {
-                self.write_piece(false, out);
+    fn handle_end(&mut self, end: End, splitter: &mut Splitter) -> Result<(), Break> {
+        let tail = splitter.unfinished().ok_or(Break::Cut)?;
+        if sse::has_fields(tail) {
+            // Some servers leave out the last empty line.
+            let meaning = dialect::meaning(self.dialect, self.protocol, tail);
+            let is_last =
+                matches!(meaning, Meaning::Trailer | Meaning::Part(Part { is_last: true, .. }));
+            let is_framed = end == End::Framed && self.protocol == Protocol::Plain;
+            let has_no_ids = self.cursor.event.is_empty() && sse::values(tail, "id").count() == 0;
+            if !(is_last || is_framed && (has_no_ids || sse::is_complete(tail))) {
                 return Err(Break::Cut);
             }
-        } else if may_be_cut && self.stage() == Stage::Running && can_ask && !self.known.seems_last
-        {
-            self.write_piece(false, out);
-            self.reach(Stage::Finished);
-            let cursor = self.cursor.as_ref().map(Cursor::label);
-            Piece::Events { cursor: cursor.as_deref(), content: &[] }.encode(out);
+            self.handle_event(meaning, splitter.take_unfinished())?;
+        }
+        // A body that has not shown itself to be the rest of this answer cannot end it.
+        if !self.is_at_seam {
+            self.handle_sign(if end == End::Framed { Sign::FramedEnd } else { Sign::Close });
+        }
+        if !self.cursor.stage.is_whole() {
             return Err(Break::Cut);
         }
-        self.ready.extend_from_slice(rest.take_unfinished());
-        self.write_piece(true, out);
+        self.ready.extend_from_slice(splitter.take_unfinished());
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Result<(), Break> {
+        self.settle_doubt()?;
+        self.is_over = true;
         Ok(())
     }
 
-    /// Whether an answer that has no last event may be over, with `rest` after its whole events.
-    fn may_end_with(&self, rest: &[u8], end: End) -> bool {
-        if !sse::has_fields(rest) {
-            // A server that is asked to go on, and has nothing to say, may have forgotten the answer.
-            return self.has_advanced || self.cursor.is_none() || self.stage() != Stage::Running;
-        }
-        // Some servers leave the last empty line out. After a close, that is believed only where asking
-        // again cannot help.
-        let has_no_ids = self.cursor.is_none() && sse::values(rest, "id").next().is_none();
-        let is_done = sse::data(rest).is_some_and(|it| *it == *b"[DONE]");
-        match end {
-            End::Framed => has_no_ids || sse::is_complete(rest),
-            End::Closed => {
-                sse::is_complete(rest) && (is_done || !self.has_advanced || self.is_past_cursor)
-            }
-        }
-    }
-
-    /// That ends with its response. Its server may hold the stream open after that, or end it after the events so far.
-    fn is_rest_of_mcp_call(&self) -> bool {
-        self.known.is_mcp_call && self.known.seam.is_some()
-    }
-
-    /// Whether the server has closed the answer between two events, and has added none with a name since.
-    fn is_after_close(&self) -> bool {
-        !dialect::marks_its_end(self.dialect) && self.is_at_seam && self.stage() != Stage::Running
-    }
-
-    fn stage(&self) -> Stage {
-        self.cursor.as_ref().map_or(Stage::Running, |cursor| cursor.stage)
-    }
-
-    fn reach(&mut self, stage: Stage) {
-        self.is_past_cursor |= self.cursor.is_none();
-        self.cursor.get_or_insert(Cursor { stage, event: String::new() }).stage = stage;
+    fn handle_sign(&mut self, sign: Sign) {
+        self.cursor.stage = self.cursor.stage.after(sign, self.protocol);
     }
 
     fn doubt(&self) -> Option<Doubt> {
-        self.known.seam.as_ref()?.doubt
+        self.seam.as_ref()?.doubt
     }
 
     /// Takes the events that are withheld for new ones, if they can be.
     fn settle_doubt(&mut self) -> Result<(), Break> {
-        match &mut self.known.seam {
-            Some(Seam { doubt: Some(Doubt::Earlier | Doubt::Unnamed), .. }) => {
-                return Err(Break::Splice);
-            }
+        match &mut self.seam {
+            Some(Seam { doubt: Some(Doubt::Earlier), .. }) => return Err(Break::Splice),
             // Another request would bring them again.
-            Some(Seam { doubt: doubt @ Some(_), proof, .. }) => {
-                (*doubt, *proof) = (None, Proof::Given)
+            Some(Seam { doubt: doubt @ Some(_), expected, .. }) => {
+                (*doubt, *expected) = (None, None)
             }
             _ => {}
         }
@@ -461,91 +371,132 @@ impl Events {
     }
 
     fn handle_event(&mut self, meaning: Meaning, bytes: &[u8]) -> Result<(), Break> {
-        let name = if let Meaning::Part(part) = &meaning { part.name.as_deref() } else { None };
-        let was_at_seam = self.is_at_seam;
-        if let Some(seam) = &mut self.known.seam
-            && !was_at_seam
-            && name == Some(&seam.cursor.event)
-        {
-            // All of this stream so far was a replay.
-            seam.doubt.take().ok_or(Break::Splice)?;
-            (self.ready, self.cursor) = (Vec::new(), Some(seam.cursor.clone()));
-            (self.is_at_seam, self.has_advanced, self.is_past_cursor) = (true, false, false);
-            return Ok(());
+        match meaning {
+            Meaning::SignOfLife => {}
+            Meaning::Keepalive(number) => {
+                let last = self.cursor.event.parse::<u64>().ok();
+                let last = last.map(|it| it.saturating_add(self.cursor.passed.count));
+                match last.map(|last| number.checked_sub(last)) {
+                    Some(None | Some(0)) if self.is_at_seam => return Ok(()),
+                    Some(Some(1)) => {
+                        self.cursor.passed.push(&[]);
+                        self.has_advanced = true;
+                    }
+                    _ => {}
+                }
+            }
+            // The program's library would take it for the answer's end.
+            Meaning::Trailer if !self.cursor.stage.is_whole() => return Err(Break::Cut),
+            Meaning::Trailer => {
+                self.handle_sign(Sign::Trailer);
+                self.has_advanced = true;
+            }
+            Meaning::Part(part) => {
+                if !self.is_new(&part, bytes)? {
+                    return Ok(());
+                }
+                self.advance(part, bytes);
+            }
         }
-        match self.succession(&meaning) {
-            Succession::Follows => self.is_at_seam = false,
-            Succession::Unknown => {}
-            Succession::Repeats if !self.is_past_cursor => return Ok(()),
-            // If this is a repeat, so was the event without a name that came before it.
-            Succession::Repeats => return Err(Break::Splice),
+        self.ready.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Whether the program has yet to be given this event. It fails if that cannot be known.
+    fn is_new(&mut self, part: &Part, bytes: &[u8]) -> Result<bool, Break> {
+        let (name, was_at_seam) = (part.name.as_deref(), self.is_at_seam);
+        if let Some(seam) = &mut self.seam {
+            let is_cursor = name == Some(&seam.cursor.event);
+            if seam.replayed != seam.cursor.passed && !is_cursor {
+                seam.replayed.push(&sse::data(bytes).unwrap_or_default());
+                self.is_at_seam = seam.replayed != seam.cursor.passed;
+                let differs = self.is_at_seam && seam.replayed.count >= seam.cursor.passed.count;
+                return if differs { Err(Break::Splice) } else { Ok(false) };
+            }
+            if is_cursor && (!was_at_seam || self.has_advanced) {
+                // All of this stream so far was a replay. If that had no ids, nothing says where it began.
+                seam.doubt.take_if(|_| !was_at_seam).ok_or(Break::Splice)?;
+                (self.ready, self.cursor) = (Vec::new(), seam.cursor.clone());
+                (self.is_at_seam, self.has_advanced, self.is_past_cursor) = (true, false, false);
+                return Ok(false);
+            }
+        }
+        match self.succession(part) {
+            Succession::Follows => {}
+            Succession::Unknown => return self.admit(None, bytes),
+            Succession::Repeats => return Ok(false),
             // Whatever is withheld is of another answer too.
             Succession::Strays => {
                 self.has_advanced &= self.doubt().is_none();
                 return Err(Break::Splice);
             }
         }
-        if let Some((seam, id)) = self.known.seam.as_mut().zip(self.id.as_ref())
-            && was_at_seam
-            && meaning != Meaning::SignOfLife
+        self.is_at_seam = was_at_seam && !self.admit(name, bytes)?;
+        Ok(!self.is_at_seam)
+    }
+
+    /// Shows the seam one of the stream's first events.
+    fn admit(&mut self, name: Option<&str>, bytes: &[u8]) -> Result<bool, Break> {
+        let Some((seam, id)) = self.seam.as_mut().zip(self.id.as_ref()) else { return Ok(true) };
+        let blank = dialect::is_blank(bytes).then_some(bytes);
+        let is_admitted = seam.admit(name, id, blank, self.protocol)?;
+        // Only an event with an id could show that the blank one was no part of the answer.
+        if name.is_none() && self.protocol == Protocol::Plain {
+            self.ready.extend(seam.left_out.take().unwrap_or_default().1);
+        }
+        Ok(is_admitted)
+    }
+
+    fn advance(&mut self, Part { name, answer, is_last, .. }: Part, bytes: &[u8]) {
+        self.has_advanced = true;
+        self.id = self.id.take().or(answer);
+        match name {
+            Some(event) => {
+                self.is_past_cursor = event == self.cursor.event;
+                (self.cursor.event, self.cursor.passed) = (event, Default::default());
+                self.handle_sign(Sign::Event);
+            }
+            None if self.dialect == Resume::GeminiInteractions => {
+                self.cursor.passed.push(&sse::data(bytes).unwrap_or_default());
+            }
+            None => self.is_past_cursor = true,
+        }
+        if is_last {
+            self.handle_sign(Sign::LastEvent);
+        }
+    }
+
+    fn succession(&self, part: &Part) -> Succession {
+        match &self.id {
+            Some(id) if self.is_at_seam => {
+                dialect::succession(self.dialect, id, &self.cursor, part)
+            }
+            _ => Succession::Follows,
+        }
+    }
+
+    /// Where the answer would go on after the events so far, if it could.
+    fn position(&self) -> Option<Cursor> {
+        match self.cursor.stage {
+            _ if self.long_event.is_some() => None,
+            Stage::Finished if !self.is_past_cursor => Some(self.cursor.clone()),
+            stage if stage.is_whole() => Some(Cursor { stage: Stage::Done, ..Cursor::default() }),
+            _ => (!self.is_past_cursor).then(|| self.cursor.clone()),
+        }
+    }
+
+    fn label(&self) -> Option<String> {
+        self.position()?.label()
+    }
+
+    fn write_piece(&mut self, out: &mut Vec<u8>) {
+        if let Some(id) = &self.id
+            && let Some(label) = self.includes.take().and_then(|it| it.label(id))
         {
-            match seam.handle_first(name, id) {
-                Err(Break::Offer(name)) if dialect::is_blank(bytes) => {
-                    if !seam.take_for_priming(&name, bytes) {
-                        return Err(Break::BlankOffer(name));
-                    }
-                    self.is_at_seam = true;
-                    return Ok(());
-                }
-                outcome => outcome?,
-            }
-            let blank = std::mem::take(&mut seam.blank);
-            // Another request would show whether that was priming, but might not bring this event again.
-            if name.is_none() && !self.known.is_mcp_call {
-                self.ready.extend(blank);
-            }
+            Piece::Id(&label).encode(out);
         }
-        self.ready.extend_from_slice(bytes);
-        self.has_advanced |= meaning != Meaning::SignOfLife;
-        match meaning {
-            Meaning::SignOfLife => self.known.has_shown_life = true,
-            Meaning::Done => self.reach(Stage::Done),
-            Meaning::Part(Part { name, answer, is_last, .. }) => {
-                if self.id.is_none() {
-                    self.id = answer.filter(|id| id.len() <= LABEL_BYTES_MAX);
-                }
-                self.is_past_cursor = name.as_ref().is_none_or(|name| {
-                    let is_ambiguous = self.cursor.as_ref().is_some_and(|it| it.event == *name);
-                    is_ambiguous || name.len() >= LABEL_BYTES_MAX
-                });
-                if let Some(event) = name {
-                    self.cursor = Some(Cursor { stage: Stage::Running, event });
-                }
-                if is_last {
-                    self.reach(Stage::Finished);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn succession(&self, meaning: &Meaning) -> Succession {
-        let seam = self.id.as_ref().zip(self.cursor.as_ref()).filter(|_| self.is_at_seam);
-        let Some((id, cursor)) = seam else { return Succession::Follows };
-        match meaning {
-            Meaning::Part(part) => dialect::succession(self.dialect, id, &cursor.event, part),
-            Meaning::Done if cursor.stage == Stage::Running && !self.is_past_cursor => {
-                Succession::Strays
-            }
-            Meaning::Done => Succession::Follows,
-            Meaning::SignOfLife => Succession::Unknown,
-        }
-    }
-
-    fn write_piece(&mut self, is_last: bool, out: &mut Vec<u8>) {
-        if let Some(id) = self.id.as_ref().filter(|_| !self.is_id_told) {
-            Piece::Id(id).encode(out);
-            self.is_id_told = true;
+        if self.has_advanced {
+            self.cursor.retry = self.retry.min(ASKED_PAUSE_MAX);
         }
         let mut content = self.head.take().unwrap_or_default();
         if !self.ready.is_empty() {
@@ -553,13 +504,11 @@ impl Events {
             content.extend(std::mem::take(&mut self.ready));
             content.extend(b"\r\n");
         }
-        if is_last {
-            self.known.is_over = true;
+        if self.is_over {
             content.extend(LAST_CHUNK);
             Piece::Last(&content).encode(out);
         } else if !content.is_empty() {
-            let cursor = self.cursor.as_ref().filter(|_| !self.is_past_cursor).map(Cursor::label);
-            Piece::Events { cursor: cursor.as_deref(), content: &content }.encode(out);
+            Piece::Events { cursor: self.label().as_deref(), content: &content }.encode(out);
         }
     }
 }

@@ -1,11 +1,16 @@
-//! Finds the events that a provider sends again, where their names have no documented order.
+//! Checks that a stream goes on where the last one stopped, if its events' ids have no documented order.
 //!
-//! A program keeps only the last name. But a replay of earlier events must come by that one, so the first
-//! events of a new stream are withheld for a moment, to see whether it follows them.
+//! A server may send events again. A program keeps only the last id, but a replay must come by that one, so
+//! a stream's first events are withheld for a moment, to see whether it follows them.
+//!
+//! A server of plain events that has forgotten an answer may begin a new one. One that knows the answer goes
+//! on with the same event whenever it is asked, so it is asked twice.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Break, Cursor, Stage};
+use super::completion::{Protocol, Stage};
+use super::cursor::Passed;
+use super::{Break, Cursor};
 
 /// Where a stream was asked to go on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -13,72 +18,60 @@ pub struct Seam {
     pub cursor: Cursor,
     /// Why none of the events since has been passed on.
     pub doubt: Option<Doubt>,
-    pub proof: Proof,
-    pub priming: Priming,
-    /// The name of the last event that was taken for priming, on this stream or else on an earlier one.
-    pub left_out: Option<String>,
-    /// That event itself, if it is this stream's latest.
-    pub blank: Vec<u8>,
-}
-
-/// An MCP server begins each stream with a new id and no data. An event of the answer may look the same, but
-/// has the same id whenever it is asked for.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Priming {
-    Unknown,
-    /// The same request has brought another id first.
-    Expected,
-    LeftOut,
-}
-
-/// Whether the server goes on with the same answer, where no event names that. One that does goes on with the
-/// same event whenever it is asked. One that has forgotten the answer may begin a new one each time.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Proof {
-    /// With the event that the same request has just brought first, if it has been made before.
-    Wanted(Option<String>),
-    Given,
+    /// The ids with which earlier requests began, for as long as this one must begin with one of them.
+    pub expected: Option<Vec<String>>,
+    /// The id and the bytes of an event with no data, with which servers of MCP begin each stream.
+    pub left_out: Option<(String, Vec<u8>)>,
+    /// Those of the cursor's [passed events](Passed) that have come again.
+    pub replayed: Passed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
-    /// Their names say nothing. They count as new unless the cursor follows.
+    /// Their ids say nothing. They count as new unless the cursor follows.
     Unordered,
     /// They are numbered like those that the program has had, and never count as new.
     Earlier,
-    /// They have no names, and follow an answer that may be whole.
-    Unnamed,
 }
 
 impl Seam {
-    /// Takes the name of one of the stream's first events, and that of the answer's first.
-    pub fn handle_first(&mut self, name: Option<&str>, first_name: &str) -> Result<(), Break> {
-        self.doubt = self.doubt_about(name.unwrap_or_default(), first_name);
-        let Proof::Wanted(offer) = &self.proof else { return Ok(()) };
-        // After a close even the next number proves nothing: a server may count through all its answers.
-        let is_after_close = self.cursor.stage != Stage::Running;
-        let is_needed = is_after_close || self.doubt == Some(Doubt::Unordered);
-        match name {
-            None if is_after_close => self.doubt = Some(Doubt::Unnamed),
-            None => {}
-            Some(it)
-                if is_needed && ![offer.as_deref(), self.left_out.as_deref()].contains(&name) =>
-            {
-                return Err(Break::Offer(it.into()));
-            }
-            Some(_) => self.proof = Proof::Given,
-        }
-        Ok(())
+    pub fn new(cursor: Cursor, protocol: Protocol, first_ids: Vec<String>) -> Self {
+        let expected = (protocol == Protocol::Plain).then_some(first_ids);
+        Self { cursor, doubt: None, expected, left_out: None, replayed: Passed::default() }
     }
 
-    /// Whether a blank event that has proved nothing is to be left out.
-    pub fn take_for_priming(&mut self, name: &str, event: &[u8]) -> bool {
-        let is_priming = self.priming == Priming::Expected;
-        if is_priming {
-            (self.priming, self.doubt, self.left_out) = (Priming::LeftOut, None, Some(name.into()));
-            self.blank = event.into();
+    /// Takes the id of one of the stream's first events, and that of the answer's first. `blank` is the event
+    /// if it has no data. Returns whether it is part of the answer.
+    pub fn admit(
+        &mut self,
+        name: Option<&str>,
+        first_name: &str,
+        blank: Option<&[u8]>,
+        protocol: Protocol,
+    ) -> Result<bool, Break> {
+        let doubt = self.doubt_about(name.unwrap_or_default(), first_name);
+        if let Some(name) = name {
+            // After a close even the next number proves nothing: a server may count through all its answers.
+            let is_unproven = self.cursor.stage == Stage::Closed || doubt == Some(Doubt::Unordered);
+            let unmet = self
+                .expected
+                .as_ref()
+                .filter(|ids| is_unproven && !ids.iter().any(|it| it == name));
+            let is_priming = match protocol {
+                Protocol::McpCall => is_unproven,
+                _ => unmet.is_some_and(|ids| !ids.is_empty()),
+            };
+            if let Some(blank) = blank.filter(|_| is_priming) {
+                self.left_out = Some((name.into(), blank.into()));
+                return Ok(false);
+            }
+            if unmet.is_some() {
+                return Err(Break::Offer { name: name.into(), is_blank: blank.is_some() });
+            }
+            self.expected = None;
         }
-        is_priming
+        self.doubt = doubt;
+        Ok(true)
     }
 
     fn doubt_about(&self, name: &str, first_name: &str) -> Option<Doubt> {

@@ -21,12 +21,6 @@ pub struct Splitter {
     is_in_event: bool,
 }
 
-/// An event up to and including its empty line, or the rest of one.
-pub struct Event<'a> {
-    pub bytes: &'a [u8],
-    pub is_whole: bool,
-}
-
 impl Splitter {
     pub fn push(&mut self, bytes: &[u8]) {
         self.scanned -= self.start;
@@ -41,7 +35,8 @@ impl Splitter {
         self.bytes.len() - self.start
     }
 
-    pub fn poll_event(&mut self) -> Option<Event<'_>> {
+    /// An event up to and including its empty line, or the rest of one.
+    pub fn poll_event(&mut self) -> Option<&[u8]> {
         loop {
             let rest = &self.bytes[self.scanned..];
             let text_bytes = memchr::memchr2(b'\r', b'\n', rest).unwrap_or(rest.len());
@@ -56,8 +51,8 @@ impl Splitter {
             };
             if !std::mem::take(&mut self.is_in_line) {
                 let start = std::mem::replace(&mut self.start, self.scanned);
-                let is_whole = !std::mem::take(&mut self.is_in_event);
-                return Some(Event { bytes: &self.bytes[start..self.start], is_whole });
+                self.is_in_event = false;
+                return Some(&self.bytes[start..self.start]);
             }
         }
     }

@@ -21,6 +21,9 @@ impl Seen {
         let mut pieces = Vec::new();
         events.push(bytes);
         let polled = events.poll(has_ended.then_some(End::Framed), true, &mut pieces);
+        if polled == Err(Break::Cut) && events.has_advanced() {
+            events.handle_cut(&mut pieces);
+        }
         let mut rest = &pieces[..];
         while let Some((piece, length)) = Piece::decode(rest).unwrap() {
             match piece {
@@ -46,12 +49,9 @@ impl Seen {
     }
 
     fn resume(&self, dialect: Resume) -> Option<Events> {
-        Some(Events::resume(
-            dialect,
-            self.id.clone()?,
-            Cursor::parse(self.cursor.as_ref()?)?,
-            &Evidence::default(),
-        ))
+        let cursor = Cursor::parse(dialect, self.cursor.as_ref()?)?;
+        let (id, retries) = (self.id.as_ref()?, Retries::default());
+        Some(Events::resume(dialect, protocol(dialect), id, cursor, &retries))
     }
 
     fn text(&self) -> String {
@@ -63,8 +63,12 @@ impl Seen {
     }
 }
 
+fn protocol(dialect: Resume) -> Protocol {
+    if dialect == LastEventId { Protocol::Plain } else { Protocol::Model }
+}
+
 fn begin(dialect: Resume) -> Events {
-    Events::begin(dialect, b"HEAD".into())
+    Events::begin(dialect, protocol(dialect), Includes::default(), b"HEAD".into())
 }
 
 fn openai(kind: &str, number: usize) -> String {
@@ -102,7 +106,7 @@ proptest! {
         let mut seen = Seen::default();
         for cut in cuts.into_iter().map(Some).chain([None]) {
             let mut events = seen.resume(dialect).unwrap_or_else(|| begin(dialect));
-            let next = events.cursor.as_ref().map_or(0, |it| it.event.parse::<usize>().unwrap() + 1);
+            let next = events.cursor.event.parse::<usize>().map_or(0, |it| it + 1);
             // Nothing tells such an answer from one that the server has forgotten.
             prop_assume!(dialect != LastEventId || next < all.len());
             let rest = all[next..].concat().into_bytes();
@@ -133,7 +137,6 @@ fn a_provider_that_goes_on_elsewhere_is_not_passed_on() {
     for (dialect, start, stray) in [
         (OpenaiResponses, &*start, openai("delta", 3)),
         (OpenaiResponses, &start, openai("created", 0).replace("r1", "r2")),
-        (OpenaiResponses, &start, "data: [DONE]\n\n".into()),
         (OpenaiResponses, &start, "data: what\n\n".into()),
         (GeminiInteractions, &first, event(GeminiInteractions, 1, true).replace("r1", "r2")),
         (GeminiInteractions, &both, both.clone()),
@@ -200,7 +203,8 @@ fn a_response_is_recognised_wherever_the_anchor_runs_out_of_room() {
     let response = format!("id: 1\ndata: {{\"id\":1,\"result\":\"{text}\"}}\n\n");
     for at in [0, 3, 20, START_BYTES_MIN, response.len() - 1] {
         let mut seen = Seen::after(LastEventId, "id: 0\ndata: a\n\n");
-        let mut events = seen.resume(LastEventId).unwrap().with_mcp(true);
+        let mut events =
+            Events { protocol: Protocol::McpCall, ..seen.resume(LastEventId).unwrap() };
         let (start, rest) = response.as_bytes().split_at(at);
         events.push(start);
         events.poll(None, false, &mut Vec::new()).unwrap();
@@ -227,13 +231,15 @@ fn a_follow_up_reaches_only_its_own_answer() {
         [
             redirected(OpenaiResponses, "POST /v1/responses", "r_1", Some("r7")),
             redirected(GeminiInteractions, "POST /v1/interactions?key=k", "i", Some("ra&b c")),
+            redirected(GeminiInteractions, "POST /interactions", "i", Some("0,1,9;r")),
             redirected(LastEventId, "POST /mcp", "0", Some("r7")),
-            redirected(OpenaiResponses, "POST /responses?v=1", "r_1", None),
+            redirected(OpenaiResponses, "POST /responses?v=1", "r_1 5", None),
         ]
         .map(Option::unwrap),
         [
             "GET /v1/responses/r_1?stream=true&starting_after=7 HTTP/1.1|A: b",
             "GET /v1/interactions/i?key=k&stream=true&last_event_id=a%26b%20c HTTP/1.1|A: b",
+            "GET /interactions/i?stream=true HTTP/1.1|A: b",
             "GET /mcp HTTP/1.1|A: b|Last-Event-ID: 7",
             "POST /responses/r_1/cancel?v=1 HTTP/1.1|A: b|Accept: application/json|Content-Length: 0",
         ]
