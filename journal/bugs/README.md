@@ -428,6 +428,9 @@ The independent reviews that found these were made by models.
 - [A restore erased the new cluster's quotas](restore-erased-quotas.md)
 - [A restore merged quotas without a limit](restore-merged-quotas-without-limit.md)
 - [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
+- [A refusal made half an answer whole](a-refusal-made-half-an-answer-whole.md)
+- [Resumption differed from what providers do](resumption-differed-from-what-providers-do.md)
+- [The client differed from the standard one in five small ways](the-client-differed-in-five-small-ways.md)
 - [A resumed answer repeated events](resumed-answer-repeated-events.md)
 - [Resumed answers were spliced, cut or reset](resumed-answer-was-spliced-cut-or-reset.md)
 - [Resumed calls to the Python server of MCP hung, broke or ended early](resumed-calls-of-mcp-ended-wrongly.md)

@@ -17,13 +17,20 @@ const decompression = (format) => new DecompressionStream(/** @type {Compression
 export function decoded(content, headers, brotli) {
   const codings = (headers.get("content-encoding") ?? "").toLowerCase().split(",").map((it) => it.trim().replace("x-gzip", "gzip"));
   if (!codings.every((it) => CODINGS.includes(it))) return content;
-  return codings.reduceRight((stream, it) => unlessEmpty(stream, () => (it === "br" ? brotli() : decompression(it))), content);
+  return codings.reduceRight((stream, it) => unlessEmpty(stream, (byte) => (it === "br" ? brotli() : decompression(formatOf(it, byte)))), content);
 }
+
+/**
+ * Some servers send `deflate` without zlib's header, whose first byte names method 8. The standard `fetch` reads both.
+ * @param {string} coding
+ * @param {number} firstByte
+ */
+const formatOf = (coding, firstByte) => (coding === "deflate" && (firstByte & 0x0f) !== 8 ? "deflate-raw" : coding);
 
 /**
  * A decoder takes an empty body for one that was cut short, and the standard `fetch` does not.
  * @param {ReadableStream<Uint8Array>} coded
- * @param {() => ReadableWritablePair} decoder
+ * @param {(firstByte: number) => ReadableWritablePair} decoder
  */
 function unlessEmpty(coded, decoder) {
   const source = coded.getReader();
@@ -41,7 +48,7 @@ function unlessEmpty(coded, decoder) {
         cancel: (reason) => source.cancel(reason),
       });
       try {
-        reader = all.pipeThrough(decoder()).getReader();
+        reader = all.pipeThrough(decoder(first.value[0])).getReader();
       } catch (error) {
         await source.cancel(error);
         throw error;

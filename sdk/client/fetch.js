@@ -77,6 +77,7 @@ function outlivePage(request, connect, send) {
  */
 async function followRedirects(connect, urls, request, signal, brotli) {
   const headers = new Headers(request.headers);
+  if (!headers.has("accept")) headers.set("accept", "*/*");
   let [method, body] = [request.method, new Uint8Array(await request.arrayBuffer())];
 
   for (let redirects = 0; ; redirects++) {
@@ -84,7 +85,7 @@ async function followRedirects(connect, urls, request, signal, brotli) {
     const location = response.headers.get("location");
     if (!REDIRECTS.includes(response.status) || location === null || request.redirect === "manual") {
       await checkIntegrity(response, request.integrity);
-      return Object.defineProperties(response, { url: { value: urls[0] }, redirected: { value: redirects > 0 } });
+      return withSource(response, urls[0].split("#")[0], redirects > 0);
     }
     await response.body?.cancel();
     if (request.redirect === "error" || redirects === REDIRECTS_MAX) throw new TypeError("fetch failed: a redirect");
@@ -95,10 +96,24 @@ async function followRedirects(connect, urls, request, signal, brotli) {
     const target = new URL(location, urls[0]);
     if (!urls.some((url) => new URL(url).origin === target.origin)) {
       for (const name of ["authorization", "cookie", "proxy-authorization"]) headers.delete(name);
-      return nativeFetch(target, { method, headers, signal, integrity: request.integrity, ...(body.length > 0 && { body }) });
+      const elsewhere = await nativeFetch(target, { method, headers, signal, integrity: request.integrity, ...(body.length > 0 && { body }) });
+      return withSource(elsewhere, elsewhere.url, true);
     }
     urls = urls.map((url) => new URL(url).origin + target.pathname + target.search);
   }
+}
+
+/**
+ * Says where an answer came from, which a `Response` cannot be constructed with. Its clones say the same.
+ * @param {Response} response
+ * @param {string} url
+ * @param {boolean} redirected
+ * @returns {Response}
+ */
+function withSource(response, url, redirected) {
+  const copy = response.clone.bind(response);
+  const clone = { value: () => withSource(copy(), url, redirected), configurable: true, writable: true };
+  return Object.defineProperties(response, { url: { value: url }, redirected: { value: redirected }, clone });
 }
 
 /**

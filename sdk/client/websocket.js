@@ -13,6 +13,9 @@ const CLOSE_TIMEOUT_MS = 35_000;
 /** @param {number} code @param {Uint8Array} [reason] */
 const closePayload = (code, reason = new Uint8Array()) => Uint8Array.of(code >> 8, code & 0xff, ...reason);
 
+/** @param {number} code Whether a frame may carry it (RFC 6455, 7.4). */
+const isSendable = (code) => (code >= 1000 && code <= 1014 && ![1004, NO_CODE, ABNORMAL].includes(code)) || (code >= 3000 && code <= 4999);
+
 /** @param {unknown} value Unlike `instanceof`, this knows what another frame has made. */
 const kindOf = (value) => Object.prototype.toString.call(value).slice("[object ".length, -1);
 
@@ -193,8 +196,10 @@ class ResumingWebSocket extends EventTarget {
       const text = opcode === TEXT || opcode === CLOSE ? decodeText(payload.subarray(opcode === TEXT ? 0 : 2)) : "";
       if (text === undefined) return this.#fail("the program sent text that is not UTF-8");
       if (opcode === CLOSE && payload.length !== 1) {
+        const code = payload.length > 0 ? (payload[0] << 8) | payload[1] : NO_CODE;
+        if (payload.length > 0 && !isSendable(code)) return this.#fail(`the program closed with the invalid code ${code}`);
         if (this.readyState === OPEN) this.#connection.write(encodeFrame(CLOSE, payload.subarray(0, 2)));
-        return this.#finish(payload.length > 0 ? (payload[0] << 8) | payload[1] : NO_CODE, text, true);
+        return this.#finish(code, text, true);
       }
       if (![TEXT, BINARY, PING, PONG].includes(opcode)) return this.#fail("the program sent a malformed frame");
       if (this.readyState !== OPEN || opcode === PONG) continue;

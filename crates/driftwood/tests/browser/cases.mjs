@@ -31,6 +31,13 @@ export async function outcomes({ fetch, WebSocket }, url) {
     latin1Request: () => header("X-Name", { "X-Name": "café" }),
     language: () => header("Accept-Language", { "Accept-Language": "de" }),
     cacheControl: () => header("Cache-Control", { "Cache-Control": "max-age=9" }),
+    accept: () => header("Accept", {}),
+    async clone() {
+      const copy = (await fetch(saying("303 See Other\r\nLocation: /show"))).clone().clone();
+      return [copy.url, copy.redirected];
+    },
+    bareDeflate: () => text(saying("200 OK\r\nContent-Encoding: deflate", "%cb%c8%04%00")),
+    deflate: () => text(saying("200 OK\r\nContent-Encoding: deflate", "%78%9c%cb%c8%04%00%01%3b%00%d2")),
     noPragma: () => header("Pragma", {}),
     gzip: () => coded("gzip"),
     emptyCoded: async () => {

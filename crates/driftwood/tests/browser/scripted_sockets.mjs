@@ -6,6 +6,7 @@ import { afterEach, beforeEach, mock, test } from "node:test";
 const page = new EventTarget();
 globalThis.addEventListener = page.addEventListener.bind(page);
 const { Connection } = await import("../../../../sdk/client/connection.js");
+const { webSocketWith } = await import("../../../../sdk/client/websocket.js");
 
 beforeEach(() => {
   mock.timers.enable({ apis: ["setTimeout", "Date"] });
@@ -46,6 +47,19 @@ test("an open counts only the opens before it, and says how old the first is", (
     return [attempt, is_new, Math.round(age_ms / 60_000)];
   });
   assert.deepEqual(claims, [[1, true, 0], [2, true, 1], [3, false, 61]]);
+});
+
+test("a close is clean only with a code that a frame may carry", async () => {
+  for (const [sent, code, wasClean] of [[1000, 1000, true], [1012, 1012, true], [4999, 4999, true], [999, 1006, false], [1005, 1006, false], [1006, 1006, false], [2000, 1006, false]]) {
+    let anchor;
+    const WebSocket = webSocketWith((_url, _protocol, events) => ((anchor = events), { send() {}, close() {} }));
+    const closed = new Promise((resolve) => (new WebSocket("ws://a").onclose = resolve));
+    anchor.open();
+    for (const it of [ACCEPTED, { type: "head", status: 101, reason: "", headers: [] }]) anchor.message(JSON.stringify(it));
+    anchor.message(Uint8Array.of(0x88, 2, sent >> 8, sent & 0xff));
+    const event = await closed;
+    assert.deepEqual([event.code, event.wasClean], [code, wasClean]);
+  }
 });
 
 test("a handshake's status is an answer only if it refuses a request that never left", () => {
