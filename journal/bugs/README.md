@@ -490,3 +490,4 @@ The independent reviews that found these were made by models.
 - [Whole answers ended in an error under `resume`, and empty events were dropped](whole-answers-ended-in-an-error.md)
 - [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
+- [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)

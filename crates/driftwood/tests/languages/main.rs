@@ -3,6 +3,7 @@
 mod ageing;
 mod calls;
 mod chat;
+mod closed_port;
 mod coding_agent;
 mod dev;
 mod endings;

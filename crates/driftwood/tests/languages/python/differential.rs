@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::process::{Command, Output};
 use std::sync::LazyLock;
 use std::{fs, thread};
@@ -13,6 +13,7 @@ use driftwood_lab::once_per_run;
 use rustls::{ServerConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 
+use crate::closed_port;
 use crate::project::Project;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,9 +82,8 @@ static OUTCOMES: LazyLock<Result<Outcomes>> =
 fn outcomes() -> Result<Outcomes> {
     let project = Project::copy_of("crates/driftwood/tests/languages/python/differential")?;
     let (port, tls_port) = (echo_server()?.to_string(), secure_echo_server()?.to_string());
-    // Nothing can listen on the port of a client that stays connected.
-    let client = TcpStream::connect(format!("127.0.0.1:{port}"))?;
-    let closed_port = client.local_addr()?.port().to_string();
+    let refusing = closed_port::hold()?;
+    let closed_port = refusing.local_addr()?.port().to_string();
     let variables = [
         ("PORT", &*port),
         ("CLOSED_PORT", &closed_port),

@@ -1,7 +1,7 @@
 //! `net.connect` says whether the connection could be made.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{FormatLevel, Frame, Offset};
 use driftwood_runtime::{Input, Takeover};
 
+use crate::closed_port;
 use crate::in_process::compile;
 use crate::project::{Project, output};
 use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
@@ -19,9 +20,8 @@ use crate::rig::{ANCHOR, FakeWorld, Rig, egress, spec};
 fn connections_to_an_open_and_a_closed_port_go_as_in_node() -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let open = listener.local_addr()?;
-    // Nothing can listen on the port of a client that stays connected.
-    let client = TcpStream::connect(open)?;
-    let closed = client.local_addr()?;
+    let refusing = closed_port::hold()?;
+    let closed = refusing.local_addr()?;
     thread::spawn(move || {
         for mut socket in listener.incoming().flatten() {
             thread::spawn(move || {
