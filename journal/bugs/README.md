@@ -6,6 +6,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 ## Anchors and connections
 
 - [A retry with no copy left made users wait](a-retry-with-no-copy-left-users-waiting.md)
+- [A team saw other teams' programs in `nodes`](a-team-saw-other-teams-programs-in-nodes.md)
 - [The anchor changed what cookies and redirects mean](anchor-changed-what-cookies-and-redirects-mean.md)
 - [A guest that spoke HTTP/1.0 found chunk sizes in the body](chunk-sizes-in-an-http-1-0-body.md)
 - [After two replacements at once, `cluster.json` named a process that had ended](cluster-json-names-a-replaced-anchor.md)

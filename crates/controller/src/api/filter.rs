@@ -1,12 +1,15 @@
 //! What each token is shown. Every answer in JSON passes through here, after its handler has returned.
+//!
+//! A grant that is less than the cluster's own gets only the fields that are named here.
 
 use std::collections::BTreeMap;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use driftwood_protocol::Position;
-use driftwood_protocol::control::{Assignment, Outcome};
+use driftwood_protocol::control::{Assignment, Outcome, Vitals};
+use driftwood_protocol::machine::Machine;
 use driftwood_protocol::ticket::IssuedTicket;
+use driftwood_protocol::{History, Position};
 use driftwood_tls::Folder;
 use http::header::CONTENT_TYPE;
 use serde::Serialize;
@@ -61,42 +64,69 @@ impl<T: Filter> Filter for Vec<T> {
     }
 }
 
+/// Names the fields that pass as they are, and after a `;` those that the code below it looks at.
+///
+/// A type that gains a field stops compiling here, until somebody has decided who may see that.
+macro_rules! pass {
+    ($value:expr => $name:ident { $($passed:ident),* $(; $($checked:ident),*)? }) => {
+        let $name { $($passed: _,)* $($($checked,)*)? } = $value;
+    };
+}
+
 /// A URL is a credential, and a failure is told with the program's own words.
 impl Filter for ProgramView {
     fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => ProgramView {
+            name, id, revision, labels, state, held, held_in_original, paused, executor, epoch,
+            url_generation, usage; app, urls, outcome
+        });
         if grant.role == TokenRole::Read {
-            self.urls.clear();
-            if let Some(Outcome::Failed(why) | Outcome::Diverged(why)) = &mut self.outcome {
+            urls.clear();
+            if let Some(Outcome::Failed(why) | Outcome::Diverged(why)) = outcome {
                 "a `read` token is not told why".clone_into(why);
             }
         }
-        grant.covers(&self.app)
+        grant.covers(app)
     }
 }
 
 impl Filter for Inspection {
     fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Inspection {
+            module, started_at_ms, standby, standbys, ready_standbys, recovery, slow_replay, past;
+            program, history
+        });
+        history.filter(grant) && program.filter(grant)
+    }
+}
+
+/// It is one program's, whose app the caller checks.
+impl Filter for History {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => History { latest, fallback, refuge });
         if grant.role == TokenRole::Read {
-            let parents = self.history.kept_mut().filter_map(|it| it.parent.as_mut());
+            let parents = self.kept_mut().filter_map(|it| it.parent.as_mut());
             for rescue in parents.flat_map(|it| it.rescues_mut()) {
                 rescue.unlisted_effects += std::mem::take(&mut rescue.effects).len() as u64;
             }
         }
-        self.program.filter(grant)
+        true
     }
 }
 
 impl Filter for Forked {
     fn filter(&mut self, grant: &Grant) -> bool {
-        self.program.filter(grant)
+        pass!(self => Forked { effects, unlisted_effects, inputs_left_out, before_upgrade; program });
+        grant.role >= TokenRole::Start && program.filter(grant)
     }
 }
 
 /// What follows a colon may be a program's own words.
 impl Filter for Event {
     fn filter(&mut self, grant: &Grant) -> bool {
-        if grant.role == TokenRole::Read && self.failover.is_none() {
-            self.text.truncate(self.text.find(':').unwrap_or(self.text.len()));
+        pass!(self => Event { serial, at_ms, subject; text, failover });
+        if grant.role == TokenRole::Read && failover.is_none() {
+            text.truncate(text.find(':').unwrap_or(text.len()));
         }
         !grant.is_limited()
     }
@@ -104,6 +134,10 @@ impl Filter for Event {
 
 impl Filter for StatusView {
     fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => StatusView {
+            leader, term, format, executors_up, anchors_up, programs, failing_deletions, problems,
+            problem_details
+        });
         if grant.is_limited() {
             *self = std::mem::take(self).without_names();
         }
@@ -111,43 +145,114 @@ impl Filter for StatusView {
     }
 }
 
+/// Teams share the nodes. Each is told how full one is, and not with whose programs or at what price.
+impl Filter for NodeView {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => NodeView {
+            name, role, state, formats, rack, zone, is_cordoned, boot, programs, standby_for,
+            connections; machine, vitals
+        });
+        pass!(machine => Machine { labels, is_ephemeral; cost_micros });
+        if grant.is_limited() {
+            *cost_micros = 0;
+            *vitals = vitals.as_ref().map(totals);
+        }
+        true
+    }
+}
+
+/// Vitals are written for the leader, which may know anything. All that is not named here is left blank.
+fn totals(vitals: &Vitals) -> Vitals {
+    Vitals {
+        memory: vitals.memory,
+        memory_bytes: vitals.memory_bytes,
+        programs: vitals.programs,
+        overloaded: vitals.overloaded,
+        events: vitals.events,
+        durable: vitals.durable,
+        commit_us: vitals.commit_us,
+        ..Vitals::default()
+    }
+}
+
 impl Filter for AppView {
     fn filter(&mut self, grant: &Grant) -> bool {
-        grant.covers(&self.name)
+        pass!(self => AppView { module, revision, programs, usage; name });
+        grant.covers(name)
     }
 }
 
 impl Filter for SecretView {
     fn filter(&mut self, grant: &Grant) -> bool {
-        self.binding.apps.retain(|app| grant.covers(app));
-        !grant.is_limited() || !self.binding.apps.is_empty()
+        pass!(self => SecretView { name, program; binding });
+        binding.apps.retain(|app| grant.covers(app));
+        !grant.is_limited() || !binding.apps.is_empty()
     }
 }
 
 impl Filter for BTreeMap<String, Quota> {
     fn filter(&mut self, grant: &Grant) -> bool {
-        self.retain(|app, _| grant.covers(app));
+        self.retain(|app, quota| {
+            pass!(quota => Quota { programs, memory_bytes });
+            grant.covers(app)
+        });
         true
     }
 }
 
-macro_rules! whole_if {
-    ($allows:expr, $($name:ty),*) => {$(
+// The next three name no app. The leader has checked the one that was asked about.
+
+impl Filter for RevisionView {
+    fn filter(&mut self, _: &Grant) -> bool {
+        pass!(self => RevisionView { revision, module, deployed_at_ms, changes, current });
+        true
+    }
+}
+
+impl Filter for IssuedTicket {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => IssuedTicket { name, ticket, expires_at_ms, url, urls });
+        grant.role >= TokenRole::Start
+    }
+}
+
+impl Filter for StreamView {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => StreamView { kind, anchor, to, key, held, request, received_bytes, sent_bytes });
+        grant.role >= TokenRole::Start
+    }
+}
+
+impl Filter for Capacity {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Capacity {
+            usable_bytes, largest_zone_bytes, awake_bytes, asleep_bytes, headroom_bytes,
+            busy_executors, cost_micros
+        });
+        !grant.is_limited()
+    }
+}
+
+/// A joining machine's own certificate files, which are of no use in part.
+impl Filter for Folder {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        !grant.is_limited() && matches!(grant.role, TokenRole::Join | TokenRole::Admin)
+    }
+}
+
+macro_rules! whole_for_the_clusters_grant {
+    ($($name:ty),*) => {$(
         impl Filter for $name {
             fn filter(&mut self, grant: &Grant) -> bool {
-                $allows(grant)
+                grant == &Grant::EVERYTHING
             }
         }
     )*};
 }
 
-// These name no app. The leader has checked the one that was asked about, if any.
-whole_if!(|_| true, NodeView, RevisionView);
-whole_if!(|it: &Grant| it.role >= TokenRole::Start, IssuedTicket, StreamView);
-whole_if!(|it: &Grant| !it.is_limited(), Capacity, Folder);
-whole_if!(|it| it == &Grant::EVERYTHING, AuditEntry, IssuedToken, KeyView, KeysView, Token);
+whole_for_the_clusters_grant!(AuditEntry, IssuedToken, KeyView, KeysView, Token);
 // For replays and backups.
-whole_if!(|it| it == &Grant::EVERYTHING, Assignment, Catalog, Page, Position, bool);
+whole_for_the_clusters_grant!(Assignment, Catalog, Page, Position, bool);
 
 #[cfg(test)]
 mod tests {

@@ -28,6 +28,8 @@ pub struct Rig {
     pub metadata: Memory,
     pub journal: Journal,
     pub store: Store,
+    /// What its executors report.
+    pub vitals: Vitals,
 }
 
 pub struct Running {
@@ -74,7 +76,7 @@ impl Rig {
         let ledgers = Arc::new(driftwood_journal::Memory::new());
         let store = Store::memory();
         let journal = Journal::new(ledgers, Arc::new(metadata.clone()), store.keys().clone());
-        Self { network: Arc::default(), metadata, journal, store }
+        Self { network: Arc::default(), metadata, journal, store, vitals: Vitals::default() }
     }
 
     pub fn config(&self, name: &str, api_url: &str) -> Config {
@@ -133,7 +135,8 @@ impl Rig {
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, orders) = mpsc::channel(16);
         let mut tasks = JoinSet::new();
-        tasks.spawn(uplink.run(|| Report::Vitals(Vitals::default()), outgoing, events));
+        let vitals = self.vitals.clone();
+        tasks.spawn(uplink.run(move || Report::Vitals(vitals.clone()), outgoing, events));
         (reports, orders, tasks)
     }
 

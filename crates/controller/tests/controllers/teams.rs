@@ -7,7 +7,8 @@ use driftwood_controller::api::{Client, Upload};
 use driftwood_controller::view::RefusalKind::{Conflict, Forbidden, Overloaded, Unauthorized};
 use driftwood_controller::view::TokenRole::{self, Admin, Deploy, Join, Read, Start as Starter};
 use driftwood_controller::view::{Fork, IssuedToken, ProgramQuery, Quota, Start, TokenRequest};
-use driftwood_protocol::control::Binding;
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::{Binding, Memory, Vitals};
 use driftwood_protocol::copy::{Change, Request, Work};
 use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -230,6 +231,31 @@ async fn no_route_shows_a_team_anothers_app_and_the_audit_log_has_each_refusal()
         assert_eq!(entries.len(), refusals);
         assert!(entries.iter().all(|it| it.refusal.is_some()), "{entries:#?}");
     }
+}
+
+#[tokio::test]
+async fn a_team_is_told_how_full_an_executor_is_and_not_whose_programs_fill_it() {
+    let mut rig = Rig::new();
+    rig.vitals = Vitals {
+        largest: vec![(ProgramId(770_077), 880_088)],
+        downloading: vec![ProgramId(990_099)],
+        store_refusal: Some("programs/660066 is denied".into()),
+        memory: Memory { capacity_bytes: 1 << 40, used_bytes: 550_055 },
+        ..Vitals::default()
+    };
+    let (_leader, url) = serve(&rig, "c0", Arc::default()).await;
+    let (_executor, root) = (rig.executor(1), client(&[&url]));
+    let vitals = async |client: &Client| client.nodes().await.unwrap().pop()?.vitals;
+    until("it has reported", async || vitals(&root).await.as_ref() == Some(&rig.vitals)).await;
+    for role in [Read, Admin] {
+        let team = Client::new(vec![url.clone()], Some(token(&root, role, &["a"]).await.token));
+        assert_eq!(
+            vitals(&team).await,
+            Some(Vitals { memory: rig.vitals.memory, ..Vitals::default() })
+        );
+    }
+    let reader = Client::new(vec![url.clone()], Some(token(&root, Read, &[]).await.token));
+    assert_eq!(vitals(&reader).await.as_ref(), Some(&rig.vitals));
 }
 
 #[tokio::test]
