@@ -7,6 +7,7 @@ use driftwood_protocol::control::millis;
 use driftwood_protocol::wall_clock::WallClock;
 
 use super::fleet::{Departure, Executor, Program};
+use crate::detector::Detector;
 use crate::view::{Ending, Event, Failover, Recovered};
 
 const EVENTS_MAX: usize = 2_048;
@@ -63,14 +64,17 @@ impl Events {
         &mut self,
         executor: &Executor,
         ending: Ending,
-        heard_at: Duration,
+        detector: &Detector,
         now: Duration,
     ) -> u64 {
         if executor.departure == Departure::Dismissed {
             return self.push(executor.name.clone(), "has shut down".to_owned(), None, now);
         }
         crate::metrics::EVICTIONS.inc();
+        let alive_at = detector.alive_at(executor.boot);
+        let heard_at = alive_at.unwrap_or_else(|| detector.heard_at(executor.boot));
         let failover = Failover {
+            began_earlier: alive_at.is_none(),
             last_heard_at_ms: millis(heard_at),
             detected_ms: millis(now.saturating_sub(heard_at)),
             sealed_ms: None,

@@ -183,8 +183,7 @@ impl Cluster {
         let Some(executor) = self.fleet.executor(boot) else { return };
         // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
-        let event =
-            self.events.handle_eviction(executor, ending, self.detector.heard_at(boot), self.now);
+        let event = self.events.handle_eviction(executor, ending, &self.detector, self.now);
         // A new leader could not tell on suspicion which programs have users.
         let mut unprepared = Vec::new();
         for program in self.fleet.each(executor.owned()) {

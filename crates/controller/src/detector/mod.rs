@@ -19,6 +19,7 @@ mod pauses;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
@@ -50,6 +51,8 @@ pub struct Detector {
     nodes: BTreeMap<Boot, Node>,
     now: Duration,
     last_tick_at: Duration,
+    /// From the start of the leader's last pause until it has read what arrived meanwhile.
+    backlog: Range<Duration>,
     are_most_starved: bool,
 }
 
@@ -60,6 +63,7 @@ impl Detector {
             nodes: BTreeMap::new(),
             now,
             last_tick_at: now,
+            backlog: now..now,
             are_most_starved: false,
         }
     }
@@ -89,14 +93,36 @@ impl Detector {
     pub fn handle_time(&mut self, now: Duration) {
         self.now = now;
         if now.saturating_sub(self.last_tick_at) > LEADER_PAUSE {
+            self.backlog = self.earliest_sending(self.last_tick_at)..now + LEADER_PAUSE;
             self.last_tick_at = now;
             self.nodes.values_mut().for_each(Node::watch_contact_afresh);
             self.nodes.values_mut().for_each(|node| node.doubt_until(now + DOUBT_LASTS));
         }
     }
 
+    /// A message that waited through a pause of the leader does not show that its sender outlived the pause.
+    fn earliest_sending(&self, read_at: Duration) -> Duration {
+        if self.backlog.contains(&read_at) { self.backlog.start } else { read_at }
+    }
+
+    /// The last time at which it is known to have been alive. None if this controller has never heard it.
+    pub fn alive_at(&self, boot: Boot) -> Option<Duration> {
+        self.nodes.get(&boot)?.alive_at
+    }
+
+    fn hear(&mut self, boot: Boot, handle: impl FnOnce(&mut Node, Duration)) {
+        let sent_at = self.earliest_sending(self.now);
+        self.update(boot, |node, now| {
+            handle(node, now);
+            // Heartbeats stop counting if nothing comes on the connection.
+            if node.heard_at() == now {
+                node.alive_at = Some(sent_at);
+            }
+        });
+    }
+
     pub fn handle_connected(&mut self, boot: Boot) {
-        self.update(boot, Node::handle_connected);
+        self.hear(boot, Node::handle_connected);
     }
 
     pub fn handle_disconnected(&mut self, boot: Boot) {
@@ -110,12 +136,12 @@ impl Detector {
 
     /// The node has said something on its control connection.
     pub fn handle_report(&mut self, boot: Boot) {
-        self.update(boot, Node::handle_report);
+        self.hear(boot, Node::handle_report);
     }
 
     /// An executor has sent a heartbeat, by whatever way.
     pub fn handle_heartbeat(&mut self, boot: Boot, log: LogProgress) {
-        self.update(boot, |node, now| node.handle_heartbeat(log, now));
+        self.hear(boot, |node, now| node.handle_heartbeat(log, now));
     }
 
     /// An executor has said for how long it has followed no orders.

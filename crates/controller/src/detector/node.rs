@@ -22,6 +22,8 @@ pub struct Node {
     /// Whether it is yet to connect to this leader, which heard from most nodes before it led.
     is_expected: bool,
     heard_at: Duration,
+    /// The earliest that its last message can have been sent, unless it has sent this controller none.
+    pub alive_at: Option<Duration>,
     silence: Duration,
     /// The same, leaving out heartbeats that came as datagrams.
     control_silence: Duration,
@@ -47,6 +49,7 @@ impl Node {
             is_dropped: false,
             is_expected: false,
             heard_at: now,
+            alive_at: None,
             silence: Duration::ZERO,
             control_silence: Duration::ZERO,
             doubted_until,
@@ -68,6 +71,7 @@ impl Node {
     pub fn inherit(&mut self, silence: Duration, counted: Duration, now: Duration) {
         (self.heard_at, self.silence, self.doubted_until) =
             (now.saturating_sub(silence), counted, now);
+        self.alive_at = Some(self.heard_at);
         self.expect();
     }
 

@@ -161,6 +161,21 @@ fn after_a_pause_of_the_leader_each_node_is_in_doubt_until_it_connects_again() {
 }
 
 #[test]
+fn what_is_read_after_a_pause_of_the_leader_shows_only_that_a_node_lived_when_that_began() {
+    let mut fleet = Fleet::new(3, 3);
+    let paused_at = fleet.now;
+    fleet.tick(ms(120_000));
+    fleet.tick(ms(60_000));
+    fleet.set(0..1, Behaviour::Silent);
+    (0..20).for_each(|_| fleet.tick(TICK));
+    let alive_at = [0, 1].map(|it| fleet.detector.alive_at(Boot(it)));
+    assert_eq!(alive_at, [Some(paused_at), Some(fleet.now)]);
+
+    fleet.detector.watch(Boot(9), Kind::Executor { rack: "0".into() });
+    assert_eq!(fleet.detector.alive_at(Boot(9)), None);
+}
+
+#[test]
 fn heartbeats_keep_an_executor_alive_through_a_stuck_connection_but_not_for_ever() {
     let mut fleet = Fleet::new(3, 3);
     fleet.set(0..1, Behaviour::HeartbeatsOnly);

@@ -21,8 +21,11 @@ pub struct Event {
 /// Where a failover's time went. All is counted from the last message of the lost executor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failover {
-    /// When that message arrived.
+    /// When that message arrived. If it waited through a pause of the leader, when that began.
     pub last_heard_at_ms: u64,
+    /// Whether this leader had no message from it. All is then counted from when it began to listen.
+    #[serde(default)]
+    pub began_earlier: bool,
     /// Until it was evicted.
     pub detected_ms: u64,
     /// Until its log was sealed.

@@ -17,7 +17,12 @@ pub fn text(events: &[Event]) -> String {
 
 fn timeline(failover: &Failover) -> Vec<String> {
     let Failover { detected_ms, sealed_ms, committed_ms, programs, recovered, .. } = failover;
-    let mut steps = vec![(*detected_ms, "after it was last heard from: detected".to_owned())];
+    let start = if failover.began_earlier {
+        "this leader began to listen"
+    } else {
+        "it was last heard from"
+    };
+    let mut steps = vec![(*detected_ms, format!("after {start}: detected"))];
     steps.extend(sealed_ms.map(|at| (at, "log sealed".to_owned())));
     steps.extend(committed_ms.map(|at| (at, "new owners committed".to_owned())));
     steps.extend(recovered.last().map(|last| {
