@@ -9,11 +9,12 @@ const samples = [];
 let previous;
 
 export function plot(nodes) {
+  if (nodes === previous?.nodes) return;
   const at = performance.now();
   // Counters start again with each boot.
   const counters = new Map(nodes.filter((node) => node.vitals).map((node) => [node.boot, node.vitals]));
   if (previous) samples.push(sample(at, counters));
-  previous = { at, counters };
+  previous = { at, counters, nodes };
   while (samples[0]?.at < at - WINDOW_MS) samples.shift();
 
   const latest = samples.at(-1);

@@ -1,63 +1,68 @@
-// Polls the API and shows the page that the address names: `#cluster`, `#program=NAME`, or else a search for programs.
+// Draws the page that the address names: `#cluster`, `#program=NAME`, or else a search for programs.
 
-import { get, signIn } from "./api.js";
+import { token } from "./api.js";
 import { plot } from "./charts.js";
 import { byId, count, h, show } from "./dom.js";
+import { keepDrawing, know, redraw } from "./facts.js";
 import * as overview from "./overview.js";
+import { duration } from "./present.js";
 import * as program from "./program.js";
 import * as programs from "./programs.js";
+import { takeTokenFromAddress } from "./sign-in.js";
 
-const POLL_MS = 1000;
-// A search through a million programs is work for the leader, so a slow refresh is followed by a longer rest.
-const [REST_FACTOR, REST_MS_MAX] = [5, 15_000];
+/** @import { Fact } from "./facts.js" */
+/** @import { Node, Status } from "./views.js" */
 
-const address = () => new URLSearchParams(location.hash.slice(1));
+addEventListener("hashchange", redraw);
+keepDrawing(draw);
 
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  signIn(event.target.elements.token.value);
-});
-
-function turnTo(page) {
+/** @returns {void} */
+function draw() {
+  takeTokenFromAddress();
+  const address = new URLSearchParams(location.hash.slice(1));
+  /** @type {Fact<Status>} */
+  const status = know("status");
+  const name = address.get("program");
+  const page = status.refusal === "unauthorized" ? "sign-in" : name ? "program" : address.has("cluster") ? "overview" : "programs";
   for (const id of ["sign-in", "programs", "overview", "program"]) byId(id).hidden = id !== page;
+  show(byId("summary"), summary(status));
+  if (page === "sign-in") return show(byId("problems"), token() ? problem("critical", whyRefused(status)) : null);
+
+  /** @type {Fact<Node[]>} */
+  const nodes = know("nodes");
+  show(byId("problems"), problems(status, nodes.value ?? []));
+  if (nodes.value) plot(nodes.value);
+  if (page === "program") program.draw(name, nodes);
+  if (page === "overview") overview.draw(address, status, nodes);
+  if (page === "programs") programs.draw(address);
 }
 
-async function refresh() {
-  // A fragment is never sent to a server, and this one should not stay in the history either.
-  if (address().has("token")) {
-    signIn(address().get("token"));
-    history.replaceState(null, "", location.pathname);
-  }
-  const status = await get("status");
-  if (!status.leader) return status.problem_details;
-  const nodes = await get("nodes");
-  const states = Object.entries(status.programs).map(([state, number]) => `${number.toLocaleString()} ${state}`);
-  const serving = [count(status.executors_up, "executor"), count(status.anchors_up, "anchor")];
-  show(byId("summary"), [...states, ...serving, `led by ${status.leader}`].join(" · "));
-  plot(nodes);
-
-  const name = address().get("program");
-  const page = name ? "program" : address().has("cluster") ? "overview" : "programs";
-  await (name ? program.refresh(nodes, name) : page === "overview" ? overview.refresh(nodes) : programs.refresh(address()));
-  turnTo(page);
-  return status.problem_details;
+/** @param {Fact<Status>} status @returns {string} */
+function summary({ value, isOld }) {
+  if (isOld || !value?.leader) return "";
+  const states = Object.entries(value.programs).map(([state, number]) => `${number.toLocaleString()} ${state}`);
+  return [...states, count(value.executors_up, "executor"), count(value.anchors_up, "anchor"), `led by ${value.leader}`].join(" · ");
 }
 
-function complain(error) {
-  if (error.kind === "unauthorized") {
-    turnTo("sign-in");
-    return sessionStorage.getItem("token") ? ["The token is wrong. Run `driftwood dashboard` for a new link."] : [];
-  }
-  return [error.kind ? error.message : `The controller does not answer: ${error.message}`];
+/** @param {string} severity @param {...unknown} content @returns {Element} */
+function problem(severity, ...content) {
+  return h("p", { class: severity }, ...content);
 }
 
-for (;;) {
-  const [began, hash] = [performance.now(), location.hash];
-  const problems = await refresh().catch((error) => complain(error).map((text) => ({ severity: "critical", text })));
-  show(byId("problems"), problems.map(({ severity, text }) => h("p", { class: severity }, text)));
-  if (hash !== location.hash) continue;
-  await new Promise((resolve) => {
-    onhashchange = resolve;
-    setTimeout(resolve, POLL_MS + Math.min(REST_FACTOR * (performance.now() - began), REST_MS_MAX));
-  });
+/** @param {Fact<Status>} status @returns {string} */
+function whyRefused({ error }) {
+  const why = error.message.split("\n")[0];
+  return `${why[0].toUpperCase()}${why.slice(1)}. Run \`driftwood dashboard\` for a new link.`;
+}
+
+/** @param {Fact<Status>} status @param {Node[]} nodes @returns {Element[]} */
+function problems(status, nodes) {
+  const told = status.value?.problem_details ?? [];
+  if (!status.isOld) return told.map(({ severity, text }) => problem(severity, text));
+  const since = status.value ? ` What it last said is ${duration(status.ageMs)} old.` : "";
+  const why = status.refusal ? status.error.message : "The controller does not answer.";
+  // The token stays here: a local cluster's is good for this controller alone.
+  const others = nodes.filter(({ api_url }) => /^https?:\/\//.test(api_url ?? "") && api_url !== location.origin);
+  const links = others.flatMap(({ name, api_url }) => [" ", h("a", { href: `${api_url}/${location.hash}` }, `Try ${name}.`)]);
+  return [problem("critical", why, since, links), ...told.map(({ text }) => problem("past", `Before that: ${text}`))];
 }

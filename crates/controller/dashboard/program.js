@@ -1,78 +1,99 @@
 // One program: where it is, where it has been, and what it prints.
 
-import { call, get } from "./api.js";
-import { badge, byId, command, count, faint, h, show, size, table, time } from "./dom.js";
+import { badge, badges, byId, command, count, faint, grid, h, show, size, table, time } from "./dom.js";
+import { know } from "./facts.js";
+import { Output } from "./output.js";
+import { caveat, present } from "./present.js";
 
-const LOG_CHARACTERS_MAX = 500_000;
+/** @import { Fact } from "./facts.js" */
+/** @import { Inspection, Node, Stream, Variant } from "./views.js" */
 
-let shown;
+/** @param {string} name @returns {string} */
+const pathOf = (name) => `programs/${encodeURIComponent(name)}`;
 
-byId("migrate").addEventListener("submit", (event) => {
+// The form says which program it was drawn for, and the leader refuses if that is no longer the one with the name.
+byId("program-facts").addEventListener("submit", (event) => {
   event.preventDefault();
-  const to = event.target.elements.to.value || null;
-  command(`migrate ${shown.name}`, `${shown.path}/migrate?id=${shown.id}`, { to, from_epoch: shown.epoch });
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  const { name, id, epoch } = form.dataset;
+  command(`migrate ${name}`, `${pathOf(name)}/migrate?id=${id}`, { to: form.querySelector("select").value || null, from_epoch: Number(epoch) });
 });
 
-export async function refresh(nodes, name) {
-  const path = `programs/${encodeURIComponent(name)}`;
-  const program = await get(path);
-  if (shown?.id !== program.id) {
-    shown = { id: program.id, name, path, offset: 0, decoder: new TextDecoder() };
-    byId("logs").textContent = "";
-  }
-  shown.epoch = program.epoch;
+/** @param {string} name @param {Fact<Node[]>} nodes @returns {void} */
+export function draw(name, nodes) {
+  /** @type {Fact<Inspection>} */
+  const fact = know(pathOf(name));
+  const program = fact.value;
+  show(byId("program-title"), name, program && !fact.isOld ? badges(program) : null);
+  if (fact.refusal === "not_found") show(byId("program-facts"), h("p", {}, "No program has this name. ", h("a", { href: "#" }, "See all programs.")));
+  else present(byId("program-facts"), fact, (it) => [overview(it), migration(it, nodes.value ?? [])]);
+  byId("program-details").hidden = !program;
+  if (!program) return ["incarnations", "streams", "logs-caveat", "logs"].forEach((id) => byId(id).replaceChildren());
+  present(byId("incarnations"), fact, incarnations);
 
+  // Only its executor knows these, and between two executors there is none to ask.
+  if (["starting", "recovering"].includes(program.state)) show(byId("streams"), faint(`Unknown while it is ${program.state}.`));
+  else present(byId("streams"), know(`${pathOf(name)}/streams?id=${program.id}`), streams);
+
+  const path = `${pathOf(name)}/logs?id=${program.id}`;
+  /** @type {Fact<Output>} */
+  const output = know(path, { read: (signal, last = new Output()) => last.readOn(path, signal) });
+  show(byId("logs-caveat"), caveat(output));
+  const pane = output.value?.element;
+  if (byId("logs").firstChild !== pane) byId("logs").replaceChildren(...(pane ? [pane] : []));
+}
+
+/** @param {Inspection} program @returns {Element} */
+function overview(program) {
   const { layers } = program.history.latest.checkpoint;
   const bytes = layers.reduce((total, layer) => total + layer.bytes, 0);
-  const facts = [
-    ["App", program.app],
+  const rows = [
+    ["App", h("a", { href: `#${new URLSearchParams({ app: program.app })}` }, program.app)],
     ["Started", new Date(program.started_at_ms).toLocaleString()],
     ["Executor", program.executor],
-    ["Standbys", program.standby && program.standbys.join(", ")],
+    ["Standbys", program.standbys.join(", ")],
     ["Checkpoint", layers.length ? `${count(layers.length, "layer")}, ${size(bytes)}` : "none"],
+    ["Held", program.held && "Its calls wait for `driftwood release`."],
     ["Outcome", program.outcome && describe(program.outcome)],
   ];
-  show(byId("program-title"), name, badge(program.state), program.held ? badge("held") : "");
-  show(byId("program-facts"), table(facts.filter(([, value]) => value != null)));
-
-  const past = program.past.map((it) => [`epoch ${it.epoch}`, it.executor, `${describe(it.ending)}, ${time(it.ended_at_ms)}`]);
-  const present = program.executor ? [[`epoch ${program.epoch}`, program.executor, program.state]] : [];
-  show(byId("incarnations"), table([...present, ...past.reverse()]));
-
-  const others = nodes.filter((it) => it.role === "executor" && it.state === "up" && it.name !== program.executor);
-  const options = others.map((it) => h("option", { value: it.name }, it.name));
-  show(byId("migrate").elements.to, h("option", { value: "" }, "Anywhere"), options);
-  byId("migrate").hidden = !program.executor && program.state !== "sleeping";
-  // Only its executor knows these, and between two executors there is none to ask.
-  if (["starting", "recovering"].includes(program.state)) return;
-  await Promise.all([listStreams(path), followLogs(shown)]).catch((error) => {
-    if (error.kind === "forbidden") byId("logs").textContent = error.message;
-    else if (error.kind !== "pending") throw error;
-  });
+  return table(rows.filter(([, value]) => value));
 }
 
-async function listStreams(path) {
-  const traffic = (it) => `${size(it.received_bytes)} in, ${size(it.sent_bytes)} out`;
-  const rows = (await get(`${path}/streams`)).map((it) => [it.kind, it.anchor, traffic(it), it.to, it.key]);
-  show(byId("streams"), rows.length ? table(rows) : faint("None."));
+/** @param {Inspection} program @param {Node[]} nodes @returns {Element?} */
+function migration({ name, id, epoch, state, executor }, nodes) {
+  if (!executor && state !== "sleeping") return null;
+  const others = nodes.filter((it) => it.role === "executor" && it.state === "up" && it.name !== executor);
+  // A choice that is no longer on offer must not turn into its neighbour, so the menu is then replaced.
+  const menu = { "aria-label": "Destination", "data-offers": others.map((it) => it.name).join() };
+  return h(
+    "form",
+    { id: "migrate", "data-name": name, "data-id": id, "data-epoch": epoch },
+    h("select", menu, h("option", { value: "" }, "Anywhere"), others.map((it) => h("option", { value: it.name }, it.name))),
+    h("button", {}, "Migrate"),
+  );
 }
 
-// An enum in JSON is "word", or {"word": detail}.
+/** @param {Inspection} program @returns {Element} */
+function incarnations({ past, epoch, executor, state }) {
+  const ended = past.map((it) => [`epoch ${it.epoch}`, it.executor, `${describe(it.ending)}, ${time(it.ended_at_ms)}`]);
+  return table([...(executor ? [[`epoch ${epoch}`, executor, badge(state)]] : []), ...ended.reverse()]);
+}
+
+/** @param {Stream[]} open @returns {Element} */
+function streams(open) {
+  const rows = open.map((it) => [
+    [it.kind, it.held ? badge("held") : null],
+    it.anchor,
+    `${size(it.received_bytes)} in, ${size(it.sent_bytes)} out`,
+    it.to,
+    it.request,
+    it.key,
+  ]);
+  return rows.length ? grid(["Kind", "Anchor", "Traffic", "To", "Request", "Key"], rows) : faint("None.");
+}
+
+/** @param {Variant} value @returns {string} */
 function describe(value) {
-  if (value.lost) return `lost its executor (${value.lost})`;
-  return typeof value === "string" ? value.replace("_", " ") : Object.entries(value)[0].join(": ");
-}
-
-async function followLogs(log) {
-  const response = await call("GET", `${log.path}/logs?from=${log.offset}`);
-  const from = Number(response.headers.get("driftwood-offset"));
-  const bytes = await response.arrayBuffer();
-  if (bytes.byteLength === 0) return;
-
-  const pane = byId("logs");
-  const wasAtEnd = pane.scrollTop + pane.clientHeight >= pane.scrollHeight - 4;
-  const gap = from > log.offset ? `[${count(from - log.offset, "byte")} overwritten]\n` : "";
-  pane.textContent = (pane.textContent + gap + log.decoder.decode(bytes, { stream: true })).slice(-LOG_CHARACTERS_MAX);
-  log.offset = from + bytes.byteLength;
-  if (wasAtEnd) pane.scrollTop = pane.scrollHeight;
+  if (typeof value === "string") return value.replace("_", " ");
+  return value.lost ? `lost its executor (${value.lost})` : Object.entries(value)[0].join(": ");
 }

@@ -1,11 +1,13 @@
 // The page that the dashboard opens on: the apps, and one page of a searchable table of programs.
 
-import { get } from "./api.js";
-import { badge, byId, faint, h, show, size } from "./dom.js";
+import { badges, byId, faint, grid, h, show, size } from "./dom.js";
+import { know } from "./facts.js";
+import { present } from "./present.js";
 
+/** @import { Fact } from "./facts.js" */
 /** @typedef {{cpu_millicores: number, memory_bytes: number, storage_bytes: number}} Usage */
 /** @typedef {{name: string, programs: Record<string, number>, usage: Usage}} App */
-/** @typedef {{name: string, app: string, state: string, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
+/** @typedef {{name: string, app: string, state: string, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
 
 const PAGE = 50;
 const USAGE = ["Cores", "Memory", "Storage"];
@@ -23,18 +25,22 @@ function link(filter) {
   return `#${new URLSearchParams(Object.entries(filter).filter(([, value]) => value))}`;
 }
 
-/** @param {URLSearchParams} address @returns {Promise<void>} */
-export async function refresh(address) {
-  const [apps, programs] = /** @type {[App[], Program[]]} */ (await Promise.all([get("apps"), get(`programs?${query(address)}`)]));
-  show(byId("apps"), apps.length ? grid(["App", ...USAGE, "Programs"], apps.map(appRow)) : faint("None has been deployed."));
-  show(byId("app"), h("option", { value: "" }, "Any app"), apps.map(({ name }) => h("option", { value: name }, name)));
+/** @param {URLSearchParams} address @returns {void} */
+export function draw(address) {
+  /** @type {Fact<App[]>} */
+  const apps = know("apps");
+  present(byId("apps"), apps, (all) => (all.length ? grid(["App", ...USAGE, "Programs"], all.map(appRow)) : faint("None has been deployed.")));
+  const names = new Set([...(apps.value ?? []).map((it) => it.name), ...address.getAll("app")]);
+  show(byId("app"), h("option", { value: "" }, "Any app"), [...names].map((name) => h("option", { value: name }, name)));
   for (const field of fields) {
     if (field !== document.activeElement) field.value = address.get(field.name) ?? "";
   }
 
+  /** @type {Fact<Program[]>} */
+  const found = know(`programs?${query(address)}`, { isSearch: true });
   const header = ["Name", "App", "State", "Executor", ...USAGE, "Labels"];
-  show(byId("listing"), programs.length ? grid(header, programs.slice(0, PAGE).map(programRow)) : faint("No program matches."));
-  const filter = Object.fromEntries(address);
+  present(byId("listing"), found, (all) => (all.length ? grid(header, all.slice(0, PAGE).map(programRow)) : faint("No program matches.")));
+  const [filter, programs] = [Object.fromEntries(address), found.value ?? []];
   show(
     byId("pages"),
     filter.after ? h("a", { href: link({ ...filter, after: "" }) }, "First page") : null,
@@ -53,12 +59,6 @@ function query(address) {
   return new URLSearchParams([...parts.filter(([, value]) => value), ["limit", `${PAGE + 1}`], ["urls", "false"], ["usage", "true"]]);
 }
 
-/** @param {string[]} header @param {unknown[][]} rows @returns {Element} */
-function grid(header, rows) {
-  const titles = h("tr", {}, header.map((title) => h("th", {}, title)));
-  return h("table", {}, titles, rows.map((row) => h("tr", {}, row.map((cell) => h("td", {}, cell)))));
-}
-
 /** @param {Usage} usage @returns {string[]} */
 function figures({ cpu_millicores, memory_bytes, storage_bytes }) {
   return [(cpu_millicores / 1000).toFixed(2), size(memory_bytes), size(storage_bytes)];
@@ -73,7 +73,8 @@ function appRow({ name: app, programs, usage }) {
 }
 
 /** @param {Program} program @returns {unknown[]} */
-function programRow({ name, app, state, executor, labels, usage }) {
+function programRow(program) {
+  const { name, app, executor, labels, usage } = program;
   const text = Object.entries(labels).map((label) => label.join("=")).join("  ");
-  return [h("a", { href: link({ program: name }) }, name), app, badge(state), executor, ...figures(usage), text];
+  return [h("a", { class: "name", href: link({ program: name }), title: name }, name), app, badges(program), executor, ...figures(usage), text];
 }

@@ -274,6 +274,7 @@ impl Succession<'_> {
         let new_follower = || {
             let leader = Leader {
                 name: config.name.clone(),
+                api_url: config.api_url.clone(),
                 term: Term::default(),
                 format: FormatLevel::default(),
                 formats: FormatRange::SUPPORTED,

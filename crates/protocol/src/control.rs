@@ -65,9 +65,9 @@ pub fn micros(duration: Duration) -> u64 {
 pub enum Greeting {
     /// From an executor or an anchor.
     Node(Hello),
-    /// From a controller that waits for its turn, with its name. It answers every `Leading`, and the
+    /// From a controller that waits for its turn, with its name and its API's URL. It answers every `Leading`, and the
     /// leader answers that with the number of its latest change, if its commits are going through.
-    Follower(ClusterId, String, FormatRange),
+    Follower(ClusterId, String, String, FormatRange),
     /// From the controller that has taken over.
     Successor(ClusterId, Term),
     /// From any node: some of the cluster's own ports. It disconnects once it has been
@@ -88,7 +88,10 @@ impl Greeting {
                 };
                 [name, rack].into_iter().chain(zone).chain(addresses).all(|text| is_label(text))
             }
-            Self::Follower(_, name, _) | Self::PortsOf(name, _) => is_label(name),
+            Self::Follower(_, name, api_url, _) => {
+                is_label(name) && api_url.len() <= LABEL_BYTES_MAX
+            }
+            Self::PortsOf(name, _) => is_label(name),
             Self::Successor(..) | Self::Ports(_) => true,
         }
     }

@@ -13,16 +13,20 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
     asset!("charts.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
+    asset!("facts.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
+    asset!("output.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),
+    asset!("present.js", "text/javascript"),
     asset!("program.js", "text/javascript"),
     asset!("programs.js", "text/javascript"),
+    asset!("sign-in.js", "text/javascript"),
 ];
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -136,7 +136,7 @@ impl Filter for StatusView {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => StatusView {
             leader, term, format, executors_up, anchors_up, programs, failing_deletions, problems,
-            problem_details
+            problem_details, store_nodes
         });
         if grant.is_limited() {
             *self = std::mem::take(self).without_names();
@@ -149,7 +149,7 @@ impl Filter for StatusView {
 impl Filter for NodeView {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => NodeView {
-            name, role, state, formats, rack, zone, is_cordoned, boot, programs, standby_for,
+            name, role, state, formats, rack, zone, is_cordoned, boot, api_url, programs, standby_for,
             connections; machine, vitals
         });
         pass!(machine => Machine { labels, is_ephemeral; cost_micros });

@@ -46,7 +46,7 @@ pub use self::deploy::{Compiler, Upload};
 use self::guard::Rule;
 pub use self::proof::with_proof;
 pub use self::server::serve;
-pub use self::status::StoreHealth;
+pub use self::status::{StoreHealth, StoreReport};
 use self::transport::Transport;
 use crate::view::{Refusal, RefusalKind};
 use crate::{Handle, Stores};

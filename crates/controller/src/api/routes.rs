@@ -118,8 +118,9 @@ pub async fn inspect(
 pub async fn streams(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
+    Query(which): Query<Which>,
 ) -> Reply<Vec<StreamView>> {
-    api.streams(Which { id: None }, &name).await.map(Filtered)
+    api.streams(which, &name).await.map(Filtered)
 }
 
 pub async fn copy(

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::Api;
 use super::filter::Filtered;
 use super::forward::FORWARDED_HEADER;
-use crate::view::{Problem, ProblemKind, Refusal, StatusView};
+use crate::view::{Problem, ProblemKind, Refusal, StatusView, StoreNodeView};
 
 /// Says that a controller which is sure to lead has found the token good for the whole cluster.
 const VOUCHED_HEADER: &str = "driftwood-vouched";
@@ -26,8 +26,17 @@ const NO_LEADER: &str = "no controller leads: programs run on, but none can be s
 
 /// Knows how to ask the servers behind the three stores.
 pub trait StoreHealth: Send + Sync + 'static {
-    /// What is wrong with them, as found after this was called. It takes a few seconds at most.
-    fn problems(&self) -> BoxFuture<'_, Vec<Problem>>;
+    /// How they are, as found after this was called. It takes a few seconds at most.
+    fn report(&self) -> BoxFuture<'_, StoreReport>;
+}
+
+/// What one round of questions has found.
+#[derive(Clone, Default)]
+pub struct StoreReport {
+    /// What is wrong.
+    pub problems: Vec<Problem>,
+    /// The servers that were asked.
+    pub nodes: Vec<StoreNodeView>,
 }
 
 pub(super) async fn of_leader(
@@ -52,8 +61,8 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
         return next.run(request).await;
     }
     let is_clusters_token = api.access.admit(&request) == Ok(None);
-    let (answer, of_stores) =
-        tokio::join!(timeout(LEADER_WAIT, next.run(request)), api.store_health.problems());
+    let (answer, StoreReport { problems: of_stores, nodes }) =
+        tokio::join!(timeout(LEADER_WAIT, next.run(request)), api.store_health.report());
     let is_vouched = answer.as_ref().is_ok_and(|it| it.headers().contains_key(VOUCHED_HEADER));
     let body = match answer {
         Ok(denial) if denial.status().is_client_error() => return denial,
@@ -68,5 +77,7 @@ pub(super) async fn complete(State(api): State<Api>, request: Request, next: Nex
         false if status.is_none() => Vec::new(),
         false => StatusView::default().caused_by(of_stores).without_names().problem_details,
     };
-    Json(status.unwrap_or_else(leaderless).caused_by(of_stores)).into_response()
+    let store_nodes = if is_clusters_token || is_vouched { nodes } else { Vec::new() };
+    Json(StatusView { store_nodes, ..status.unwrap_or_else(leaderless).caused_by(of_stores) })
+        .into_response()
 }

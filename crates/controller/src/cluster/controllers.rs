@@ -28,6 +28,8 @@ const OUTDONE_AFTER: Duration = STORE_TRIAL_TIMEOUT.saturating_mul(2);
 pub struct Controllers {
     /// When each follower was last heard.
     heard_at: BTreeMap<String, Duration>,
+    /// Where each serves the API.
+    api_urls: BTreeMap<String, String>,
     /// What each has shown that it can do.
     abilities: BTreeMap<String, Ability>,
     /// For how many ticks no node at all has spoken.
@@ -61,6 +63,14 @@ pub struct Standing {
 impl Controllers {
     pub fn handle_follower(&mut self, name: String, now: Duration) {
         self.heard_at.insert(name, now);
+    }
+
+    pub fn handle_api_url(&mut self, name: String, url: String) {
+        self.api_urls.insert(name, url);
+    }
+
+    pub fn api_url(&self, follower: &str) -> Option<String> {
+        self.api_urls.get(follower).cloned()
     }
 
     pub fn handle_message(

@@ -185,6 +185,8 @@ pub enum Input {
     Follower(String, FormatRange),
     /// What that follower has said. It comes first.
     FollowerSays(String, FromFollower),
+    /// A follower's name, and the URL of its API.
+    FollowerServes(String, String),
     /// These are some of the cluster's own ports, and the node that has them, if it says.
     Ports(Option<String>, Vec<String>),
     /// The stores' nodes cannot be listed, so any port that goes unannounced may be one of theirs.
@@ -246,6 +248,7 @@ pub enum Output {
 /// Who leads, and with what.
 pub struct Leader {
     pub name: String,
+    pub api_url: String,
     pub term: Term,
     /// The level at which it writes records. It is the cluster's, or about to be.
     pub format: FormatLevel,
@@ -397,6 +400,7 @@ impl Cluster {
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name, formats) => self.handle_follower(name, formats),
+            Input::FollowerServes(name, url) => self.controllers.handle_api_url(name, url),
             Input::KeepPorts => self.settings.keep_ports(now),
             Input::FollowerSays(name, says) => {
                 let is_known = self.settings.record().controllers.contains_key(&name);

@@ -101,6 +101,7 @@ impl Cluster {
                 .iter()
                 .all(|(key, value)| it.record.labels.get(*key).is_some_and(|it| it == value))
         };
+        let search = query.search.as_deref().map(str::to_lowercase);
         let after = query.after.as_deref().unwrap_or_default();
         let is_wanted =
             |app: &str| grant.covers(app) && query.app.as_ref().is_none_or(|it| it == app);
@@ -110,7 +111,7 @@ impl Cluster {
             && effort < PAGE_MAX * LOOKUP_EFFORT
             && let Some(name) = names.next()
         {
-            let is_named = query.search.as_ref().is_none_or(|part| name.contains(part));
+            let is_named = search.as_ref().is_none_or(|part| name.to_lowercase().contains(part));
             (last, effort) = (Some(name), effort + if is_named { LOOKUP_EFFORT } else { 1 });
             let Some(program) = is_named.then(|| self.fleet.named(name)).flatten().filter(matches)
             else {
@@ -265,7 +266,11 @@ impl Cluster {
         let controllers = self.settings.record().controllers.iter().map(|(name, &formats)| {
             let is_up = *name == self.leader.name || self.controllers.is_up(name, self.now);
             let state = if is_up { NodeState::Up } else { NodeState::Down };
-            NodeView { state, ..absent(name, NodeRole::Controller, formats) }
+            let api_url = match *name == self.leader.name {
+                true => Some(self.leader.api_url.clone()),
+                false => self.controllers.api_url(name),
+            };
+            NodeView { state, api_url, ..absent(name, NodeRole::Controller, formats) }
         });
         let mut nodes: Vec<_> =
             controllers.chain(latest.values().map(|it| self.node(it))).collect();
@@ -339,6 +344,7 @@ fn absent(name: &str, role: NodeRole, formats: FormatRange) -> NodeView {
         machine: Default::default(),
         is_cordoned: false,
         boot: None,
+        api_url: None,
         programs: 0,
         standby_for: 0,
         connections: 0,

@@ -238,6 +238,7 @@ impl Candidate {
                     cluster: self.cluster,
                     address: control_address,
                     name: self.contact.name.clone(),
+                    api_url: self.contact.api_url.clone(),
                     contacts: lease_watch.contacts.clone(),
                     target: following.target.clone(),
                     is_warm: following.is_warm.clone(),

@@ -45,6 +45,8 @@ pub struct LeaderWatcher {
     pub address: String,
     /// Ours.
     pub name: String,
+    /// Ours.
+    pub api_url: String,
     pub contacts: watch::Sender<Contacts>,
     pub target: watch::Sender<Target>,
     /// Whether this controller has read the records.
@@ -138,7 +140,8 @@ impl LeaderWatcher {
             Ok(Err(_)) => return Outcome::Rejected,
             Err(_) => return Outcome::Unanswered,
         };
-        outbound.push(&Greeting::Follower(self.cluster, self.name.clone(), FormatRange::SUPPORTED));
+        let (name, api_url) = (self.name.clone(), self.api_url.clone());
+        outbound.push(&Greeting::Follower(self.cluster, name, api_url, FormatRange::SUPPORTED));
         let mut has_answered = false;
         let mut store_trial = JoinSet::new();
         loop {

@@ -164,7 +164,8 @@ pub async fn run(
                     listen(inbound, inbox, Some(backlog), permit, input).await
                 }
             }
-            Greeting::Follower(_, name, formats) => {
+            Greeting::Follower(_, name, api_url, formats) => {
+                inbox.send(Incoming::Input(Input::FollowerServes(name.clone(), api_url))).await;
                 listen(inbound, inbox, None, None, |says| Incoming::Follower {
                     session: id,
                     name: name.clone(),

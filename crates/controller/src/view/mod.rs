@@ -22,7 +22,7 @@ pub use self::capacity::Capacity;
 pub use self::events::{Event, Failover, Recovered};
 pub use self::keys::{KeyState, KeyView, KeysView};
 pub use self::labels::{Labels, check_labels, parse_selectors};
-pub use self::nodes::{Cause, NodeRole, NodeState, NodeView};
+pub use self::nodes::{Cause, NodeRole, NodeState, NodeView, StoreNodeState, StoreNodeView};
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
     Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
@@ -81,6 +81,9 @@ pub struct StatusView {
     /// The same, each with its kind and severity.
     #[serde(default)]
     pub problem_details: Vec<Problem>,
+    /// The journal, metadata and store nodes. The first and the last can be found only while the metadata store answers.
+    #[serde(default)]
+    pub store_nodes: Vec<StoreNodeView>,
 }
 
 impl StatusView {
@@ -100,7 +103,7 @@ impl StatusView {
             ..it
         };
         let problems = self.problem_details.drain(..).map(vague).collect();
-        Self { problems: Vec::new(), ..self }.caused_by(problems)
+        Self { problems: Vec::new(), store_nodes: Vec::new(), ..self }.caused_by(problems)
     }
 
     /// Whether nothing is wrong, except for programs that have failed or diverged. Each of those

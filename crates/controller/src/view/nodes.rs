@@ -61,6 +61,9 @@ pub struct NodeView {
     pub is_cordoned: bool,
     /// Its latest life. Controllers have none.
     pub boot: Option<Boot>,
+    /// Where a controller serves the API and the dashboard, if this leader has met it.
+    #[serde(default)]
+    pub api_url: Option<String>,
     /// How many programs an executor owns.
     pub programs: usize,
     /// How many programs an executor is the standby of.
@@ -69,6 +72,29 @@ pub struct NodeView {
     pub connections: u64,
     /// What an executor last reported.
     pub vitals: Option<Vitals>,
+}
+
+/// A journal, metadata or store node. These join no leader, and are asked by the controller that is called.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreNodeView {
+    /// Its name, or else its address.
+    pub name: String,
+    /// `journal`, `metadata` or `store`.
+    pub role: String,
+    /// How it is.
+    pub state: StoreNodeState,
+}
+
+/// How such a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreNodeState {
+    /// It serves.
+    Up,
+    /// It answers, and `status` has a problem about it.
+    Impaired,
+    /// It does not answer.
+    Down,
 }
 
 /// What a node does.

@@ -15,6 +15,7 @@ use driftwood_controller::view::{
     Drain, PAGE_MAX, ProblemKind, ProgramQuery, ProgramState, ProgramView, Refusal, RefusalKind,
     Start, Upgrade,
 };
+use driftwood_controller::view::{StoreNodeState, StoreNodeView};
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network, Tcp};
 use driftwood_protocol::control::{Binding, Secret};
@@ -59,8 +60,11 @@ impl Compiler for Counting {
 struct Health(Option<&'static str>);
 
 impl StoreHealth for Health {
-    fn problems(&self) -> BoxFuture<'_, Vec<driftwood_controller::view::Problem>> {
-        Box::pin(async { ProblemKind::Metadata.of(self.0.map(Into::into)) })
+    fn report(&self) -> BoxFuture<'_, api::StoreReport> {
+        let problems = ProblemKind::Metadata.of(self.0.map(Into::into));
+        let (name, role, state) = ("journal-1".into(), "journal".into(), StoreNodeState::Down);
+        let nodes = Vec::from_iter(self.0.and(Some(StoreNodeView { name, role, state })));
+        Box::pin(async { api::StoreReport { problems, nodes } })
     }
 }
 

@@ -79,7 +79,8 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
         let answers = handle.overview().await;
         page.flag("controller_leading", "Whether this controller leads.", answers.is_ok());
         if let Ok((status, nodes, events)) = answers {
-            let status = status.caused_by(store_nodes.problems_within(STORES_FRESH_FOR).await);
+            let status =
+                status.caused_by(store_nodes.report_within(STORES_FRESH_FOR).await.problems);
             measure_status(page, &status);
             measure_nodes(page, &nodes);
             measure_last_failover(page, &events);

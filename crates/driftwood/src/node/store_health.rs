@@ -12,8 +12,8 @@ use driftwood_bookkeeper::{
     transport,
 };
 use driftwood_checkpoint::{Error, Store};
-use driftwood_controller::api::StoreHealth;
-use driftwood_controller::view::{Problem, ProblemKind as Kind};
+use driftwood_controller::api::{StoreHealth, StoreReport};
+use driftwood_controller::view::{Problem, ProblemKind as Kind, StoreNodeState, StoreNodeView};
 use driftwood_journal::Journal;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -45,12 +45,19 @@ pub struct StoreNodes {
     names: BTreeMap<String, String>,
     security: Security,
     /// When the last round of questions began, and what it found. There is one round at a time.
-    last: Mutex<Option<(Instant, Vec<Problem>)>>,
+    last: Mutex<Option<(Instant, StoreReport)>>,
+}
+
+/// A server that a round of questions has been to.
+struct Asked {
+    role: &'static str,
+    address: String,
+    answers: bool,
 }
 
 impl StoreHealth for StoreNodes {
-    fn problems(&self) -> BoxFuture<'_, Vec<Problem>> {
-        self.problems_within(Duration::ZERO).boxed()
+    fn report(&self) -> BoxFuture<'_, StoreReport> {
+        self.report_within(Duration::ZERO).boxed()
     }
 }
 
@@ -76,23 +83,46 @@ impl StoreNodes {
     }
 
     /// What a round of questions found that began at most `max_age` before this call.
-    pub async fn problems_within(&self, max_age: Duration) -> Vec<Problem> {
+    pub async fn report_within(&self, max_age: Duration) -> StoreReport {
         let asked_at = Instant::now();
         let mut last = self.last.lock().await;
-        if let Some((_, problems)) = last.as_ref().filter(|(at, _)| *at + max_age >= asked_at) {
-            return problems.clone();
+        if let Some((_, report)) = last.as_ref().filter(|(at, _)| *at + max_age >= asked_at) {
+            return report.clone();
         }
         let began_at = Instant::now();
-        let (metadata, journal, store) =
-            tokio::join!(self.ask_metadata(), self.ask_journal(), self.ask_store());
-        last.insert((began_at, [metadata, journal, store].concat())).1.clone()
+        let mut asked = <[Vec<Asked>; 3]>::default();
+        let [metadata, journal, store] = &mut asked;
+        let (metadata, journal, store) = tokio::join!(
+            self.ask_metadata(metadata),
+            self.ask_journal(journal),
+            self.ask_store(store)
+        );
+        let problems = [metadata, journal, store].concat();
+        let nodes = asked.iter().flatten().map(|it| self.view(it, &problems)).collect();
+        last.insert((began_at, StoreReport { problems, nodes })).1.clone()
+    }
+
+    /// A problem of one node begins with that node's name.
+    fn view(
+        &self,
+        Asked { role, address, answers }: &Asked,
+        problems: &[Problem],
+    ) -> StoreNodeView {
+        let subject = format!("{} ", self.name(role, address));
+        let state = match problems.iter().any(|it| it.text.starts_with(&subject)) {
+            _ if !answers => StoreNodeState::Down,
+            true => StoreNodeState::Impaired,
+            false => StoreNodeState::Up,
+        };
+        let name = self.names.get(address).unwrap_or(address).clone();
+        StoreNodeView { name, role: (*role).to_owned(), state }
     }
 
     fn name(&self, role: &str, address: &str) -> String {
         self.names.get(address).cloned().unwrap_or_else(|| format!("the {role} node at {address}"))
     }
 
-    async fn ask_metadata(&self) -> Vec<Problem> {
+    async fn ask_metadata(&self, asked: &mut Vec<Asked>) -> Vec<Problem> {
         let network = &*self.security.server_network();
         let ask = async |address: &String| {
             let mut report = probe::ask(network, address, "srvr").await;
@@ -106,11 +136,18 @@ impl StoreNodes {
             (self.name("metadata", address), report)
         };
         let reports = join_all(self.metadata.iter().map(ask)).await;
+        for (address, (_, report)) in self.metadata.iter().zip(&reports) {
+            asked.push(Asked {
+                role: "metadata",
+                address: address.clone(),
+                answers: report.is_some(),
+            });
+        }
         let nodes = Kind::MetadataCopies.of(metadata_problems(&reports));
         [Kind::Metadata.of(lost_quorum(&reports)), nodes].concat()
     }
 
-    async fn ask_journal(&self) -> Vec<Problem> {
+    async fn ask_journal(&self, asked: &mut Vec<Asked>) -> Vec<Problem> {
         let Some((catalog, copies)) = &self.journal_nodes else { return Vec::new() };
         let copies = copies.unwrap_or(Copies::Three).count();
         let probe_bookies = async {
@@ -124,6 +161,13 @@ impl StoreNodes {
             let why = "the journal's copies cannot be counted until the metadata store answers";
             return Kind::JournalCopies.of([why.into()]);
         };
+        for (answers, bookie) in &bookies {
+            asked.push(Asked {
+                role: "journal",
+                address: bookie.address.clone(),
+                answers: *answers,
+            });
+        }
         let is_writable =
             |(answers, it): &&(bool, Bookie)| *answers && it.state == BookieState::Writable;
         let writable = bookies.iter().filter(is_writable).count();
@@ -142,7 +186,11 @@ impl StoreNodes {
         timeout(TIMEOUT, serves(transport(self.security.tls()), &bookie.address)).await == Ok(true)
     }
 
-    async fn ask_store_nodes(&self, ledgers: &NamedLedgers) -> Vec<Problem> {
+    async fn ask_store_nodes(
+        &self,
+        ledgers: &NamedLedgers,
+        asked: &mut Vec<Asked>,
+    ) -> Vec<Problem> {
         let catalog = ledgers.catalog();
         // In this order, since catching up can leave an object damaged, and repairing it, crowded or lost.
         let read = async {
@@ -163,7 +211,11 @@ impl StoreNodes {
             state: bookie.state,
             backlog,
         };
+        let addresses = Vec::from_iter(backlogs.iter().map(|(it, _)| it.address.clone()));
         let nodes = join_all(backlogs.into_iter().map(ask)).await;
+        for (address, node) in addresses.into_iter().zip(&nodes) {
+            asked.push(Asked { role: "store", address, answers: node.health != Health::Silent });
+        }
         // The leader then reports those that are needed, until they are back.
         let losses = (losses > 0).then(|| {
             format!("objects have just been found to have no good copy: {losses}; keep the executors' disks")
@@ -185,9 +237,9 @@ impl StoreNodes {
         .concat()
     }
 
-    async fn ask_store(&self) -> Vec<Problem> {
+    async fn ask_store(&self, asked: &mut Vec<Asked>) -> Vec<Problem> {
         if let Some(ledgers) = &self.store_nodes {
-            return self.ask_store_nodes(ledgers).await;
+            return self.ask_store_nodes(ledgers, asked).await;
         }
         // A barred store still says whose it is.
         let probe = async {

@@ -38,7 +38,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let as_executor = hello(control::Role::Executor);
     let as_anchor =
         hello(control::Role::Anchor { link_address: "localhost:1".into(), url: "ws://h:2".into() });
-    let as_controller = &Greeting::Follower(id, "spy".into(), formats);
+    let as_controller = &Greeting::Follower(id, "spy".into(), "http://spy".into(), formats);
     let is_accepted = async |key: &Credentials, greeting: &Greeting| {
         let mut is_accepted = false;
         for controller in file.with_role(Role::Controller) {

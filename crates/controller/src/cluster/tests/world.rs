@@ -86,6 +86,7 @@ pub struct World {
 fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
     let (name, rng) = (format!("c{}", term.0 % 2), StdRng::seed_from_u64(term.0));
     Leader {
+        api_url: format!("http://{name}"),
         name,
         term,
         format: FormatLevel::CURRENT,
