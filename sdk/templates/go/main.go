@@ -15,7 +15,6 @@ import (
 	"log"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 
 	"github.com/coder/websocket"
@@ -26,25 +25,42 @@ import (
 //go:embed index.html
 var page []byte
 
+const questionBytesMax = 1 << 20
+
+// The role is "user" or "assistant", or else "error" or "stopped" after an answer that is not whole.
+type message struct {
+	Role    string `json:"role"`
+	Content string `json:"content"`
+}
+
 var (
 	model = cmp.Or(os.Getenv("MODEL"), "gpt-4o-mini")
 	// The key is added outside the program: see driftwood.toml.
 	completions = openai.NewChatCompletionService(openai.DefaultClientOptions()...)
 	oneAtATime  sync.Mutex
 
-	// Guards the next two, so that a newcomer gets each word once: in the history, or after it.
+	// Guards the rest, so that a newcomer gets each word once: in the history, or after it.
 	mu           sync.Mutex
-	conversation []openai.ChatCompletionMessageParamUnion
+	conversation []message
 	sockets      = map[*websocket.Conn]bool{}
+	answering    bool
+	stop         = func() {}
 )
 
 // The caller holds mu.
 func say(kind, text string, except *websocket.Conn) {
+	answering = kind != "done"
 	for socket := range sockets {
 		if socket != except {
 			wsjson.Write(context.Background(), socket, map[string]string{"kind": kind, "text": text})
 		}
 	}
+}
+
+// record keeps what it says for those who come later. The caller holds mu.
+func record(role, content string, except *websocket.Conn) {
+	conversation = append(conversation, message{role, content})
+	say(role, content, except)
 }
 
 func locked(change func()) {
@@ -53,28 +69,60 @@ func locked(change func()) {
 	change()
 }
 
+// The caller holds oneAtATime.
 func answer(question string, asker *websocket.Conn) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	locked(func() {
-		conversation = append(conversation, openai.UserMessage(question))
-		say("user", question, asker)
+		stop = cancel
+		record("user", question, asker)
 	})
-	request := openai.ChatCompletionNewParams{Model: model, Messages: conversation}
-	stream := completions.NewStreaming(context.Background(), request)
+	err := askModel(ctx)
+	if err != nil && ctx.Err() != nil {
+		locked(func() { record("stopped", "", nil) })
+		return nil
+	}
+	if err != nil {
+		locked(func() { record("error", err.Error(), nil) })
+	}
+	return err
+}
+
+func askModel(ctx context.Context) error {
+	request := openai.ChatCompletionNewParams{Model: model}
+	for _, it := range conversation {
+		switch it.Role {
+		case "user":
+			request.Messages = append(request.Messages, openai.UserMessage(it.Content))
+		case "assistant":
+			request.Messages = append(request.Messages, openai.AssistantMessage(it.Content))
+		}
+	}
+	stream := completions.NewStreaming(ctx, request)
 	defer stream.Close()
-	var content strings.Builder
+	reply, ending := len(conversation), ""
 	for stream.Next() {
-		if choices := stream.Current().Choices; len(choices) > 0 && choices[0].Delta.Content != "" {
-			content.WriteString(choices[0].Delta.Content)
-			locked(func() {
-				conversation = append(conversation[:len(request.Messages)], openai.AssistantMessage(content.String()))
-				say("text", choices[0].Delta.Content, nil)
-			})
+		for _, choice := range stream.Current().Choices {
+			ending = cmp.Or(choice.FinishReason, ending)
+			if text := choice.Delta.Content; text != "" {
+				locked(func() {
+					if len(conversation) == reply {
+						conversation = append(conversation, message{Role: "assistant"})
+					}
+					conversation[reply].Content += text
+					say("text", text, nil)
+				})
+			}
 		}
 	}
 	// The SDK's message has only the status. The reason, the anchor's included, is in the body.
 	if refusal, ok := errors.AsType[*openai.Error](stream.Err()); ok {
 		reason, _ := io.ReadAll(refusal.Response.Body)
 		return fmt.Errorf("%w: %s", refusal, reason)
+	}
+	// The SDK takes any stream that ends for a whole one.
+	if stream.Err() == nil && (ending == "" || ending == "length" || ending == "content_filter") {
+		return fmt.Errorf("the model's answer was cut short: %s", cmp.Or(ending, "its stream ended"))
 	}
 	return stream.Err()
 }
@@ -90,22 +138,37 @@ func talk(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer socket.CloseNow()
+	socket.SetReadLimit(questionBytesMax)
 	locked(func() {
 		// A user who was connected before an upgrade has seen it all.
 		if len(conversation) > 0 && r.Header.Get("Driftwood-Resumed") == "" {
-			wsjson.Write(r.Context(), socket, map[string]any{"kind": "history", "text": "", "messages": conversation})
+			wsjson.Write(r.Context(), socket, map[string]any{"kind": "history", "text": "", "messages": conversation, "answering": answering})
 		}
 		sockets[socket] = true
 	})
 	defer locked(func() { delete(sockets, socket) })
+	// Questions are answered on the side, so that a request to stop is read meanwhile.
+	questions := make(chan string, 16)
+	defer close(questions)
+	go takeTurns(questions, socket)
 	for {
 		_, question, err := socket.Read(r.Context())
 		if err != nil {
 			return
 		}
+		if len(question) == 0 {
+			locked(func() { stop() })
+		} else {
+			questions <- string(question)
+		}
+	}
+}
+
+func takeTurns(questions <-chan string, asker *websocket.Conn) {
+	for question := range questions {
 		oneAtATime.Lock()
-		if err := answer(string(question), socket); err != nil {
-			locked(func() { say("error", err.Error(), nil) })
+		if err := answer(question, asker); err != nil {
+			log.Print("the answer failed: ", err)
 		}
 		locked(func() { say("done", "", nil) })
 		oneAtATime.Unlock()

@@ -6,52 +6,85 @@ sockets and the model's half-finished answer carry on somewhere else.
 
 import asyncio
 import json
+import logging
 import os
 from pathlib import Path
 
 from bodies import WithBody
-from openai import AsyncOpenAI, OpenAIError
-from websockets.asyncio.server import broadcast, serve
+from openai import AsyncOpenAI
+from websockets.asyncio.server import ServerConnection, broadcast, serve
 
 MODEL = os.environ.get("MODEL", "gpt-4o-mini")
 PAGE = Path(__file__).with_name("index.html").read_text()
 
 # The real key is added outside the program: see driftwood.toml.
 client = AsyncOpenAI(api_key=os.environ.get("OPENAI_API_KEY", "unused"))
+# A role is "user" or "assistant", or else "error" or "stopped" after an answer that is not whole.
 conversation = []
 sockets = set()
 one_at_a_time = asyncio.Lock()
+open_turns: set[asyncio.Task[None]] = set()
+model_call: asyncio.Task[None] | None = None
 
 
 def say(kind, text="", except_to=None):
     broadcast(sockets - {except_to}, json.dumps({"kind": kind, "text": text}))
 
 
-async def answer(question, asker):
-    conversation.append({"role": "user", "content": question})
-    say("user", question, except_to=asker)
-    stream = await client.chat.completions.create(model=MODEL, messages=conversation, stream=True)
-    reply = {"role": "assistant", "content": ""}
-    conversation.append(reply)
-    async for chunk in stream:
-        if chunk.choices and (text := chunk.choices[0].delta.content):
-            reply["content"] += text
-            say("text", text)
+def record(role: str, content: str = "", except_to: ServerConnection | None = None) -> None:
+    """Keeps what it says for those who come later."""
+    conversation.append({"role": role, "content": content})
+    say(role, content, except_to)
+
+
+async def ask_model() -> None:
+    messages = [it for it in conversation if it["role"] in ("user", "assistant")]
+    reply, ending = {"role": "assistant", "content": ""}, None
+    async with await client.chat.completions.create(model=MODEL, messages=messages, stream=True) as stream:
+        async for chunk in stream:
+            for choice in chunk.choices:
+                ending = choice.finish_reason or ending
+                if text := choice.delta.content:
+                    if not reply["content"]:
+                        conversation.append(reply)
+                    reply["content"] += text
+                    say("text", text)
+    # The SDK takes any stream that ends for a whole one.
+    if ending in (None, "length", "content_filter"):
+        raise RuntimeError(f"the model's answer was cut short: {ending or 'its stream ended'}")
+
+
+async def answer(question: str, asker: ServerConnection | None) -> None:
+    global model_call
+    async with one_at_a_time:
+        record("user", question, except_to=asker)
+        model_call = asyncio.create_task(ask_model())
+        try:
+            await model_call
+        except asyncio.CancelledError:
+            record("stopped")
+        except Exception as error:
+            logging.error("the answer failed: %r", error)
+            record("error", str(error) or repr(error))
+        model_call = None
+        say("done")
 
 
 async def talk(socket):
     # A user who was connected before an upgrade has seen it all.
     if conversation and "Driftwood-Resumed" not in socket.request.headers:
-        broadcast([socket], json.dumps({"kind": "history", "text": "", "messages": conversation}))
+        history = {"kind": "history", "text": "", "messages": conversation, "answering": model_call is not None}
+        broadcast([socket], json.dumps(history))
     sockets.add(socket)
     try:
         async for question in socket:
-            async with one_at_a_time:
-                try:
-                    await answer(question, socket)
-                except OpenAIError as error:
-                    say("error", str(error))
-                say("done")
+            if question:
+                # On the side, so that a request to stop is read meanwhile.
+                turn = asyncio.create_task(answer(question, socket))
+                open_turns.add(turn)
+                turn.add_done_callback(open_turns.remove)
+            elif model_call:
+                model_call.cancel()
     finally:
         sockets.remove(socket)
 
@@ -68,7 +101,7 @@ def serve_page(connection, request):
 
 def driftwood_save():
     """With this and the next, `driftwood upgrade` hands the conversation to new code, and users stay connected."""
-    return None if one_at_a_time.locked() else json.dumps(conversation)
+    return None if open_turns else json.dumps(conversation)
 
 
 def driftwood_restore(state):

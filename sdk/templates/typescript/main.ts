@@ -13,28 +13,58 @@ const model = process.env.MODEL ?? "gpt-4o-mini";
 
 // The real key is added outside the program: see driftwood.toml.
 const client = new OpenAI({ apiKey: process.env.OPENAI_API_KEY ?? "unused" });
-const conversation: OpenAI.ChatCompletionMessageParam[] = [];
+// "error" or "stopped" comes after an answer that is not whole.
+type Role = "user" | "assistant" | "error" | "stopped";
+const conversation: { role: Role; content: string }[] = [];
 const sockets = new Set<WebSocket>();
 let lastTurn = Promise.resolve();
 let openTurns = 0;
+let modelCall: AbortController | undefined;
 
-function say(kind: "user" | "text" | "error" | "done", text = "", except?: WebSocket) {
+function say(kind: Role | "text" | "done", text = "", except?: WebSocket) {
   for (const socket of sockets) if (socket !== except) socket.send(JSON.stringify({ kind, text }));
 }
 
-async function answer(question: string, asker: WebSocket) {
-  conversation.push({ role: "user", content: question });
-  say("user", question, asker);
-  const stream = await client.chat.completions.create({ model, messages: conversation, stream: true });
+// Keeps what it says for those who come later.
+function record(role: Role, content = "", except?: WebSocket): void {
+  conversation.push({ role, content });
+  say(role, content, except);
+}
+
+async function askModel(signal: AbortSignal): Promise<void> {
+  const messages = conversation.flatMap(({ role, content }) => (role === "user" || role === "assistant" ? [{ role, content }] : []));
   const reply = { role: "assistant" as const, content: "" };
-  conversation.push(reply);
-  for await (const chunk of stream) {
+  let ending: string | undefined;
+  for await (const chunk of await client.chat.completions.create({ model, messages, stream: true }, { signal })) {
+    ending = chunk.choices[0]?.finish_reason ?? ending;
     const text = chunk.choices[0]?.delta.content;
     if (text) {
+      if (!reply.content) conversation.push(reply);
       reply.content += text;
       say("text", text);
     }
   }
+  // The SDK takes any stream that ends for a whole one.
+  if (!ending || ending === "length" || ending === "content_filter") {
+    throw new Error(`the model's answer was cut short: ${ending || "its stream ended"}`);
+  }
+}
+
+async function answer(question: string, asker?: WebSocket): Promise<void> {
+  record("user", question, asker);
+  modelCall = new AbortController();
+  try {
+    await askModel(modelCall.signal);
+  } catch (error) {
+    if (modelCall.signal.aborted) {
+      record("stopped");
+    } else {
+      console.error(`the answer failed: ${error}`);
+      record("error", String(error));
+    }
+  }
+  modelCall = undefined;
+  say("done");
 }
 
 serve({
@@ -43,17 +73,14 @@ serve({
   websocket(socket, request) {
     // A user who was connected before an upgrade has seen it all.
     if (conversation.length > 0 && !request.headers.has("Driftwood-Resumed")) {
-      socket.send(JSON.stringify({ kind: "history", text: "", messages: conversation }));
+      socket.send(JSON.stringify({ kind: "history", text: "", messages: conversation, answering: Boolean(modelCall) }));
     }
     sockets.add(socket);
     socket.addEventListener("close", () => sockets.delete(socket));
     socket.addEventListener("message", ({ data }) => {
+      if (data === "") return modelCall?.abort();
       openTurns++;
-      lastTurn = lastTurn
-        .then(() => answer(data, socket))
-        .catch((error) => say("error", String(error)))
-        .then(() => say("done"))
-        .finally(() => openTurns--);
+      lastTurn = lastTurn.then(() => answer(data, socket)).finally(() => openTurns--);
     });
   },
   // With these two, `driftwood upgrade` hands the conversation to new code, and users stay connected.
