@@ -96,6 +96,7 @@ async def start_model(events, gap_s):
                 await asyncio.sleep(began + sent * gap_s - time.monotonic())
                 writer.write(event)
                 await writer.drain()
+            writer.write(b'data: {"id":"a","choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}\n\n')
             writer.write(b"data: [DONE]\n\n")
             writer.close()
 

@@ -44,7 +44,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
 
   // What a program prints is shown as text, whatever it looks like.
   const markup = "<img src=x> says hello";
-  const headers = { "driftwood-offset": String(2 ** 30) };
+  const headers = { "driftwood-offset": String(2 ** 30), "driftwood-next-offset": String(2 ** 30 + markup.length) };
   await page.route("**/logs?*", (route) => route.fulfill({ body: markup, headers }), { times: 1 });
   await page.locator("#logs").getByText(markup).waitFor();
 

@@ -23,6 +23,7 @@ fn browse_with(script: &str, cluster: &Cluster, argument: &str) -> Result<String
         .args([DRIFTWOOD.as_ref(), cluster.dir(), &deps])
         .arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("screenshots"))
         .arg(argument)
+        .env("DRIFTWOOD_TOOLCHAINS", guest::toolchains())
         .output()
         .context("cannot run `node`")?;
     ensure!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -51,6 +52,64 @@ fn the_dashboard_shows_a_failover_and_moves_and_drains_without_a_user_noticing()
     browse("dashboard.mjs", &cluster)?;
     load.wait_until_served()?;
     load.finish().map(drop)
+}
+
+fn start_probe(builder: ClusterBuilder, name: &str) -> Result<Cluster> {
+    let (module, cluster) = (guest::build_wasm("crates/lab/probe")?, builder.executors(2).up()?);
+    cluster.deploy(&format!("name = 'probe'\nmodule = {module:?}"))?;
+    cluster.start("probe", name, &[])?;
+    Ok(cluster)
+}
+
+#[test]
+fn the_dashboard_reports_a_paused_controller_and_counts_the_pause_in_a_failover() -> Result<()> {
+    browse("paused_controller.mjs", &start_probe(Cluster::builder(DRIFTWOOD), "p")?).map(drop)
+}
+
+#[test]
+fn the_dashboard_of_a_replicated_cluster_marks_what_it_no_longer_knows() -> Result<()> {
+    browse("lost_nodes.mjs", &Cluster::builder(DRIFTWOOD).replicated(true).up()?).map(drop)
+}
+
+#[test]
+fn the_dashboard_shows_and_acts_on_only_the_program_that_it_names() -> Result<()> {
+    let cluster = start_probe(Cluster::builder(DRIFTWOOD), "first")?;
+    let output = "a \x1b[1;31mred\x1b[0m word\n".repeat(200) + "the last line";
+    let talker = format!(
+        r#"(module
+            (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
+            (memory (export "memory") 1)
+            (data (i32.const 16) {output:?})
+            (func (export "_start")
+                (i32.store (i32.const 0) (i32.const 16))
+                (i32.store (i32.const 4) (i32.const {}))
+                (drop (call $write (i32.const 1) (i32.const 0) (i32.const 1) (i32.const 8)))))"#,
+        output.len()
+    );
+    let module = cluster.dir().join("talker");
+    std::fs::write(&module, wat::parse_str(talker)?)?;
+    cluster.deploy(&format!("name = 'talker'\nmodule = {module:?}"))?;
+    cluster.cli(&["start", "talker", "--name", "talker"])?;
+    browse("program_page.mjs", &cluster).map(drop)
+}
+
+fn chat_with_the_template(language: &str) -> Result<()> {
+    browse_with("template_page.mjs", &Cluster::builder(DRIFTWOOD).up()?, language).map(drop)
+}
+
+#[test]
+fn the_go_templates_page_shows_each_turn_as_it_went() -> Result<()> {
+    chat_with_the_template("go")
+}
+
+#[test]
+fn the_python_templates_page_shows_each_turn_as_it_went() -> Result<()> {
+    chat_with_the_template("python")
+}
+
+#[test]
+fn the_typescript_templates_page_shows_each_turn_as_it_went() -> Result<()> {
+    chat_with_the_template("typescript")
 }
 
 #[test]

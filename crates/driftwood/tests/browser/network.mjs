@@ -32,6 +32,15 @@ export class Network {
     for (const pair of this.#pairs) for (const socket of pair) socket.destroy();
   }
 
+  // What is sent to the user waits, until it is released.
+  hold() {
+    for (const [near] of this.#pairs) near.cork();
+  }
+
+  release() {
+    for (const [near] of this.#pairs) near.uncork();
+  }
+
   // Sockets go silent for good, and neither end is told.
   goOffline() {
     this.#isOffline = true;

@@ -17,7 +17,7 @@ let registration, finishAnswer;
 const mayFinish = new Promise((resolve) => (finishAnswer = resolve));
 const server = createServer(async (request, response) => {
   const body = await text(request);
-  const say = (content) => response.write(`data: ${JSON.stringify({ choices: [{ delta: { content } }] })}\n\n`);
+  const say = (content, finish_reason) => response.write(`data: ${JSON.stringify({ choices: [{ delta: { content }, finish_reason }] })}\n\n`);
   response.setHeader("Connection", "close");
   if (request.url === "/jwks") response.write(JSON.stringify({ keys: [{ ...publicKey.export({ format: "jwk" }), kid: "1" }] }));
   if (request.url === "/webhooks") registration = new URLSearchParams(body);
@@ -26,7 +26,7 @@ const server = createServer(async (request, response) => {
     response.writeHead(200, { "Content-Type": "text/event-stream" });
     say("You said: ");
     await mayFinish;
-    say(JSON.parse(body).messages.at(-1).content);
+    say(JSON.parse(body).messages.at(-1).content, "stop");
     response.write("data: [DONE]\n\n");
   }
   response.end();
@@ -65,7 +65,7 @@ const ship = async () => (await fetch(registration.get("url"), { method: "POST",
 
 await withPage({ width: 800, height: 600 }, async (page) => {
   await page.goto(trials[0]);
-  await page.waitForSelector("input:enabled");
+  await page.waitForSelector("#send:enabled");
 
   await page.goto(site);
   await page.addScriptTag({ content: bundle(`${blocks("js")[0]}; Object.assign(window, { openChat, resumingFetch: fetch });`) });

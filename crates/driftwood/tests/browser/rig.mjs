@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { existsSync, readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { delimiter, join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 const TIMEOUT_MS = 60_000;
@@ -40,12 +41,33 @@ export function signal(name, which) {
   process.kill(nodes.find((node) => node.name === name).pid, which);
 }
 
+// Waits until the assertions in `check` hold.
+export async function until(check) {
+  for (const began = Date.now(); ; await setTimeout(50)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() - began > TIMEOUT_MS) throw error;
+    }
+  }
+}
+
+export const inTime = (promise, what) =>
+  Promise.race([promise, setTimeout(TIMEOUT_MS, null, { ref: false }).then(() => assert.fail(`never: ${what}`))]);
+
+// Runs each in order, and names all that fail.
+export async function steps(named) {
+  const failed = [];
+  for (const [name, step] of Object.entries(named)) await step().catch((error) => failed.push(`${name}: ${error.stack}`));
+  if (failed.length > 0) assert.fail(failed.join("\n\n"));
+}
+
 // Fails if the page throws, or tries what its content security policy forbids.
 export async function withPage(viewport, use) {
   const places = [...process.env.PATH.split(delimiter), deps];
   const executablePath = places.map((place) => join(place, "chromium")).find(existsSync);
   const browser = await require("playwright-core").chromium.launch({ executablePath, args: OFFLINE });
-  const page = await browser.newPage({ viewport });
+  const page = await (await browser.newContext({ viewport })).newPage();
   const errors = [];
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => errors.push(error));

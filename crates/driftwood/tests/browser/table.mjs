@@ -52,7 +52,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.locator("#apps").getByText("1 failed").click();
   await row(`broken/${MARKUP}`).click();
   await page.locator("#program-title").getByText(MARKUP).waitFor();
-  await page.locator("#logs").getByText("takes the role").waitFor();
+  await page.locator("#logs-caveat").getByText("takes the role").waitFor();
 
   assert.equal(await page.locator("img").count(), 0);
   assert.ok(largest < 50_000, `an answer had ${largest} bytes`);

@@ -21,6 +21,8 @@ pub const QUESTION: &[u8] = b"\x81\x84\0\0\0\0Why?";
 const CLOSE_FRAME: &[u8] = b"\x88\x82\0\0\0\0\x03\xe8";
 
 const EVENT: &str = r#"data: {"id":"a","choices":[{"index":0,"delta":{"content":"Because."}}]}"#;
+pub const LAST_EVENT: &str =
+    r#"data: {"id":"a","choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}"#;
 
 /// A user connects and asks, the model streams its answer, and the user leaves.
 fn take_turn(agent: &mut InProcess) -> Result<()> {
@@ -31,7 +33,7 @@ fn take_turn(agent: &mut InProcess) -> Result<()> {
     let headers = String::from_iter((0..20).map(|index| format!("x-header-{index}: value\r\n")));
     let head = format!("HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n{headers}");
     agent.send(model, format!("{head}transfer-encoding: chunked\r\n\r\n").as_bytes());
-    for event in [EVENT, EVENT, "data: [DONE]"] {
+    for event in [EVENT, EVENT, LAST_EVENT, "data: [DONE]"] {
         agent.send(model, format!("{:x}\r\n{event}\n\n\r\n", event.len() + 2).as_bytes());
     }
     agent.end(model, b"0\r\n\r\n", Ending::Clean);

@@ -24,7 +24,8 @@ pub fn check_template(agent: &mut InProcess) -> Result<()> {
             let (model, request) = agent.next_request().with_context(|| agent.read(user))?;
             names.push(name_in(&request).unwrap_or_default());
             let head = format!("HTTP/1.1 {status} X\r\ncontent-type: text/event-stream");
-            let answer = format!("{head}\r\ncontent-length: 14\r\n\r\ndata: [DONE]\n\n");
+            let body = format!("{}\n\ndata: [DONE]\n\n", crate::ageing::LAST_EVENT);
+            let answer = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
             agent.end(model, answer.as_bytes(), Ending::Clean);
             agent.rig.world.advance(Duration::from_secs(10));
             agent.send(user, b"");
