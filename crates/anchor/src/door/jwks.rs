@@ -8,6 +8,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use driftwood_http::{Notice, ResponseReader, StatusCode};
 use driftwood_protocol::control::{HostPattern, millis};
 use driftwood_protocol::naming::JwtAuth;
@@ -205,14 +206,29 @@ async fn fetch(hub: &Hub, app: &str, url: &str) -> Result<Vec<Jwk>, Failure> {
     Ok(read_keys(keys))
 }
 
-/// A key of a kind that is not known here spoils no other. Some providers write numbers in ordinary base64, or pad them.
-fn read_keys(mut keys: Vec<Value>) -> Vec<Jwk> {
-    for (name, value) in keys.iter_mut().filter_map(Value::as_object_mut).flatten() {
+/// A key of a kind that is not known here spoils no other.
+fn read_keys(keys: Vec<Value>) -> Vec<Jwk> {
+    keys.into_iter().filter_map(read_key).collect()
+}
+
+/// Some providers write a key's numbers in ordinary base64, or pad them. An encoder of integers drops their
+/// leading zeros, or adds one for the sign. Each is put in the one form that the verifier takes.
+fn read_key(mut key: Value) -> Option<Jwk> {
+    let width = match key["crv"].as_str() {
+        Some("P-256" | "Ed25519") => 32,
+        Some("P-384") => 48,
+        _ => 0,
+    };
+    for (name, value) in key.as_object_mut()? {
         if let ("n" | "e" | "x" | "y", Value::String(number)) = (name.as_str(), value) {
-            *number = number.trim_end_matches('=').replace('+', "-").replace('/', "_");
+            let text = number.trim_end_matches('=').replace('+', "-").replace('/', "_");
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+            let digits = &bytes[bytes.iter().take_while(|it| **it == 0).count()..];
+            let zeros = vec![0; usize::saturating_sub(width, digits.len())];
+            *number = BASE64_URL_SAFE_NO_PAD.encode([&zeros, digits].concat());
         }
     }
-    keys.into_iter().filter_map(|key| serde_json::from_value(key).ok()).collect()
+    serde_json::from_value(key).ok()
 }
 
 async fn read_answer(wire: Wire) -> Result<Vec<u8>, Failure> {
@@ -236,6 +252,37 @@ async fn read_answer(wire: Wire) -> Result<Vec<u8>, Failure> {
         match if body.is_complete() { 0 } else { wire.read(&mut buffer).await? } {
             0 => return Ok(content),
             count => piece = &buffer[..count],
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_keys_numbers_may_have_any_count_of_leading_zeros() {
+        let number = |zeros, digits| {
+            BASE64_URL_SAFE_NO_PAD.encode([vec![0; zeros], vec![0xfb; digits]].concat())
+        };
+        let point = |crv, x, y| json!({ "kty": "EC", "crv": crv, "x": x, "y": y });
+        let rsa = |zeros| json!({ "kty": "RSA", "n": number(zeros, 256), "e": number(zeros, 3) });
+        for (published, exact) in [
+            (
+                point("P-256", number(0, 31), number(1, 32)),
+                point("P-256", number(1, 31), number(0, 32)),
+            ),
+            (
+                point("P-384", number(1, 48), number(0, 46)),
+                point("P-384", number(0, 48), number(2, 46)),
+            ),
+            (rsa(1), rsa(0)),
+        ] {
+            let keys =
+                read_keys(vec![json!({ "kty": "RSA", "n": "?", "e": "?" }), json!(7), published]);
+            assert_eq!(keys, [serde_json::from_value::<Jwk>(exact).unwrap()]);
         }
     }
 }
