@@ -2,6 +2,9 @@
 //!
 //! This crate owns flags, processes and what gets printed. It makes no decision about programs.
 
+// The standard `println!` panics if its reader has left, as `head` does. `anstream`'s does not.
+#![cfg_attr(not(test), warn(clippy::print_stdout, clippy::print_stderr))]
+
 pub mod cache;
 pub mod cluster_file;
 pub mod commands;

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use driftwood::commands::Cli;
 
 pub(crate) fn main() -> ExitCode {

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
+
 use super::print::spinner;
 use crate::project;
 

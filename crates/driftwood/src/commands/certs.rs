@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::{eprintln, println};
 use driftwood_tls::{Authority, Role, Roles};
 
 use crate::report::failure;

@@ -1,5 +1,7 @@
 //! `driftwood down`
 
+use anstream::println;
+
 use crate::cluster_file::ClusterFile;
 use crate::discovery::Discovery;
 use crate::local::Locked;

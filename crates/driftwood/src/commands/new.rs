@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
+
 use crate::project::{self, Language};
 
 /// Write a small working agent, to start a harness from

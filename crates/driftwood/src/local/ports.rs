@@ -15,6 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::{io, os};
 
+use anstream::eprintln;
 use anyhow::Context;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use driftwood_anchor::{Anchor, Config, Monitor, OutsideTcp, Trust};
 use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, handshake};

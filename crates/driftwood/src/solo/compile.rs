@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use anstream::eprintln;
 use anyhow::Context;
 use driftwood_runtime::{Code, Engine, Files, module_hash, prepare};
 

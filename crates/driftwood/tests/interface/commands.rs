@@ -26,6 +26,27 @@ fn following_a_log_across_moves_and_crashes_shows_each_line_once() -> Result<()>
 }
 
 #[test]
+fn no_command_panics_when_its_reader_has_left() -> Result<()> {
+    let cluster = cluster("")?;
+    for (arguments, code) in [
+        (&["up", "--detach"][..], 0),
+        (&["new", "--lang", "go", "agent"], 0),
+        (&["nodes"], 0),
+        (&["inspect", "nobody"], 1),
+    ] {
+        let (_, unread) = std::io::pipe()?;
+        let mut command = cluster.command();
+        command
+            .args(arguments)
+            .current_dir(cluster.dir())
+            .stdout(unread.try_clone()?)
+            .stderr(unread);
+        assert_eq!(command.status()?.code(), Some(code), "{arguments:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn of_racing_starts_one_gets_each_name_and_every_url_works_at_once() -> Result<()> {
     let cluster = cluster("[env]\nWHO = 'nobody'")?;
     let racers: Vec<_> = (0..16).collect();

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use bytes::Bytes;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{self, AppView, RefusalKind};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use driftwood_controller::api::{Client, Console};
 use driftwood_controller::view::RefusalKind;
 use driftwood_protocol::Offset;

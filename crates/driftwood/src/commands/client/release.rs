@@ -1,5 +1,6 @@
 //! `driftwood release`.
 
+use anstream::eprintln;
 use anyhow::ensure;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{ProgramQuery, ProgramView, Refusal, RefusalKind, Release};

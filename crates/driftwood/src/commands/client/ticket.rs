@@ -1,5 +1,6 @@
 //! `driftwood ticket`.
 
+use anstream::eprintln;
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{Refusal, RefusalKind};
 use driftwood_protocol::ticket::TicketRequest;

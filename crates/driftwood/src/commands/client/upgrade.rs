@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::{bail, ensure};
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{

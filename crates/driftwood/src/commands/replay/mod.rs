@@ -5,6 +5,7 @@ mod download;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use driftwood_controller::check_program_name;
 use driftwood_runtime::Program;

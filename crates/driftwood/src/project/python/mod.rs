@@ -24,6 +24,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use anstream::eprintln;
 use anyhow::Context;
 use driftwood_runtime::{Files, attach_files};
 

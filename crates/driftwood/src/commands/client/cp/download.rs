@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_protocol::copy::{BATCH_BYTES, Found, ITEM_BYTES, MODE_COOKIE, Piece, Work};
 use indicatif::ProgressBar;
