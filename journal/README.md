@@ -54,6 +54,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Binding secrets to apps and hosts](binding-secrets.md)
 - [A program's own secrets fail closed](own-secrets-fail-closed.md), [who owns a child](who-owns-a-child.md), and [manifests that were misread](misread-manifests.md)
 - [A web origin for each program](web-origins.md)
+- [What a page knows](what-a-page-knows.md): the dashboard and the templates' chat page
 - [Signing compiled code](signing-compiled-code.md)
 - [Confining the compiler](confining-the-compiler.md)
 - [Counting a program's memory](counting-memory.md)

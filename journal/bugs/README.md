@@ -5,6 +5,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Anchors and connections
 
+- [A closed pipe was a panic](a-closed-pipe-was-a-panic.md)
+- [A failover's timeline left out the leader's pause](a-failovers-timeline-left-out-the-leaders-pause.md)
+- [A JWT key with a short coordinate locked everybody out](a-jwt-key-with-a-short-coordinate-locked-everybody-out.md)
 - [A retry with no copy left made users wait](a-retry-with-no-copy-left-users-waiting.md)
 - [A team saw other teams' programs in `nodes`](a-team-saw-other-teams-programs-in-nodes.md)
 - [The anchor changed what cookies and redirects mean](anchor-changed-what-cookies-and-redirects-mean.md)
@@ -14,6 +17,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [One program's users filled an anchor's memory](departed-users-fill-an-anchor.md)
 - [A firewall passed for an anchor's death](firewall-passes-for-an-anchors-death.md)
 - [A link that kept breaking stalled users under a green status](flapping-link-stalls-users.md)
+- [Half an answer looked whole in the templates](half-an-answer-looked-whole-in-the-templates.md)
 - [A flood of 1xx heads froze an anchor](interim-heads-freeze-an-anchor.md)
 - [A few users could prevent an anchor's replacement](large-buffers-prevent-a-replacement.md)
 - [Living anchors were declared dead, and reset their users](living-anchors-declared-dead.md)
@@ -34,6 +38,13 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [Redials of the metadata store used up a machine's local ports](redials-use-up-the-local-ports.md)
 - [`up --replace` gave the wrong reason for failing](replace-gives-the-wrong-reason.md)
 - [A program that fell asleep as its anchor died never heard of it](sleeper-misses-its-anchors-death.md)
+- [The templates' chat page put answers under the wrong question](the-chat-page-put-answers-under-the-wrong-question.md)
+- [The dashboard dropped the problems in an outage](the-dashboard-dropped-the-problems-in-an-outage.md)
+- [The dashboard moved a program that it no longer named](the-dashboard-moved-a-program-that-it-no-longer-named.md)
+- [The dashboard showed a dead controller as up](the-dashboard-showed-a-dead-controller-as-up.md)
+- [The dashboard showed one program's connections as another's](the-dashboard-showed-one-programs-connections-as-anothers.md)
+- [The dashboard stayed green under a paused controller](the-dashboard-stayed-green-under-a-paused-controller.md)
+- [The Go template hung up on a long question](the-go-template-hung-up-on-a-long-question.md)
 - [A turn failed with an anchor that had none of the program's users](turn-fails-with-an-anchor-without-users.md)
 - [A turn that is tied to a silent anchor waits about 35 s (open)](turn-waits-for-a-silent-anchor.md)
 - [An anchor that the leader did not hear either still drew every program](unheard-anchor-draws-every-program.md)
