@@ -28,6 +28,6 @@ A refusal such as "not found" is an answer, and erases the value.
 **The chat page** has the same rule. The plain way to keep an answer under its question is to send each question back to its asker too. That would have changed what every client of a template reads first, so it was not done.
 The protocol already says enough: every turn ends in `done`, and every turn but the reader's own begins with `user`. Only a newcomer could not tell whether the last turn was over, so `history` now says.
 
-**Left out.** A call that is under way shows its method and path only while it is held. The runtime keeps no request once its anchor has taken it, and no time at which it began.
+**Left out.** A call that is under way shows its method and path only while it is held. The runtime keeps no request once its anchor has acknowledged it, and no time at which it began.
 
 **Not measured:** the load of an open page on the leader. It makes the same calls as before, about once a second each, and now makes them side by side.
