@@ -37,7 +37,7 @@ pub enum Urgency {
 pub enum Mail {
     Frame(StreamId, Frame, Urgency),
     /// The anchor times its last frame.
-    Probe(Boot, Duration),
+    Probe(driftwood_worker::Probe),
     Attached {
         anchor: Boot,
         epoch: Epoch,

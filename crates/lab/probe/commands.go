@@ -63,6 +63,11 @@ func carryOut(verb, argument string) (answer string, err error) {
 		for end := time.Now().Add(time.Second / 2); time.Now().Before(end); {
 		}
 		os.Exit(3)
+	case "spin":
+		number, _, _ := strings.Cut(argument, " ")
+		ms, _ := strconv.Atoi(number)
+		for end := time.Now().Add(time.Duration(ms) * time.Millisecond); time.Now().Before(end); {
+		}
 	case "fuse":
 		count = -1
 		time.Sleep(2 * time.Second)

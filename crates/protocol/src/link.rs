@@ -27,7 +27,7 @@ use crate::naming::{Holder, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess};
 use crate::round::Round;
 use crate::stream::Progress;
-use crate::{Boot, Epoch, Frame, ProgramId, Serial, Spec};
+use crate::{Boot, Epoch, Frame, Offset, ProgramId, Serial, Spec};
 
 /// From an executor to an anchor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub enum ToAnchor {
     Left(ProgramId, Epoch),
     /// The leader's answer to `Inquire`.
     Fates(Vec<(ProgramId, Fate)>),
-    /// The answer to `Probe`. It follows the output of all that came before that.
+    /// The answer to `Probe`, once the guest has read that far. It follows the output of the same time slice.
     Probe(ProgramId, std::time::Duration),
     /// The answer to `SeekName`, from an executor that has the program.
     Named(String, Holder),
@@ -154,8 +154,8 @@ pub enum FromAnchor {
     Seek(Vec<ProgramId>),
     /// The leader has not answered the anchor, so the executor passes this on.
     Inquire(Vec<Inquiry>),
-    /// Times the frame before it, for a metric. It need not be answered.
-    Probe(ProgramId, std::time::Duration),
+    /// Times a stream's input up to this offset, for a metric. It need not be answered.
+    Probe(ProgramId, Serial, Offset, std::time::Duration),
     /// Which program has this name? Only the executor that has it answers.
     SeekName(String),
     /// Passed on like `Inquire`, with a number for the answer to carry.

@@ -86,6 +86,8 @@ pub enum Command {
     },
     /// A frame from an anchor.
     Frame(StreamId, Frame),
+    /// Answer once the guest has read that input. If it does not want it, there is no answer.
+    Probe(Probe),
     /// The time in [`Activity::Blocked`] has come.
     Run,
     /// The answer to [`Event::AwaitingSync`].
@@ -131,6 +133,17 @@ pub enum Command {
     Cut(Cut),
     /// Run the program with no anchors and no alarms, for so long by its own clock. Its waits take no time.
     Rehearse(Duration),
+}
+
+/// An input whose delay an anchor is timing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    /// The stream that it came on.
+    pub stream: StreamId,
+    /// The offset just after it.
+    pub end: Offset,
+    /// When it reached the anchor, by that anchor's clock.
+    pub at: Duration,
 }
 
 /// What new code has of the old before it first runs.
@@ -191,6 +204,8 @@ pub enum Event {
     Attach(Boot, LinkId, Holdings),
     /// A frame for an anchor, which must be dropped if that link has gone.
     Frame(Boot, LinkId, Serial, Frame),
+    /// The answer to the `Probe` of that time, after the frames of the slice that read its input.
+    Probe(Boot, LinkId, Duration),
     /// The guest is in a long computation, and will be captured at its next host call. It makes no
     /// chunk before then.
     CaptureDeferred,

@@ -312,9 +312,9 @@ impl Switchboard {
             stream.queued = frame.is_some();
             if let Some(frame) = frame {
                 link.turns.push(stream.program, slot);
-                let message = message(stream.program, stream.serial, frame);
-                self.probe(id, slot);
-                return Some(message);
+                let (program, serial) = (stream.program, stream.serial);
+                self.probe(id, slot, &frame);
+                return Some(message(program, serial, frame));
             }
         }
         None

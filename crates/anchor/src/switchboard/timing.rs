@@ -1,7 +1,7 @@
 //! Times what users feel. It only watches, so it may read a clock.
 //!
 //! Nothing says which output an input has caused. So a sampled input is followed by a probe, which the
-//! executor sends back through its output gate once the guest has had that input.
+//! executor sends back through its output gate once the guest has read that input.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use driftwood_protocol::link::FromAnchor;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::timeouts::KEEPALIVE;
-use driftwood_protocol::{ProgramId, Serial};
+use driftwood_protocol::{Frame, ProgramId, Serial};
 
 use super::{LinkId, Output, Slot, Standing, Switchboard};
 use crate::metrics::{self, ADDED_DELAY, EFFECTS, REPEATS, RESETS, STALLS};
@@ -94,11 +94,14 @@ impl Switchboard {
         timing.inputs += 1;
     }
 
-    /// The stream's input has just been sent.
-    pub(super) fn probe(&mut self, link: LinkId, slot: Slot) {
+    /// This frame of the stream is being sent.
+    pub(super) fn probe(&mut self, link: LinkId, slot: Slot, frame: &Frame) {
         let stream = &mut self.streams[slot.0];
-        if let Some(at) = stream.probe.take() {
-            self.links.notify(link, FromAnchor::Probe(stream.program, at));
+        if let Frame::Data { offset, bytes } = frame
+            && let Some(at) = stream.probe.take()
+        {
+            let end = offset.after(bytes.len());
+            self.links.notify(link, FromAnchor::Probe(stream.program, stream.serial, end, at));
         }
     }
 

@@ -69,6 +69,25 @@ fn metrics_show_each_apps_delays_stalls_effects_and_resets() -> Result<()> {
 }
 
 #[test]
+fn the_delay_includes_the_time_that_input_waits_for_a_guest_which_is_behind() -> Result<()> {
+    const MESSAGES: usize = 60;
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    let samples_within = |seconds: &str| {
+        let name = format!("anchor_added_delay_seconds_bucket{{app=\"probe\",le=\"{seconds}\"}}");
+        metric(&cluster, "anchor-0", &name)
+    };
+    // Each message is too long for the guest to read the next ahead, and all fit the stream's window.
+    let message = format!("spin 50 {}", "x".repeat(8 << 10));
+    wait::until("most samples to show the backlog", || {
+        (0..MESSAGES).try_for_each(|_| user.send(&message))?;
+        (0..MESSAGES).try_for_each(|_| user.receive().map(drop))?;
+        let (prompt, all) = (samples_within("0.25")?, samples_within("+Inf")?);
+        Ok(all > 2.0 * prompt)
+    })
+}
+
+#[test]
 fn top_names_the_program_that_takes_the_most() -> Result<()> {
     let cluster = cluster("")?;
     cluster.start("probe", "a", &[])?;

@@ -14,6 +14,7 @@ use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 use super::Outbox;
 use super::capture::Capture;
 use super::parting::Parting;
+use super::probes::Probes;
 use crate::attachments::Attachments;
 use crate::{Activity, Anchors, ClockReading, Command, Event};
 
@@ -33,6 +34,7 @@ pub struct Live {
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
     /// call anyway. Or users' input that waits for an upgrade. The streams' windows bound it.
     withheld: Vec<(StreamId, Frame)>,
+    probes: Probes,
     /// Once it is set, the guest never runs again, whatever the phase.
     parting: Option<Box<Parting>>,
 }
@@ -63,6 +65,7 @@ impl Live {
             capture: None,
             handover: None,
             withheld: Vec::new(),
+            probes: Probes::default(),
             parting: None,
         }
     }
@@ -92,6 +95,7 @@ impl Live {
             // It was meant for an earlier link, or an earlier worker, and will come again.
             Command::Frame(stream, _) if self.attachments.link(stream.anchor).is_none() => {}
             Command::Frame(stream, frame) => self.handle_frame(stream, frame, program, &*world),
+            Command::Probe(probe) => self.probes.push(probe),
             Command::GoLive { stopped_at, is_from_backup } => {
                 program.go_live(world, stopped_at);
                 // A paused program has sent nothing since, and a broken connection may be fatal to it.
@@ -388,10 +392,19 @@ impl Live {
             Step::Yielded => Phase::Runnable,
             step => Phase::Resting(step),
         };
+        self.answer_probes(program, outbox);
         if self.phase == Phase::Resting(Step::AwaitingSync) {
             outbox.events.push_back(Event::AwaitingSync);
         }
         Ok(())
+    }
+
+    fn answer_probes(&mut self, program: &Program, outbox: &mut Outbox) {
+        let is_waiting = matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync);
+        for probe in self.probes.handle_slice(is_waiting, |it| program.has_read(it.stream, it.end)) {
+            let (anchor, link) = (probe.stream.anchor, self.attachments.link(probe.stream.anchor));
+            outbox.events.extend(link.map(|link| Event::Probe(anchor, link, probe.at)));
+        }
     }
 
     /// Passes on the program's records, and then its output.

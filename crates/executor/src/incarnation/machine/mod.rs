@@ -140,8 +140,6 @@ pub struct Incarnation {
     has_written: bool,
     /// When the worker was given input that it has not answered, and how soon the answer is wanted.
     asked: Option<(Duration, Urgency)>,
-    /// What to send back to an anchor behind that answer.
-    probe: Option<(Boot, Duration)>,
     actions: VecDeque<Action>,
 }
 
@@ -183,7 +181,6 @@ impl Incarnation {
             usage: Usage::default(),
             has_written: false,
             asked: None,
-            probe: None,
         }
     }
 
@@ -320,7 +317,7 @@ impl Incarnation {
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
         match mail {
             Mail::Frame(stream, frame, urgency) => self.handle_frame(now, stream, frame, urgency),
-            Mail::Probe(anchor, at) => self.handle_probe(anchor, at),
+            Mail::Probe(probe) => self.command(Command::Probe(probe)),
             Mail::Attached { anchor, epoch, seen, used } if epoch == self.id.epoch => {
                 self.handle_attached(anchor, seen, used);
             }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_protocol::fork::SentEffect;
 use driftwood_protocol::stream::{Ending, Opening};
-use driftwood_protocol::{Boot, EgressRule, FormatLevel};
+use driftwood_protocol::{Boot, EgressRule, FormatLevel, Offset, StreamId};
 
 pub(crate) use self::dialogue::final_head;
 use self::http::Connection;
@@ -113,6 +113,18 @@ impl Net {
     /// How many bytes a read would find.
     pub fn unread(&self, socket: SocketId) -> usize {
         self.readable(socket).map_or(0, <[u8]>::len)
+    }
+
+    /// How far the guest has read a stream. What its connection has taken out ahead of it is still unread.
+    pub fn read_offset(&self, id: StreamId) -> Option<Offset> {
+        let key = self.streams.key_of(id)?;
+        let taken = self.sockets.values().find_map(|socket| match socket {
+            Socket::Http(it) if it.stream() == Some(key) => Some(it.gathered_bytes()),
+            _ => None,
+        });
+        let receiver = &self.streams.get(key).receiver;
+        let unread = receiver.unread().len() + taken.unwrap_or(0);
+        Some(Offset(receiver.progress().offset.0.saturating_sub(unread as u64)))
     }
 
     /// Whether nothing will be added to what a read would return.

@@ -215,6 +215,10 @@ impl Streams {
         }
     }
 
+    pub(super) fn key_of(&self, id: StreamId) -> Option<Key> {
+        self.placed.get(&id).copied()
+    }
+
     pub(super) fn get(&self, key: Key) -> &Stream {
         &self.all[&key]
     }
