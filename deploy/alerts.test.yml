@@ -5,6 +5,8 @@ tests:
     input_series:
       - { series: 'driftwood_controller_leading{instance="a"}', values: 1+0x20 0+0x60 }
       - { series: 'driftwood_controller_leading{instance="b"}', values: 0+0x21 1+0x59 }
+      - { series: 'driftwood_load{instance="b"}', values: _x22 0.6+0x10 1.5+0x3 0.6+0x43 }
+      - { series: 'driftwood_load{instance="one busy executor"}', values: 0.9+0x80 }
       - { series: 'driftwood_problems{kind="changing",severity="info"}', values: 2+0x80 }
       - { series: 'driftwood_problems{kind="journal",severity="critical"}', values: 0+0x19 1 0+0x60 }
       - { series: 'driftwood_anchor_stall_seconds_bucket{app="chat",le="2"}', values: 0+0x80 }
@@ -40,3 +42,16 @@ tests:
         exp_samples:
           - { labels: '{severity="critical"}', value: 3 }
           - { labels: '{severity="warning"}', value: 7 }
+
+  - name: a cluster that stays near its capacity is reported, with its load
+    interval: 30s
+    input_series:
+      - { series: 'driftwood_controller_leading{instance="a"}', values: 1+0x80 }
+      - { series: 'driftwood_load{instance="a"}', values: 0.9+0x80 }
+    alert_rule_test:
+      - alertname: DriftwoodNearsCapacity
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The cluster's load is 0.90, and past 1 programs fall behind. Add executors.

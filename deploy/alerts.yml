@@ -53,7 +53,15 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Events of {{ $labels.app }} are delayed by over 250 ms. Look at the journal's disks and the executors' CPU."
+          summary: "Events of {{ $labels.app }} are delayed by over 250 ms. Look at `driftwood_load` and at the journal's disks."
+
+      # Executors export the same gauge for themselves.
+      - alert: DriftwoodNearsCapacity
+        expr: max(avg_over_time(driftwood_load[5m]) and driftwood_controller_leading == 1) > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster's load is {{ $value | printf \"%.2f\" }}, and past 1 programs fall behind. Add executors."
 
       - alert: DriftwoodResetsConnections
         expr: sum by (app) (rate(driftwood_anchor_resets_total[5m])) > 0

@@ -4,9 +4,11 @@
 //! tables, buffers, captures, and drafts whether held as owner or as standby.
 
 use std::fs::read_to_string;
-use std::path::Path;
+use std::path::PathBuf;
 
 use driftwood_protocol::control::Memory;
+
+use crate::cgroups;
 
 const MACHINE: &str = "/proc/meminfo";
 /// Zygotes, and their workers, which cannot fork. To list children holds up every fork on the machine.
@@ -14,9 +16,7 @@ const GENERATIONS: u32 = 2;
 
 /// The smaller of the machine's memory and the limits of this process's cgroups.
 pub fn capacity_bytes() -> u64 {
-    let cgroups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits =
-        [kib_field(MACHINE, "MemTotal:"), cgroup_limit(&cgroups, Path::new("/sys/fs/cgroup"))];
+    let limits = [kib_field(MACHINE, "MemTotal:"), cgroup_limit(&cgroups::own_folders("memory"))];
     limits.into_iter().flatten().min().unwrap_or(u64::MAX)
 }
 
@@ -58,22 +58,9 @@ fn kib_field(file: &str, name: &str) -> Option<u64> {
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
-/// The lowest limit on the way from the process's cgroup up to the root. In a container the path
-/// may not exist, and the root is then the container's own cgroup.
-fn cgroup_limit(memberships: &str, mounts: &Path) -> Option<u64> {
-    let limits = memberships.lines().filter_map(|line| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, file) = match controllers {
-            "" => (mounts.to_owned(), "memory.max"),
-            v1 if v1.split(',').any(|it| it == "memory") => {
-                (mounts.join(v1), "memory.limit_in_bytes")
-            }
-            _ => return None,
-        };
-        let limit = |dir| read_to_string(root.join(dir).join(file)).ok()?.trim().parse().ok();
-        Path::new(path).ancestors().filter_map(limit).min()
-    });
-    limits.min()
+fn cgroup_limit(folders: &[PathBuf]) -> Option<u64> {
+    let files = ["memory.max", "memory.limit_in_bytes"];
+    folders.iter().flat_map(|it| files.map(|file| cgroups::number(it, file))).flatten().min()
 }
 
 #[cfg(test)]
@@ -82,18 +69,14 @@ mod tests {
 
     #[test]
     fn the_lowest_limit_above_a_cgroup_counts_in_either_version() {
-        let mounts = tempfile::tempdir().unwrap();
-        for (file, limit) in [
+        let mounts = cgroups::tests::mounts_with(&[
             ("slice/memory.max", "700\n"),
             ("slice/unit/memory.max", "max\n"),
             ("memory/memory.limit_in_bytes", "900\n"),
             ("memory/job/memory.limit_in_bytes", "300\n"),
-        ] {
-            let file = mounts.path().join(file);
-            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
-            std::fs::write(file, limit).unwrap();
-        }
-        let limit = |memberships| cgroup_limit(memberships, mounts.path());
+        ]);
+        let limit =
+            |memberships| cgroup_limit(&cgroups::folders(memberships, mounts.path(), "memory"));
         assert_eq!(limit("0::/slice/unit\n"), Some(700));
         assert_eq!(limit("5:cpu:/slice\n4:memory:/job\n0::/\n"), Some(300));
         assert_eq!(limit("4:memory:/docker/unseen\n"), Some(900));

@@ -17,6 +17,11 @@ pub trait Platform: World + 'static {
     /// How many things it can compute at once.
     fn cores(&self) -> usize;
 
+    /// What has become of their time, if that is known. It takes a few system calls.
+    fn cpu_times(&self) -> Option<CpuTimes> {
+        None
+    }
+
     /// How many of those have lately had nothing to do, if that is known.
     fn idle_cores(&self) -> Option<usize> {
         None
@@ -61,6 +66,19 @@ pub trait Platform: World + 'static {
     fn spawn_incarnation(&self, task: BoxFuture<'static, ()>) -> Box<dyn Send + Sync> {
         Box::new(AbortOnDropHandle::new(self.io_runtime().spawn(task)))
     }
+}
+
+/// The cores that an executor may use. The times count up from any start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTimes {
+    /// The lesser of its affinity and its cgroup's quota.
+    pub allowed_millicores: u64,
+    /// What its own process has used, without its workers.
+    pub own: Duration,
+    /// What nobody has used of the cores of its affinity.
+    pub idle: Duration,
+    /// What all processes that share its quota have used, if it has one.
+    pub of_quota: Duration,
 }
 
 impl dyn Platform {

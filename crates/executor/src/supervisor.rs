@@ -13,6 +13,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
+use driftwood_protocol::pressure::Pressure;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
@@ -27,10 +28,11 @@ use crate::consoles::Consoles;
 use crate::disuse::IdleTimes;
 use crate::forgotten::Forgotten;
 use crate::holder::Holders;
-use crate::idlers::{Idlers, Pressure};
-use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage};
+use crate::idlers::{self, Idlers};
+use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage, Waits};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::preloads::Preloads;
+use crate::pressure::{PressureGauge, Sample};
 use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
@@ -42,8 +44,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
-/// A few guests may be starved by something else on the machine. So many are starving each other.
-const STARVED_MIN: usize = 16;
+/// Placement should not follow one burst, and a scrape should see more than the last moment.
+const PRESSURE_WINDOW: Duration = Duration::from_secs(1);
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
@@ -75,6 +77,9 @@ pub struct Supervisor {
     active: BTreeSet<ProgramId>,
     stirred: Stirred,
     usage: UsageMeter,
+    /// Those of all guests of this boot.
+    waits: Waits,
+    pressure: PressureGauge,
     forgotten: Forgotten,
     wall: WallClock,
     /// What a leader last said of long sleepers' clock, and when.
@@ -113,6 +118,8 @@ impl Supervisor {
             active: BTreeSet::new(),
             stirred: Stirred::default(),
             usage: UsageMeter::default(),
+            waits: Waits::default(),
+            pressure: PressureGauge::new(PRESSURE_WINDOW),
             forgotten: Forgotten::default(),
             wall: WallClock::default(),
             sleep_time: None,
@@ -267,9 +274,8 @@ impl Supervisor {
         self.report(report);
     }
 
-    /// Repeats what went unanswered, and brings `vitals` up to date. Returns how long workers have
-    /// taken, on average since the last tick, to begin their answers to input.
-    pub fn handle_tick(&mut self, vitals: &mut Vitals) -> Duration {
+    /// Repeats what went unanswered, and brings `vitals` up to date.
+    pub fn handle_tick(&mut self, vitals: &mut Vitals) {
         let (wall, now) = (self.ports.platform.wall(), self.now());
         if self.wall.handle_reading(wall, now).is_some_and(i64::is_positive) {
             self.post_to_all(|| Mail::WallClockSet);
@@ -298,7 +304,6 @@ impl Supervisor {
         let downloading = self.preparations.iter().filter(|(_, it)| it.progress().is_downloading());
         vitals.downloading = downloading.map(|(program, _)| *program).collect();
         vitals.memory_bytes = 0;
-        let (mut answers, mut answer_delay) = (0, Duration::ZERO);
         self.active.retain(|program| {
             let Some(Slot { gauges, counted, .. }) = self.slots.get_mut(program) else {
                 return false;
@@ -309,28 +314,27 @@ impl Supervisor {
             vitals.busy_us = vitals.busy_us.saturating_add(micros(counted.busy - before.busy));
             self.usage.add(*program, counted.busy - before.busy, counted.memory_bytes);
             vitals.events += counted.events - before.events;
-            answers += counted.answers - before.answers;
-            answer_delay += counted.answer_delay - before.answer_delay;
+            self.waits += counted.waits - before.waits;
             counted.memory_bytes > 0
-                || counted.is_starved
+                || counted.is_stuck
                 || *counted != before
                 || !gauges.stop_reading(before)
         });
-        if let starved @ 1.. = self.starved_guests() {
-            self.ports.restorer.layers.cache.suspect_slowness(starved);
+        if let stuck @ 1.. = self.active_slots().filter(|slot| slot.counted.is_stuck).count() {
+            self.ports.restorer.layers.cache.suspect_slowness(stuck);
         }
+        vitals.pressure = self.measure_pressure(now, Duration::from_micros(vitals.busy_us));
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);
         self.admit_extra_heap(now, vitals.memory);
         vitals.largest =
             if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
-        answer_delay / u32::try_from(answers).unwrap_or(u32::MAX).max(1)
     }
 
     fn offer_idlers(&mut self, now: Duration, memory: Memory) {
         let is_disk_tight = self.ports.restorer.layers.cache.is_nearly_full();
-        let offers = self.idlers.poll_offers(now, Pressure { memory, is_disk_tight });
+        let offers = self.idlers.poll_offers(now, idlers::Pressure { memory, is_disk_tight });
         for id in offers.into_iter().chain(self.idle_times.poll_offers(now)) {
             self.post_to(id, Mail::Offer);
         }
@@ -360,14 +364,18 @@ impl Supervisor {
         }
     }
 
-    /// Whether the guests that compute are too many for the cores, as of the last tick. Nothing else need
-    /// be late for that, since the executor and the guests that answer quickly go ahead of them.
-    pub fn is_crowded(&self) -> bool {
-        self.starved_guests() >= STARVED_MIN
-    }
-
-    fn starved_guests(&self) -> usize {
-        self.active_slots().filter(|slot| slot.counted.is_starved).count()
+    fn measure_pressure(&mut self, now: Duration, guests_cpu: Duration) -> Pressure {
+        let Ports { platform, log, restorer, .. } = &*self.ports;
+        let sample = Sample {
+            cpu: platform.cpu_times().unwrap_or_default(),
+            guests_cpu,
+            waits: self.waits,
+            commits: log.durable().0,
+            commit_time: Duration::from_micros(restorer.layers.meters.commit_us.get()),
+            is_short_of_memory: platform.is_short_of_memory(),
+        };
+        self.pressure.handle_sample(now, sample);
+        self.pressure.pressure()
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {

@@ -25,6 +25,7 @@ use crate::inquiry::{Fate, Inquiry};
 use crate::long_sleep::{Disuse, ModuleUse, Resting, SleepTime};
 use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
+use crate::pressure::Pressure;
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::ticket::{IssuedTicket, Terms};
@@ -504,11 +505,8 @@ pub struct Vitals {
     /// The programs of whose replicas here layers are arriving just now. 0.4.0 does not say.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub downloading: Vec<ProgramId>,
-    /// Whether it is too busy or too full for new programs. Failovers may still come.
-    pub overloaded: bool,
-    /// How late its own tasks and its workers have lately got their turns on a core, on average. Many
-    /// guests that compute and get hardly any CPU time count as very late.
-    pub lag_us: u64,
+    /// How near it is to its limit. Failovers may come even when it is past that.
+    pub pressure: Pressure,
     /// As in [`LogProgress`].
     pub paused_ms: u64,
     /// The few programs with the most linear memory, largest first, if its own is over half full.

@@ -78,8 +78,6 @@ pub const LEFTOVERS_EVERY: Duration = ms(20_000);
 
 // An executor's load.
 
-/// It is overloaded if its own tasks and its workers get their turns this late on average.
-pub const OVERLOADED_LAG: Duration = ms(40);
 /// Every timeout for an executor that keeps being paused while most others do too. Its programs would
 /// be no better off elsewhere.
 pub const EVICT_STARVED_AFTER: Duration = ms(20_000);

@@ -167,7 +167,7 @@ fn totals(vitals: &Vitals) -> Vitals {
         memory: vitals.memory,
         memory_bytes: vitals.memory_bytes,
         programs: vitals.programs,
-        overloaded: vitals.overloaded,
+        pressure: vitals.pressure,
         events: vitals.events,
         durable: vitals.durable,
         commit_us: vitals.commit_us,
@@ -227,7 +227,8 @@ impl Filter for Capacity {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => Capacity {
             usable_bytes, largest_zone_bytes, awake_bytes, asleep_bytes, headroom_bytes,
-            busy_executors, cost_micros
+            usable_millicores, largest_zone_millicores, demand_millicores, headroom_millicores,
+            load, busy_executors, cost_micros
         });
         !grant.is_limited()
     }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_protocol::pressure::Load;
+
 use super::fleet::{Executor, FULL_PERCENT, Fleet};
 use crate::view::RefusalKind::Conflict;
 use crate::view::{Capacity, Refusal};
@@ -14,48 +16,79 @@ impl Fleet {
     /// One that adds nothing to the capacity is refused too while there is no headroom, since its programs
     /// need room elsewhere.
     pub fn check_can_spare(&self, name: &str) -> Result<(), Refusal> {
-        let is_staying = |it: &Executor| it.eviction.is_none() && !it.is_retiring();
-        let Capacity { headroom_bytes, largest_zone_bytes, .. } =
-            self.capacity_of(|it| it.name != name);
-        // As for the placer, memory of unknown size is never full.
-        let is_unknown = |it: &Executor| is_staying(it) && it.vitals.memory.capacity_bytes == 0;
-        if headroom_bytes >= 0
-            || self.executors().values().any(is_unknown)
-            || !self.executors().values().any(|it| it.name == name && is_staying(it))
-        {
+        let without = self.capacity_of(|it| it.name != name);
+        let staying = || self.executors().values().filter(|it| is_staying(it));
+        // As for the placer, an executor of unknown size is never full.
+        let is_known = |size: fn(&Executor) -> u64| staying().all(|it| size(it) > 0);
+        let loses_zone = without.largest_zone_bytes > 0;
+        let lack = if without.headroom_bytes < 0 && is_known(usable_bytes) {
+            let mib = without.headroom_bytes.unsigned_abs().div_ceil(1 << 20);
+            let zone = if loses_zone { " and a zone were lost" } else { "" };
+            format!("{mib} MiB of memory if its sleepers woke{zone}")
+        } else if without.headroom_millicores < 0 && is_known(usable_millicores) {
+            let cores = without.headroom_millicores.unsigned_abs().div_ceil(10) as f64 / 100.0;
+            format!("{cores:.2} cores{}", if loses_zone { " if a zone were lost" } else { "" })
+        } else {
+            return Ok(());
+        };
+        if !staying().any(|it| it.name == name) {
             return Ok(());
         }
-        let mib = headroom_bytes.unsigned_abs().div_ceil(1 << 20);
-        let zone = if largest_zone_bytes > 0 { " and a zone were lost" } else { "" };
         Err(Conflict
-            .because(format!(
-                "without `{name}`, the cluster would lack {mib} MiB of memory if its sleepers woke{zone}"
-            ))
+            .because(format!("without `{name}`, the cluster would lack {lack}"))
             .help("add an executor, or drain it with --force; see `driftwood capacity`"))
+    }
+
+    /// The whole demand for cores, over the supply of the executors that take new programs.
+    pub fn load(&self) -> f64 {
+        self.load_of(is_usable).ratio()
+    }
+
+    /// The programs of any other executor are about to need their cores elsewhere.
+    fn load_of(&self, supplies: impl Fn(&Executor) -> bool) -> Load {
+        let of = |it: &Executor| match it.vitals.pressure.load {
+            load if supplies(it) => load,
+            load => Load { supply_millicores: 0, ..load },
+        };
+        self.executors().values().map(of).sum()
     }
 
     fn capacity_of(&self, counts: impl Fn(&Executor) -> bool) -> Capacity {
         let present = || self.executors().values().filter(|it| it.eviction.is_none());
-        let usable = || present().filter(|it| !it.is_retiring() && !it.is_cordoned && counts(it));
-        let mut zones = BTreeMap::<_, u64>::new();
-        for it in usable() {
-            *zones.entry(&it.site.zone).or_default() +=
-                it.vitals.memory.capacity_bytes / 100 * FULL_PERCENT;
-        }
-        let usable_bytes = zones.values().sum::<u64>();
+        let supplies = |it: &Executor| is_usable(it) && counts(it);
+        let usable = || present().filter(|it| supplies(it));
         let has_zones = BTreeSet::from_iter(present().map(|it| &it.site.zone)).len() > 1;
-        let largest_zone_bytes = zones.into_values().max().filter(|_| has_zones).unwrap_or(0);
+        // All of it, the largest zone's part, and what is left without that and what is needed.
+        let supply = |size: fn(&Executor) -> u64, needed: u64| {
+            let mut zones = BTreeMap::<_, u64>::new();
+            usable().for_each(|it| *zones.entry(&it.site.zone).or_default() += size(it));
+            let all = zones.values().sum::<u64>();
+            let zone = zones.into_values().max().filter(|_| has_zones).unwrap_or(0);
+            (
+                all,
+                zone,
+                i64::try_from(all - zone).unwrap_or(i64::MAX).saturating_sub_unsigned(needed),
+            )
+        };
         // The programs of one that has just been evicted are about to need that memory elsewhere.
         let awake_bytes = self.executors().values().map(|it| it.vitals.memory.used_bytes).sum();
-        let asleep_bytes = self.asleep_bytes();
-        let left = i64::try_from(usable_bytes - largest_zone_bytes).unwrap_or(i64::MAX);
+        let (asleep_bytes, load) = (self.asleep_bytes(), self.load_of(supplies));
+        let (usable_bytes, largest_zone_bytes, headroom_bytes) =
+            supply(usable_bytes, asleep_bytes.saturating_add(awake_bytes));
+        let (usable_millicores, largest_zone_millicores, headroom_millicores) =
+            supply(usable_millicores, load.demand_millicores);
         Capacity {
             usable_bytes,
             largest_zone_bytes,
             awake_bytes,
             asleep_bytes,
-            headroom_bytes: left.saturating_sub_unsigned(asleep_bytes.saturating_add(awake_bytes)),
-            busy_executors: usable().filter(|it| !it.strain.has_cpu_to_spare()).count(),
+            headroom_bytes,
+            usable_millicores,
+            largest_zone_millicores,
+            demand_millicores: load.demand_millicores,
+            headroom_millicores,
+            load: load.ratio(),
+            busy_executors: usable().filter(|it| !it.history.has_cpu_to_spare()).count(),
             cost_micros: present().map(|it| it.cost_micros).sum(),
         }
     }
@@ -71,4 +104,20 @@ impl Fleet {
         });
         of_apps.fold(0, u64::saturating_add)
     }
+}
+
+fn is_staying(it: &Executor) -> bool {
+    it.eviction.is_none() && !it.is_retiring()
+}
+
+fn is_usable(it: &Executor) -> bool {
+    is_staying(it) && !it.is_cordoned
+}
+
+fn usable_bytes(it: &Executor) -> u64 {
+    it.vitals.memory.capacity_bytes / 100 * FULL_PERCENT
+}
+
+fn usable_millicores(it: &Executor) -> u64 {
+    it.vitals.pressure.allowed_millicores
 }

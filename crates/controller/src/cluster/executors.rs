@@ -50,9 +50,10 @@ impl Cluster {
     pub(super) fn review_executors(&mut self) {
         for executor in self.fleet.executors_mut() {
             let paused_percent = self.detector.paused_percent(executor.boot);
-            executor.strain.handle_tick(&executor.vitals, paused_percent, self.now);
+            executor.history.handle_tick(&executor.vitals.pressure, paused_percent);
+            executor.arrivals.handle_tick(self.now);
             executor.note_fitness(self.now);
-            executor.strain.was_slow =
+            executor.history.was_slow =
                 self.policies.slow_machines.is_avoided(&executor.name, self.now);
             if let Some((path, session)) =
                 executor.review_heartbeats().zip(executor.presence.session)

@@ -128,7 +128,7 @@ impl Cluster {
         let owner = wakes::wishes(program, only).fold(Err(WhyNot::NotFree), place)?;
         let bytes = wakes::expected_bytes(program);
         if let Some(owner) = self.fleet.executor_mut(owner) {
-            owner.strain.expect_arrival(bytes, self.now);
+            owner.arrivals.expect(bytes, self.now);
         }
         StopPoint::Waking.reach("");
         let clock = self.sleep_clock();

@@ -63,7 +63,7 @@ impl Cluster {
         let host = self.place(wish)?;
         if let (Some(id), Duty::Replica(purpose)) = (wish.program(), wish.duty) {
             if let Some((room, host)) = wish.needs.room.zip(self.fleet.executor_mut(host)) {
-                host.strain.expect_arrival(room.bytes, self.now);
+                host.arrivals.expect(room.bytes, self.now);
             }
             self.abandon_replica(id);
             self.build_replica(id, host, purpose);
@@ -174,7 +174,7 @@ impl Cluster {
     fn shed_load(&mut self, boot: Boot) {
         let Some(source) = self.fleet.executor(boot) else { return };
         let has_shed = match shedding::round(source, &self.fleet, self.now) {
-            Round::Wait => source.strain.is_recent(self.now),
+            Round::Wait => source.history.is_recent(self.now),
             Round::Move(proposal) => self.grant_some(proposal),
             Round::Stop(programs) => {
                 let text = format!("must leave {} at once, whose memory is full", source.name);
@@ -188,7 +188,7 @@ impl Cluster {
             }
         };
         if let Some(source) = self.fleet.executor_mut(boot).filter(|_| has_shed) {
-            source.strain.shed_at = Some(self.now);
+            source.history.shed_at = Some(self.now);
         }
     }
 }
@@ -197,6 +197,9 @@ impl From<WhyNot> for Refusal {
     fn from(why: WhyNot) -> Self {
         let error = format!("no executor can take it: {why}");
         match why.is_for_lack_of_room() {
+            true if why.is_for_slow_journal() => Overloaded
+                .because(error)
+                .help("check the journal nodes' disks and network, or try again later"),
             true => Overloaded
                 .because(error)
                 .help("add executors, stop some programs, or try again later"),

@@ -5,6 +5,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use driftwood_protocol::pressure::{FULL_LOAD, Shortage};
+
 use super::Cluster;
 use super::fleet::{Activity, Executor, Program};
 use super::names::{Names, programs_wait};
@@ -133,12 +135,30 @@ impl Cluster {
                 },
                 "unable to reach an anchor or a store that others can: check the network",
             ),
-            those(Kind::Executor, Executor::is_overloaded, "overloaded: add executors, or stop programs"),
+            those(Kind::Journal,
+                |it| it.is_short_of(Shortage::Journal),
+                "held up by a slow journal: output is late, and more executors would not help; \
+                 check the journal nodes' disks and network",
+            ),
+            those(self.kind_of_core_shortage(),
+                |it| it.history.is_past_capacity() || it.is_short_of(Shortage::Cores),
+                "overloaded: programs wait for cores; add executors, or see who uses them with `driftwood top`",
+            ),
+            those(Kind::Executor,
+                Executor::is_short_of_memory,
+                "overloaded: memory is nearly full; add executors or memory, or stop programs",
+            ),
             Kind::Executor.of(Names::from_iter(pausing.map(|it| &it.name))
                 .are("losing CPU time to a quota, or to others on the host")),
             Kind::Network.of(unreached.map(|it| format!("no executor can reach {it}: check the network"))),
         ]
         .concat()
+    }
+
+    /// While other executors have room, programs move there and the problem passes.
+    fn kind_of_core_shortage(&self) -> Kind {
+        let has_lasted = self.fleet.executors().values().any(|it| it.history.is_past_capacity());
+        if has_lasted && self.fleet.load() > FULL_LOAD { Kind::Capacity } else { Kind::Executor }
     }
 
     fn journal_problems(&self) -> Vec<Problem> {

@@ -69,7 +69,7 @@ impl Cluster {
         self.hand_over(id, owner);
         let shed_bytes = self.fleet.change(id, |program| program.shed_bytes.take()).flatten();
         let Some(executor) = self.fleet.executor_mut(owner) else { return };
-        shed_bytes.into_iter().for_each(|bytes| executor.strain.expect_arrival(bytes, self.now));
+        shed_bytes.into_iter().for_each(|bytes| executor.arrivals.expect(bytes, self.now));
         let from = executor.vitals.durable;
         self.fleet.change(id, |program| program.begin_incarnation(owner, from, self.now));
         self.appoint_missing_standbys(id);

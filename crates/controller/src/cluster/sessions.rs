@@ -89,7 +89,7 @@ impl Cluster {
                 executor.is_cordoned = self.settings.is_cordoned(&hello.name);
                 executor.vitals.watermarks =
                     saved.map(|saved| saved.watermarks).unwrap_or_default();
-                executor.strain.was_slow =
+                executor.history.was_slow =
                     self.policies.slow_machines.is_avoided(&hello.name, self.now);
                 self.fleet.add_executor(executor);
                 // Racks of the same name in different zones do not fail together.

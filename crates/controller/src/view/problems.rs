@@ -59,7 +59,7 @@ kinds! {
     Store: Critical,
     /// No good copy of something can be found.
     DataLoss: Critical,
-    /// Programs wait for an executor with room.
+    /// Programs wait for an executor with room, or the whole cluster is short of cores.
     Capacity: Critical,
     /// A program's restore is refused, or makes no progress.
     Restore: Critical,

@@ -14,6 +14,7 @@ use crate::node::store_health::StoreNodes;
 const STALLED_AFTER_MS: u64 = 2_000;
 /// Scrapes are unauthenticated, so results are cached to keep them from loading the stores.
 const STORES_FRESH_FOR: Duration = Duration::from_secs(5);
+const LOAD_HELP: &str = "Demand for cores over their supply. Past 1, programs fall behind.";
 
 impl Monitored for driftwood_executor::Monitor {
     async fn problem(&self) -> Option<&'static str> {
@@ -43,7 +44,11 @@ impl Monitored for driftwood_executor::Monitor {
         page.gauge("executor_unreachable_anchors", "Anchors that it has no link to.", unlinked);
         page.flag("executor_store_down", "Whether it waits for the store.", it.store_down);
         page.flag("executor_metadata_down", "Whether it lacks metadata.", it.metadata_down);
-        page.flag("executor_overloaded", "Whether it refuses new programs.", it.overloaded);
+        let (pressure, help) = (it.pressure, "A guest's wait for a turn on a core.");
+        page.gauge("load", LOAD_HELP, pressure.load.ratio());
+        page.gauge("executor_core_wait_seconds", help, pressure.wait().as_secs_f64());
+        let is_overloaded = pressure.shortage.is_some();
+        page.flag("executor_overloaded", "Whether it refuses new programs.", is_overloaded);
     }
 }
 
@@ -88,6 +93,11 @@ impl Monitored for (Handle, Arc<StoreNodes>) {
                 let help = "Memory left if sleepers woke and a zone were lost.";
                 page.gauge("capacity_headroom_bytes", help, it.headroom_bytes);
                 page.gauge("capacity_usable_bytes", "What programs may fill.", it.usable_bytes);
+                page.gauge("load", LOAD_HELP, it.load);
+                let [headroom, usable] =
+                    [it.headroom_millicores as f64, it.usable_millicores as f64];
+                page.gauge("capacity_headroom_cores", "Left if a zone were lost.", headroom / 1e3);
+                page.gauge("capacity_usable_cores", "What programs may use.", usable / 1e3);
                 page.gauge("capacity_busy_executors", "With no CPU to spare.", it.busy_executors);
             }
         }

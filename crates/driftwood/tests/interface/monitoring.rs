@@ -88,6 +88,23 @@ fn the_delay_includes_the_time_that_input_waits_for_a_guest_which_is_behind() ->
 }
 
 #[test]
+fn a_guest_that_computes_shows_in_the_load_of_its_executor_and_of_the_cluster() -> Result<()> {
+    let cluster = cluster("")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    let owner = cluster.executor_of("a")?;
+    wait::until("its demand to show", || {
+        user.ask("spin 500")?;
+        let nodes = json(&cluster, &["nodes"])?;
+        let mut nodes = nodes.as_array().context("no nodes")?.iter();
+        let node = nodes.find(|it| it["name"] == *owner).context("no owner")?;
+        let demand = |of: &Value| of["demand_millicores"].as_u64().unwrap_or(0);
+        let (own, all) = (&node["vitals"]["pressure"]["load"], json(&cluster, &["capacity"])?);
+        let loads = [metric(&cluster, &owner, "load")?, metric(&cluster, "controller-0", "load")?];
+        Ok(demand(own).min(demand(&all)) >= 100 && loads.iter().all(|it| *it > 0.0))
+    })
+}
+
+#[test]
 fn top_names_the_program_that_takes_the_most() -> Result<()> {
     let cluster = cluster("")?;
     cluster.start("probe", "a", &[])?;

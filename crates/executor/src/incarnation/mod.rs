@@ -7,6 +7,7 @@ mod action;
 mod asleep;
 mod attempts;
 mod checkpointer;
+mod core_wait;
 mod driver;
 mod eviction;
 mod gauges;
@@ -15,8 +16,8 @@ mod linger;
 mod machine;
 mod policy;
 mod rate_limiter;
-mod starvation;
 
+pub use self::core_wait::Waits;
 pub use self::driver::{Driver, Ports};
 pub use self::gauges::{Gauges, Stirred};
 pub use self::limits::{CheckpointLimits, TailLimit};

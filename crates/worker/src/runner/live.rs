@@ -401,7 +401,8 @@ impl Live {
 
     fn answer_probes(&mut self, program: &Program, outbox: &mut Outbox) {
         let is_waiting = matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync);
-        for probe in self.probes.handle_slice(is_waiting, |it| program.has_read(it.stream, it.end)) {
+        for probe in self.probes.handle_slice(is_waiting, |it| program.has_read(it.stream, it.end))
+        {
             let (anchor, link) = (probe.stream.anchor, self.attachments.link(probe.stream.anchor));
             outbox.events.extend(link.map(|link| Event::Probe(anchor, link, probe.at)));
         }

@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Vitals};
+use driftwood_protocol::pressure::Shortage;
 use driftwood_protocol::timeouts::{LOG_EVICT_AFTER, STALLED_AFTER};
 use driftwood_protocol::{Boot, ModuleHash, Page, Pages, ProgramId};
 
 use super::heartbeats::Heartbeats;
 use super::indexes::Duties;
+use super::load::LoadHistory;
 use super::reachability::Reachability;
+use super::room::{Arrivals, FULL_PERCENT};
 use super::site::Site;
-use super::strain::{FULL_PERCENT, Strain};
 use crate::cluster::presence::Presence;
 use crate::view::Ending;
 
@@ -43,7 +45,8 @@ pub struct Executor {
     pub lacked_anchors: BTreeSet<Boot>,
     pub(super) store: Reachability,
     pub(super) metadata: Reachability,
-    pub strain: Strain,
+    pub history: LoadHistory,
+    pub arrivals: Arrivals,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Ending, u64)>,
@@ -86,7 +89,8 @@ impl Executor {
             lacked_anchors: BTreeSet::new(),
             store: Reachability::default(),
             metadata: Reachability::default(),
-            strain: Strain::default(),
+            history: LoadHistory::default(),
+            arrivals: Arrivals::default(),
             departure: Departure::Staying,
             eviction: None,
             why_unsealed: None,
@@ -128,7 +132,16 @@ impl Executor {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.vitals.overloaded || self.memory_percent_with(0) >= FULL_PERCENT
+        self.vitals.pressure.shortage.is_some() || self.is_short_of_memory()
+    }
+
+    /// Only the leader knows of the programs that it has been given since it measured.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.is_short_of(Shortage::Memory) || self.memory_percent_with(0) >= FULL_PERCENT
+    }
+
+    pub fn is_short_of(&self, cause: Shortage) -> bool {
+        self.vitals.pressure.shortage == Some(cause)
     }
 
     /// Whether killing it would stall nobody.
@@ -139,7 +152,7 @@ impl Executor {
     }
 
     pub fn has_room_for(&self, bytes: u64, percent: u64) -> bool {
-        self.memory_percent_with(bytes.saturating_add(self.strain.arriving_bytes())) < percent
+        self.memory_percent_with(bytes.saturating_add(self.arrivals.bytes())) < percent
     }
 
     /// How many programs it owns or stands by for.

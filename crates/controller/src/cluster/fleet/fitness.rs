@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::timeouts::OVERLOADED_LAG;
-
-use super::strain::FULL_PERCENT;
 use super::{Departure, Executor, is_log_moving};
 
 /// Programs that build their heaps keep an executor busy for minutes. A command waits longer than this.
@@ -56,9 +53,7 @@ impl Executor {
         if self.fitness() == Fitness::Good {
             self.good_at = now;
         }
-        // An executor that keeps up calls itself overloaded only for its machine's memory.
-        let keeps_up = Duration::from_micros(self.vitals.lag_us) < OVERLOADED_LAG;
-        if self.memory_percent_with(0) < FULL_PERCENT && !(self.vitals.overloaded && keeps_up) {
+        if !self.is_short_of_memory() {
             self.had_room_at = now;
         }
     }

@@ -14,8 +14,8 @@ impl Executor {
     /// A low price draws programs only while there is room and CPU for them.
     pub fn asking_price(&self, now: Duration) -> u64 {
         let is_filled = || {
-            self.strain.is_lagging()
-                || self.strain.is_recent(now)
+            self.history.is_lagging()
+                || self.history.is_recent(now)
                 || !self.has_room_for(0, ROOMY_PERCENT)
         };
         if self.cost_micros > 0 && is_filled() { u64::MAX } else { self.price() }

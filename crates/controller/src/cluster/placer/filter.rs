@@ -1,8 +1,10 @@
 //! Which executors could take on a duty at all.
 
+use driftwood_protocol::pressure::Shortage;
+
 use super::why_not::Obstacle;
 use super::{Case, Duty};
-use crate::cluster::fleet::Executor;
+use crate::cluster::fleet::{Executor, Fitness};
 
 impl Case<'_> {
     /// The first thing that rules the executor out. What holds for any program comes first.
@@ -17,14 +19,17 @@ impl Case<'_> {
             || self.program.is_some_and(|of| of.has_failed_as_standby(it.boot, self.now));
         // No saving is worth a move that another policy would undo.
         let is_too_dear = |most| {
-            it.price() > most || it.strain.is_recent(self.now) || !it.lacked_anchors.is_empty()
+            it.price() > most || it.history.is_recent(self.now) || !it.lacked_anchors.is_empty()
         };
         Some(match () {
             () if self.owner.is_some_and(|owner| owner.boot == it.boot) => Obstacle::IsOwner,
             () if is_standby_duty && stands_by() => Obstacle::IsStandby,
             () if is_replacing && has_failed() => Obstacle::Tried,
-            () if fitness > needs.fitness => Obstacle::Unfit(fitness),
-            () if needs.spare_cpu && !it.strain.has_cpu_to_spare() => Obstacle::NoCpu,
+            () if fitness > needs.fitness => match fitness {
+                Fitness::Overloaded if it.is_short_of(Shortage::Journal) => Obstacle::SlowJournal,
+                _ => Obstacle::Unfit(fitness),
+            },
+            () if needs.spare_cpu && !it.history.has_cpu_to_spare() => Obstacle::NoCpu,
             () if needs.price_max.is_some_and(is_too_dear) => Obstacle::TooDear,
             () if self.program.is_none() && it.vitals.is_short_of_disk => Obstacle::NoDisk,
             () if needs.cache && !it.vitals.has_cache => Obstacle::NoCache,

@@ -19,7 +19,7 @@ impl<'a> Case<'a> {
             (
                 Reverse(standby.readiness_as_heir(self.now)),
                 host.fitness(),
-                host.strain.is_poor_heir(),
+                host.history.is_poor_heir(),
             )
         });
         // A replica that was begun on suspicion, with no chain, may wait for the store for long.
@@ -84,7 +84,7 @@ impl<'a> Score<'a> {
             cannot_restore: fitness > Fitness::Overloaded,
             lacks_module: !it.modules.contains(case.module),
             is_overloaded: it.is_overloaded(),
-            has_shed_lately: it.strain.is_recent(case.now),
+            has_shed_lately: it.history.is_recent(case.now),
             fetches: if is_failover { it.fetching().len() } else { 0 },
             price: it.asking_price(case.now),
             memory_pressure: it.memory_pressure(),

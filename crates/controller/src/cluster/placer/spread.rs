@@ -59,7 +59,7 @@ impl<'a> Case<'a> {
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
                 is_cordoned: it.is_cordoned,
-                was_slow: it.strain.was_slow,
+                was_slow: it.history.was_slow,
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,
                 has_twice_its_share: it.holdings() >= holdings_max,

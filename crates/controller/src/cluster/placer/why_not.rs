@@ -24,6 +24,7 @@ pub enum Obstacle {
     IsOwner,
     IsStandby,
     Unfit(Fitness),
+    SlowJournal,
     NoCpu,
     TooDear,
     NoDisk,
@@ -52,6 +53,7 @@ impl Obstacle {
             Self::Unfit(Fitness::WaitsForJournal) => "waiting for the journal",
             Self::Unfit(Fitness::Stuck) => "not following orders",
             Self::Unfit(Fitness::Silent) => "silent",
+            Self::SlowJournal => "held up by a slow journal",
             Self::NoCpu => "without CPU to spare",
             Self::TooDear => "no cheaper, lately overloaded, or short of an anchor",
             Self::NoDisk => "short of disk",
@@ -89,6 +91,10 @@ impl WhyNot {
         let lasts =
             |it| matches!(it, Obstacle::IsOwner | Obstacle::Unfit(Cordoned | Draining | Drained));
         matches!(self, Self::Nobody(all) if !all.is_empty() && all.iter().all(|(it, _)| lasts(*it)))
+    }
+
+    pub fn is_for_slow_journal(&self) -> bool {
+        matches!(self, Self::Nobody(all) if all.iter().any(|(it, _)| *it == Obstacle::SlowJournal))
     }
 
     /// Whether some executor works and stays, so that it is room that is lacking, and not executors.

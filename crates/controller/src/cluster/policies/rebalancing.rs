@@ -38,7 +38,7 @@ impl Rebalancer {
         let mut executors = Vec::from_iter(fleet.executors().values().filter(|it| {
             // One that has had to shed load has fewer programs than others for a reason.
             let is_connected = !it.is_cut_off && it.lacked_anchors.is_empty();
-            it.is_eligible() && !it.is_cordoned && is_connected && !it.strain.is_recent(now)
+            it.is_eligible() && !it.is_cordoned && is_connected && !it.history.is_recent(now)
         }));
         executors.sort_by_key(|it| (it.cost_micros, it.load()));
         let mut uneven = Vec::new();
@@ -50,7 +50,7 @@ impl Rebalancer {
         }
         self.is_active = !uneven.is_empty();
         let uneven = uneven.into_iter().filter(|(from, to)| {
-            to.memory_pressure() <= from.memory_pressure() && !to.strain.is_lagging()
+            to.memory_pressure() <= from.memory_pressure() && !to.history.is_lagging()
         });
         uneven.map(|(from, to)| easiest_move(from, to, fleet, now)).collect()
     }

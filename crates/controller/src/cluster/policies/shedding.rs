@@ -34,8 +34,8 @@ pub enum Round {
 pub fn sources(fleet: &Fleet, may_shed_for_cpu: bool, now: Duration) -> Vec<Boot> {
     let strained = fleet.executors().values().filter(|it| {
         let is_strained = it.vitals.memory.percent_with(0) >= SHED_PERCENT
-            || (it.strain.is_short_of_cpu() && may_shed_for_cpu);
-        let is_measured = it.strain.shed_at.is_none_or(|at| now >= at + MEASURED_AFTER);
+            || (it.history.is_short_of_cpu() && may_shed_for_cpu);
+        let is_measured = it.history.shed_at.is_none_or(|at| now >= at + MEASURED_AFTER);
         is_strained && is_measured && it.is_healthy()
     });
     strained.map(|it| it.boot).collect()

@@ -33,7 +33,7 @@ impl SlowMachines {
 
 pub fn is_worth_a_failover(slow: &Executor, fleet: &Fleet, now: Duration) -> bool {
     let others = fleet.executors().values().filter(|it| it.boot != slow.boot && it.is_eligible());
-    let well = others.clone().filter(|it| it.fitness() == Fitness::Good && !it.strain.was_slow);
+    let well = others.clone().filter(|it| it.fitness() == Fitness::Good && !it.history.was_slow);
     let room_bytes = well.clone().map(|it| it.vitals.memory).fold(0, |sum: u64, it| {
         sum.saturating_add((it.capacity_bytes / 100 * FULL_PERCENT).saturating_sub(it.used_bytes))
     });

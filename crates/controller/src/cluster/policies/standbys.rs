@@ -185,7 +185,7 @@ impl<'a> Holders<'a> {
             (
                 it.readiness_as_heir(self.now) < Readiness::Ready,
                 is_leaving(host),
-                host.strain.was_slow,
+                host.history.was_slow,
                 host.site == owner.site,
                 self.fleet.rack_share(owner, host.boot) + more > self.fleet.rack_share_max(owner),
                 share,

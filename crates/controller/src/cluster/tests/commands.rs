@@ -22,12 +22,12 @@ fn programs_are_spread_over_executors_and_racks() {
 #[test]
 fn a_start_avoids_an_overloaded_executor_and_is_refused_when_all_are() {
     let mut world = World::new(2, 2);
-    world.node("e0").vitals.overloaded = true;
+    world.node("e0").vitals.pressure.shortage = Some(Shortage::Memory);
     world.pass(ms(100));
     world.start("p0").unwrap();
     assert_eq!(world.owner("p0"), "e1");
 
-    world.node("e1").vitals.overloaded = true;
+    world.node("e1").vitals.pressure.shortage = Some(Shortage::Memory);
     world.pass(ms(100));
     assert_eq!(world.start("p1").unwrap_err().kind, RefusalKind::Pending);
     world.pass(secs(15));
@@ -38,11 +38,10 @@ fn a_start_avoids_an_overloaded_executor_and_is_refused_when_all_are() {
 
 #[test]
 fn a_start_or_a_fork_waits_out_lag_and_a_lost_metadata_store_unless_that_has_lasted() {
-    for (lag_us, metadata_down) in [(80_000, false), (0, true)] {
+    for (percent, metadata_down) in [(130, false), (0, true)] {
         let mut world = World::with_programs(1, 1, 1);
-        let vitals = &mut world.node("e0").vitals;
-        (vitals.overloaded, vitals.lag_us) = (lag_us > 0, lag_us);
-        vitals.metadata_down = metadata_down;
+        world.node("e0").set_load(percent);
+        world.node("e0").vitals.metadata_down = metadata_down;
         for kind in [RefusalKind::Pending, RefusalKind::Overloaded] {
             world.pass(secs(150));
             let fork = crate::view::Fork { name: "q".into(), ..Default::default() };

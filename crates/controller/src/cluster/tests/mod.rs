@@ -30,6 +30,7 @@ mod moves;
 mod node;
 mod outages;
 mod placer;
+mod pressure;
 mod releases;
 mod revisions;
 mod secrets;

@@ -67,8 +67,8 @@ fn a_standby_moves_to_another_zone_once_there_is_one_and_back_to_another_rack_wh
 fn a_start_that_is_refused_says_what_rules_each_executor_out() {
     let mut world = World::new(4, 4);
     world.command(drain("e0")).unwrap();
-    world.node("e1").vitals.overloaded = true;
-    world.node("e2").vitals.overloaded = true;
+    world.node("e1").vitals.pressure.shortage = Some(Shortage::Memory);
+    world.node("e2").vitals.pressure.shortage = Some(Shortage::Memory);
     world.node("e3").vitals.disk_hangs = true;
     world.pass(secs(16));
     let refusal = world.start("p").unwrap_err();

@@ -92,7 +92,7 @@ fn programs_leave_a_host_that_loses_its_cpu_but_only_until_it_no_longer_does() {
     fleet.world.node("e0").paused_percent = 30;
     fleet.pass(60);
     assert_eq!(fleet.moves(), 0, "it was keeping up");
-    fleet.world.node("e0").vitals.lag_us = 15_000;
+    fleet.world.node("e0").vitals.pressure.wait_us = 15_000;
     for _ in 0..400 {
         let load = fleet.world.load("e0") as u64;
         fleet.world.node("e0").paused_percent = load.saturating_sub(4);
@@ -105,12 +105,12 @@ fn programs_leave_a_host_that_loses_its_cpu_but_only_until_it_no_longer_does() {
 #[test]
 fn a_burst_of_lag_or_a_cluster_that_lags_everywhere_moves_nothing() {
     let mut fleet = Fleet::new(3, 30);
-    for lag_us in [80_000, 0].repeat(10) {
-        fleet.world.node("e0").vitals.lag_us = lag_us;
+    for percent in [130, 0].repeat(10) {
+        fleet.world.node("e0").set_load(percent);
         fleet.pass(4);
     }
-    for (name, lag_us) in [("e0", 80_000), ("e1", 45_000), ("e2", 15_000)] {
-        fleet.world.node(name).vitals.lag_us = lag_us;
+    for (name, percent) in [("e0", 130), ("e1", 110), ("e2", 90)] {
+        fleet.world.node(name).set_load(percent);
     }
     fleet.pass(120);
     assert_eq!(fleet.moves(), 0);
@@ -121,7 +121,7 @@ fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
     let mut fleet = Fleet::new(3, 1);
     for _ in 0..300 {
         for node in fleet.world.nodes.values_mut() {
-            node.vitals.lag_us = 80_000 * node.running().count() as u64;
+            node.set_load(130 * node.running().count() as u64);
         }
         fleet.pass(1);
     }

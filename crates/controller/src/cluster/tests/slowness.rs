@@ -38,7 +38,7 @@ fn pauses_that_are_far_apart_do_not_add_up_however_long_they_were() {
 fn a_slow_executor_keeps_its_programs_unless_they_would_be_better_off() {
     let troubles: [fn(&mut World, &str); 3] = [
         |world, name| world.node(name).paused_percent = 60,
-        |world, name| world.node(name).vitals.overloaded = true,
+        |world, name| world.node(name).vitals.pressure.shortage = Some(Shortage::Memory),
         |world, name| world.node(name).vitals.memory.used_bytes = 790,
     ];
     for trouble in troubles {

@@ -65,7 +65,10 @@ fn a_restore_that_would_stall_anywhere_is_never_begun_again_and_its_rivals_ever_
 #[test]
 fn an_overloaded_executor_races_only_once_the_stall_has_gone_on_and_so_does_the_next_leader() {
     let mut world = World::with_programs(2, 2, 1);
-    world.nodes.values_mut().for_each(|node| node.vitals.overloaded = true);
+    world
+        .nodes
+        .values_mut()
+        .for_each(|node| node.vitals.pressure.shortage = Some(Shortage::Memory));
     let owner = stall(&mut world);
     world.elect();
     world.pass(secs(7));

@@ -84,8 +84,11 @@ fn the_readier_standby_inherits_and_of_two_that_are_ready_the_healthier() {
     };
     assert_eq!(heir_after(|_| {}), "e1");
     assert_eq!(heir_after(|world| world.fall_behind("e1", "p0")), "e2");
-    assert_eq!(heir_after(|world| world.node("e1").vitals.overloaded = true), "e2");
-    assert_eq!(heir_after(|world| world.node("e1").vitals.lag_us = 10_000_000), "e2");
+    assert_eq!(
+        heir_after(|world| world.node("e1").vitals.pressure.shortage = Some(Shortage::Memory)),
+        "e2"
+    );
+    assert_eq!(heir_after(|world| world.node("e1").set_load(110)), "e2");
     assert_eq!(heir_after(|world| world.kill(&["e1"])), "e2");
     let robbed_by_its_host = |world: &mut World| {
         world.node("e1").paused_percent = 20;
@@ -95,7 +98,7 @@ fn the_readier_standby_inherits_and_of_two_that_are_ready_the_healthier() {
     assert_eq!(heir_after(|world| world.node("e1").paused_percent = 20), "e1");
     let busy_but_ready = |world: &mut World| {
         world.fall_behind("e1", "p0");
-        world.node("e2").vitals.overloaded = true;
+        world.node("e2").vitals.pressure.shortage = Some(Shortage::Memory);
     };
     assert_eq!(heir_after(busy_but_ready), "e2");
 }

@@ -10,6 +10,7 @@ use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
 use driftwood_protocol::holding::Supply;
 use driftwood_protocol::inquiry::Fate;
+pub use driftwood_protocol::pressure::Shortage;
 use driftwood_protocol::{
     Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Tag, Term,
 };

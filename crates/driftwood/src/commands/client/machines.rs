@@ -40,6 +40,7 @@ impl Executors {
 
 pub fn capacity(it: &Capacity) -> String {
     let size = |bytes| HumanBytes(bytes).to_string();
+    let cores = |millicores: f64| format!("{:.2}", millicores / 1e3);
     let sign = if it.headroom_bytes < 0 { "-" } else { "" };
     let facts = [
         ("usable", size(it.usable_bytes)),
@@ -47,6 +48,11 @@ pub fn capacity(it: &Capacity) -> String {
         ("awake", size(it.awake_bytes)),
         ("asleep", size(it.asleep_bytes)),
         ("headroom", format!("{sign}{}", size(it.headroom_bytes.unsigned_abs()))),
+        ("usable cores", cores(it.usable_millicores as f64)),
+        ("largest zone's cores", cores(it.largest_zone_millicores as f64)),
+        ("cores in demand", cores(it.demand_millicores as f64)),
+        ("headroom in cores", cores(it.headroom_millicores as f64)),
+        ("load", format!("{:.2}", it.load)),
         ("busy executors", it.busy_executors.to_string()),
         ("cost an hour", (it.cost_micros as f64 / 1e6).to_string()),
     ];

@@ -92,6 +92,7 @@ pub fn table(nodes: &[NodeView]) -> String {
             or_dash(vitals.map(|_| node.programs)),
             or_dash(vitals.map(|_| node.standby_for)),
             or_dash(vitals.map(|vitals| HumanBytes(vitals.memory.used_bytes))),
+            or_dash(vitals.map(|vitals| format!("{:.2}", vitals.pressure.load.ratio()))),
             or_dash((node.role == NodeRole::Anchor).then_some(node.connections)),
             or_dash(labels.reduce(|all, next| format!("{all},{next}"))),
         ]
@@ -104,6 +105,7 @@ pub fn table(nodes: &[NodeView]) -> String {
         "PROGRAMS",
         "STANDBY FOR",
         "MEMORY",
+        "LOAD",
         "CONNECTIONS",
         "LABELS",
     ];

@@ -67,7 +67,13 @@ impl Args {
             ]
         };
         let header = [header[0], header[1], "CORES", "MEMORY", "STORAGE"];
-        self.format.print(&lines, |lines| print::table(header, lines.iter().map(row)))
+        // A token for some apps is not told the cluster's figures.
+        let load = client.capacity().await.map(|it| {
+            let cores = it.usable_millicores as f64 / 1e3;
+            format!("\nThe cluster's load is {:.2}, on {cores} cores.\n", it.load)
+        });
+        let load = load.unwrap_or_default();
+        self.format.print(&lines, |lines| print::table(header, lines.iter().map(row)) + &load)
     }
 
     async fn apps(&self, client: &Client) -> anyhow::Result<Vec<Line>> {

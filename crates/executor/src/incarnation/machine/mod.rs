@@ -38,11 +38,11 @@ use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
 use super::attempts::Attempts;
 use super::checkpointer::Checkpointer;
+use super::core_wait::{CoreWait, Waits};
 use super::limits::CheckpointLimits;
 use super::linger::Linger;
 use super::policy::{Conditions, Guest};
 use super::rate_limiter::RateLimiter;
-use super::starvation::Starvation;
 use crate::holder::Standing;
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Query, Urgency};
@@ -83,7 +83,7 @@ struct Live {
     /// Taken when the worker has gone live, and that has been reported.
     recovery: Option<Box<Recovery>>,
     linger: Option<Linger>,
-    starvation: Starvation,
+    core_wait: CoreWait,
 }
 
 /// What an incarnation adds to its executor's figures.
@@ -93,15 +93,13 @@ pub struct Usage {
     pub chunks: u64,
     pub memory_bytes: u64,
     /// Whether its guest computes, and gets hardly any CPU time for that.
-    pub is_starved: bool,
+    pub is_stuck: bool,
     /// The rest count up from the start.
     pub busy: Duration,
     pub events: u64,
     /// How many streams its peers have begun.
     pub opened: u64,
-    /// How often its worker was given input, and how long in all it took to begin its answers.
-    pub answers: u64,
-    pub answer_delay: Duration,
+    pub waits: Waits,
 }
 
 /// Times are the machine's uptime.
@@ -138,8 +136,8 @@ pub struct Incarnation {
     usage: Usage,
     /// Whether it has added a chunk to the log.
     has_written: bool,
-    /// When the worker was given input that it has not answered, and how soon the answer is wanted.
-    asked: Option<(Duration, Urgency)>,
+    /// How soon an answer is wanted, if the worker has been given input that it has not answered.
+    asked: Option<Urgency>,
     actions: VecDeque<Action>,
 }
 
@@ -279,6 +277,7 @@ impl Incarnation {
         if live.timer().is_some_and(|timer| timer <= now) {
             live.activity = Activity::Busy;
             self.actions.push_back(Action::Command(Command::Run));
+            live.handle_work(now, &self.limiter);
         }
         let guest = live.guest(self.upgrade.is_some());
         let chunks = self.usage.chunks;
@@ -302,7 +301,7 @@ impl Incarnation {
 
     /// Whether the worker owes an answer, and only to events that have gathered.
     pub fn awaits_gathered_answer(&self) -> bool {
-        matches!(self.asked, Some((_, Urgency::Gathered)))
+        self.asked == Some(Urgency::Gathered)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -310,8 +309,8 @@ impl Incarnation {
     }
 
     pub fn usage(&self) -> Usage {
-        let is_starved = matches!(&self.state, State::Live(live) if live.starvation.is_starved());
-        Usage { is_starved, ..self.usage }
+        let is_stuck = matches!(&self.state, State::Live(live) if live.core_wait.is_stuck());
+        Usage { is_stuck, ..self.usage }
     }
 
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
@@ -356,8 +355,8 @@ impl Incarnation {
                 self.handle_sought(stream.anchor);
                 self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
                 self.usage.opened += u64::from(matches!(frame, Frame::Open(_)));
-                let (_, wanted) = self.asked.get_or_insert((now, urgency));
-                *wanted = urgency.max(*wanted);
+                self.asked = self.asked.max(Some(urgency));
+                self.handle_work(now);
                 self.actions.push_back(Action::Command(Command::Frame(stream, frame)));
             }
             State::Asleep(asleep) if !asleep.is_woken_by(stream, &frame) => {}
@@ -365,6 +364,12 @@ impl Incarnation {
                 self.contacts.activate(stream.anchor);
                 self.wake();
             }
+        }
+    }
+
+    fn handle_work(&mut self, now: Duration) {
+        if let State::Live(live) = &mut self.state {
+            live.handle_work(now, &self.limiter);
         }
     }
 
@@ -409,7 +414,10 @@ impl Incarnation {
 
     fn handle_synced(&mut self, now: Duration, awaiting: Awaiting, entry: Position) {
         match awaiting {
-            Awaiting::StrictGuest => self.command(Command::Synced),
+            Awaiting::StrictGuest => {
+                self.handle_work(now);
+                self.command(Command::Synced);
+            }
             Awaiting::RateLimiter => self.limiter.handle_synced(),
             Awaiting::Draft => {
                 self.checkpointing(|it, actions| it.handle_draft_synced(entry, actions));
@@ -503,6 +511,13 @@ impl Incarnation {
 }
 
 impl Live {
+    /// A guest that is held back for flooding the journal does not wait for a core.
+    fn handle_work(&mut self, now: Duration, limiter: &RateLimiter) {
+        if !limiter.is_paused() {
+            self.core_wait.handle_work(now);
+        }
+    }
+
     fn timer(&self) -> Option<Duration> {
         if let Activity::Blocked { until } = self.activity { until } else { None }
     }

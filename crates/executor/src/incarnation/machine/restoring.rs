@@ -13,8 +13,8 @@ use crate::incarnation::action::{Action, End, Source};
 use crate::incarnation::asleep::Asleep;
 use crate::incarnation::attempts::Attempts;
 use crate::incarnation::checkpointer::Checkpointer;
+use crate::incarnation::core_wait::CoreWait;
 use crate::incarnation::policy::{Demand, Policy};
-use crate::incarnation::starvation::Starvation;
 use crate::layers::LayerError;
 use crate::mail::News;
 use crate::restore::{RestoreError, Restored};
@@ -143,7 +143,7 @@ impl Incarnation {
             cpu: None,
             recovery,
             linger: None,
-            starvation: Starvation::default(),
+            core_wait: CoreWait::default(),
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));

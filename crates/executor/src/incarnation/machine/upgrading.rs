@@ -304,9 +304,8 @@ mod tests {
         let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
         let mut it =
             Incarnation::new(assignment, Default::default(), Default::default(), FormatLevel::V2);
-        let (cpu, recovery, linger, starvation) = Default::default();
-        it.state =
-            State::Live(Live { activity: Activity::Busy, cpu, recovery, linger, starvation });
+        let (cpu, recovery, linger, core_wait) = Default::default();
+        it.state = State::Live(Live { activity: Activity::Busy, cpu, recovery, linger, core_wait });
         it.handle_mail(NOW, order("new"));
         it.handle_upgrade_event(NOW, Event::Clock(ClockReading::default()));
         it.handle_successor(NOW, Ok(Position(0)));

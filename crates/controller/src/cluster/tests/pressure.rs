@@ -1,0 +1,58 @@
+use super::world::*;
+use crate::cluster::Command;
+use crate::view::{Drain, ProblemKind, RefusalKind};
+
+fn problems(world: &World) -> Vec<(ProblemKind, String)> {
+    world.cluster.status().problem_details.into_iter().map(|it| (it.kind, it.text)).collect()
+}
+
+#[test]
+fn status_and_a_refused_start_name_what_is_short_and_give_advice_that_fits() {
+    for (cause, kind, advice) in [
+        (Shortage::Cores, ProblemKind::Executor, "programs wait for cores; add executors"),
+        (Shortage::Memory, ProblemKind::Executor, "memory is nearly full; add executors"),
+        (Shortage::Journal, ProblemKind::Journal, "more executors would not help"),
+    ] {
+        let mut world = World::new(2, 2);
+        world.nodes.values_mut().for_each(|it| it.vitals.pressure.shortage = Some(cause));
+        world.pass(secs(300));
+        let found = problems(&world);
+        assert!(matches!(&found[..], [it] if it.0 == kind && it.1.contains(advice)), "{found:?}");
+
+        let refusal = world.start("p0").unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Overloaded);
+        assert_eq!(format!("{refusal:?}").contains("add executors"), cause != Shortage::Journal);
+    }
+}
+
+#[test]
+fn a_load_over_one_is_a_problem_once_it_has_lasted_and_critical_if_it_is_the_whole_clusters() {
+    let mut world = World::new(2, 2);
+    let mut kinds_after = |loads: [u64; 2], seconds| {
+        ["e0", "e1"].into_iter().zip(loads).for_each(|(name, it)| world.node(name).set_load(it));
+        world.pass(secs(seconds));
+        Vec::from_iter(problems(&world).into_iter().map(|(kind, _)| kind))
+    };
+    assert_eq!(kinds_after([99, 99], 60), []);
+    assert_eq!(kinds_after([110, 50], 3), []);
+    assert_eq!(kinds_after([110, 50], 3), [ProblemKind::Executor]);
+    assert_eq!(kinds_after([110, 95], 1), [ProblemKind::Capacity]);
+    assert_eq!(kinds_after([90, 90], 1), []);
+}
+
+#[test]
+fn capacity_counts_cores_and_a_drain_that_would_leave_too_few_is_refused() {
+    let mut world = World::new(3, 3);
+    let drain = |world: &mut World, percent| {
+        world.nodes.values_mut().for_each(|it| it.set_load(percent));
+        world.pass(secs(1));
+        world.command(Command::Drain("e0".into(), Drain::default()))
+    };
+    let refusal = drain(&mut world, 75).unwrap_err();
+    assert!(refusal.error.contains("would lack 1.00 cores"), "{refusal}");
+    let capacity = world.cluster.capacity();
+    assert_eq!((capacity.headroom_millicores, capacity.load), (3_000, 0.75));
+
+    drain(&mut world, 50).unwrap();
+    assert_eq!(world.cluster.capacity().load, 0.75, "a drained executor supplies nothing");
+}

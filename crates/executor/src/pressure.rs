@@ -1,0 +1,262 @@
+//! Makes an executor's [`Pressure`] out of counts, with no clock of its own.
+//!
+//! How busy the cores are says how near the limit is, but reads 100% however far past it the executor is. How long
+//! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
+//! factor that grows with the wait:
+//!
+//! | Wait for each turn on a core | none | 5 ms | 45 ms | 600 ms |
+//! |---|---|---|---|---|
+//! | Load, if no core is idle | 0.9 | 1 | 1.2 | 2 |
+//!
+//! `journal/one-measure-of-pressure.md` has the sweeps that this is fitted to.
+
+use std::time::Duration;
+
+use driftwood_protocol::control::micros;
+use driftwood_protocol::pressure::{Load, Pressure, SHORTAGE_LOAD, Shortage};
+
+use crate::incarnation::Waits;
+use crate::platform::CpuTimes;
+
+/// Cores that are all busy, with nobody waiting for them, are not yet too few.
+const FACTOR_WITHOUT_WAIT: f64 = 0.9;
+/// At this wait the factor is higher by one. It grows with the square root, since past the limit guests pile up.
+const WAIT_PER_FACTOR: Duration = Duration::from_millis(500);
+/// A wait is averaged over so many runs a second at least, so that the last one fades on an idle executor.
+const RUNS_PER_SECOND_MIN: f64 = 4.0;
+/// The journal is short once every commit has taken this long,
+const SLOW_COMMIT: Duration = Duration::from_millis(500);
+/// and that has lasted for longer than one hiccup of a disk.
+const SLOW_COMMITS_FOR: Duration = Duration::from_secs(3);
+
+/// What is known of an executor at one moment. Times and counts are totals since any start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub cpu: CpuTimes,
+    pub guests_cpu: Duration,
+    pub waits: Waits,
+    /// Its log's durable entries, and how long in all they took to become so.
+    pub commits: u64,
+    pub commit_time: Duration,
+    pub is_short_of_memory: bool,
+}
+
+/// Takes samples at any pace.
+pub struct PressureGauge {
+    /// The time constant of its averages.
+    window: Duration,
+    last: Option<(Duration, Sample)>,
+    rates: Rates,
+    /// When the present row of slow commits began, and when the last of them was seen.
+    slow_commits: Option<(Duration, Duration)>,
+}
+
+/// Averages, for each second. Of a time, that is a number of cores or of guests.
+#[derive(Default)]
+struct Rates {
+    used: f64,
+    idle: f64,
+    of_quota: f64,
+    waiting: f64,
+    runs: f64,
+}
+
+impl PressureGauge {
+    /// It follows most of a change within `window`, if it gets samples more often than that.
+    pub fn new(window: Duration) -> Self {
+        Self { window, last: None, rates: Rates::default(), slow_commits: None }
+    }
+
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
+        let (then, before) = *self.last.get_or_insert((now, sample));
+        let Some(passed) = now.checked_sub(then).filter(|it| !it.is_zero()) else { return };
+        self.last = Some((now, sample));
+
+        // With another affinity or quota, the kernel's counts are of other cores.
+        if sample.cpu.allowed_millicores == before.cpu.allowed_millicores {
+            self.average(passed, &before, &sample);
+        }
+        let commits = u32::try_from(sample.commits - before.commits).unwrap_or(u32::MAX);
+        if let Some(each) = (sample.commit_time - before.commit_time).checked_div(commits) {
+            let since = self.slow_commits.map_or(now, |(since, _)| since);
+            self.slow_commits = (each >= SLOW_COMMIT).then_some((since, now));
+        }
+    }
+
+    fn average(&mut self, passed: Duration, before: &Sample, sample: &Sample) {
+        let weight = 1.0 - (-passed.div_duration_f64(self.window)).exp();
+        let blend = |mean: &mut f64, rate: f64| *mean += weight * (rate - *mean);
+        let rate = |of: fn(&Sample) -> Duration| {
+            of(sample).saturating_sub(of(before)).div_duration_f64(passed)
+        };
+        let Rates { used, idle, of_quota, waiting, runs } = &mut self.rates;
+        blend(used, rate(|it| it.cpu.own) + rate(|it| it.guests_cpu));
+        blend(idle, rate(|it| it.cpu.idle));
+        blend(of_quota, rate(|it| it.cpu.of_quota));
+        blend(waiting, rate(|it| it.waits.waited));
+        blend(runs, (sample.waits.runs - before.waits.runs) as f64 / passed.as_secs_f64());
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        let Some((_, sample)) = &self.last else { return Pressure::default() };
+        let Rates { used, idle, of_quota, waiting, runs } = self.rates;
+        let allowed = sample.cpu.allowed_millicores as f64 / 1e3;
+        let (used, wait) = (used.min(allowed), waiting / runs.max(RUNS_PER_SECOND_MIN));
+        let free = idle.min(allowed - used.max(of_quota)).max(0.0);
+        // A core that another process has is lost only if a guest could have used it. So a few guests on
+        // a large, busy machine have a low load.
+        let lost = (allowed - used - free).min(waiting);
+        let factor = FACTOR_WITHOUT_WAIT + (wait / WAIT_PER_FACTOR.as_secs_f64()).sqrt();
+        let load = Load {
+            demand_millicores: millicores(used * factor),
+            supply_millicores: millicores(allowed - lost),
+        };
+        Pressure {
+            load,
+            allowed_millicores: sample.cpu.allowed_millicores,
+            wait_us: micros(Duration::try_from_secs_f64(wait).unwrap_or_default()),
+            shortage: self.shortage(sample, load),
+        }
+    }
+
+    /// A slow journal comes first, since neither more cores nor more memory would help users then.
+    fn shortage(&self, sample: &Sample, load: Load) -> Option<Shortage> {
+        if self.slow_commits.is_some_and(|(since, last)| last >= since + SLOW_COMMITS_FOR) {
+            Some(Shortage::Journal)
+        } else if sample.is_short_of_memory {
+            Some(Shortage::Memory)
+        } else {
+            (load.ratio() >= SHORTAGE_LOAD).then_some(Shortage::Cores)
+        }
+    }
+}
+
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "the cast saturates")]
+fn millicores(cores: f64) -> u64 {
+    (cores * 1e3).round() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::pressure::{FULL_LOAD, SPARE_LOAD};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(20);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// What goes on, in cores and in guests.
+    #[derive(Clone, Copy, Default)]
+    struct Scene {
+        allowed: f64,
+        used: f64,
+        idle: f64,
+        of_quota: f64,
+        waiting: f64,
+        /// How long each step's commit has taken, if it has one.
+        commit: Option<Duration>,
+    }
+
+    struct Machine {
+        gauge: PressureGauge,
+        now: Duration,
+        sample: Sample,
+    }
+
+    impl Machine {
+        fn new(window: Duration) -> Self {
+            let gauge = PressureGauge::new(window);
+            Self { gauge, now: Duration::ZERO, sample: Sample::default() }
+        }
+
+        /// Guests run for 4 ms at a time.
+        fn play(&mut self, scene: Scene, time: Duration) -> Pressure {
+            let end = self.now + time;
+            while self.now < end {
+                self.now += STEP;
+                let Sample { cpu, guests_cpu, waits, commits, commit_time, .. } = &mut self.sample;
+                cpu.allowed_millicores = millicores(scene.allowed);
+                cpu.idle += STEP.mul_f64(scene.idle);
+                cpu.of_quota += STEP.mul_f64(scene.of_quota);
+                *guests_cpu += STEP.mul_f64(scene.used);
+                let runs = millicores(scene.used) / 200;
+                *waits += Waits { runs, waited: STEP.mul_f64(scene.waiting) };
+                *commits += u64::from(scene.commit.is_some());
+                *commit_time += scene.commit.unwrap_or_default();
+                self.gauge.handle_sample(self.now, self.sample);
+            }
+            self.gauge.pressure()
+        }
+    }
+
+    fn settled(scene: Scene) -> Pressure {
+        Machine::new(SECOND).play(scene, 10 * SECOND)
+    }
+
+    fn alone(used: f64, waiting: f64) -> Scene {
+        Scene { allowed: 4.0, used, idle: 4.0 - used, waiting, ..Scene::default() }
+    }
+
+    #[test]
+    fn the_load_rises_with_use_and_then_with_waits_and_passes_one_between_the_two() {
+        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 12.0), (4.0, 80.0), (4.0, 600.0)];
+        let pressures = steps.map(|(used, waiting)| settled(alone(used, waiting)));
+        let loads = pressures.map(|it| it.load.ratio());
+        assert!(loads.is_sorted_by(|one, next| one + 0.1 < *next), "{loads:?}");
+        assert!(loads[2] < FULL_LOAD && loads[3] > FULL_LOAD, "{loads:?}");
+        let are_short = pressures.map(|it| it.shortage == Some(Shortage::Cores));
+        assert_eq!(are_short, [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn guests_that_compute_on_cores_of_their_own_do_not_fill_an_executor() {
+        assert!(settled(alone(4.0, 0.0)).load.ratio() < FULL_LOAD);
+    }
+
+    #[test]
+    fn other_processes_lessen_the_supply_only_by_the_cores_that_guests_wait_for() {
+        let shared = |waiting| Scene { allowed: 32.0, used: 0.4, waiting, ..Scene::default() };
+        let (few, many) = (settled(shared(5.0)), settled(shared(100.0)));
+        assert!(few.wait() > 2 * STEP && few.load.ratio() < 0.1 && few.shortage.is_none());
+        assert_eq!((many.load.supply_millicores, many.shortage), (400, Some(Shortage::Cores)));
+    }
+
+    #[test]
+    fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
+        let limited = |used, of_quota| {
+            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 8.0, ..Scene::default() };
+            settled(Scene { used, of_quota, ..scene }).load.ratio()
+        };
+        assert!(limited(1.0, 1.0) < SPARE_LOAD);
+        assert!(limited(2.0, 2.0) > FULL_LOAD && limited(1.0, 2.0) > FULL_LOAD);
+    }
+
+    #[test]
+    fn a_short_window_shows_a_surge_and_its_end_within_tens_of_milliseconds() {
+        let (mut machine, calm) = (Machine::new(STEP), alone(2.0, 1.0));
+        assert!(machine.play(calm, SECOND).load.ratio() < SPARE_LOAD);
+        assert_eq!(machine.play(alone(4.0, 200.0), 2 * STEP).shortage, Some(Shortage::Cores));
+        assert!(machine.play(calm, 3 * STEP).load.ratio() < SPARE_LOAD);
+    }
+
+    #[test]
+    fn the_last_wait_fades_on_an_executor_that_has_nothing_more_to_do() {
+        let mut machine = Machine::new(SECOND);
+        machine.play(alone(4.0, 600.0), 10 * SECOND);
+        assert!(machine.play(alone(0.0, 0.0), 15 * SECOND).wait() < Duration::from_millis(1));
+    }
+
+    #[test]
+    fn a_journal_that_stays_slow_is_named_before_all_else_and_adds_nothing_to_the_load() {
+        let taking = |commit| Scene { commit, ..alone(1.0, 0.2) };
+        let mut machine = Machine::new(SECOND);
+        assert_eq!(machine.play(taking(Some(SECOND)), SECOND).shortage, None);
+        assert_eq!(machine.play(taking(None), 9 * SECOND).shortage, None);
+        assert_eq!(machine.play(taking(Some(STEP)), SECOND).shortage, None);
+
+        machine.sample.is_short_of_memory = true;
+        let slow = machine.play(taking(Some(SECOND)), 4 * SECOND);
+        assert!(slow.shortage == Some(Shortage::Journal) && slow.load.ratio() < SPARE_LOAD);
+        assert_eq!(machine.play(taking(Some(STEP)), STEP).shortage, Some(Shortage::Memory));
+    }
+}
