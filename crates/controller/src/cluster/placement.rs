@@ -9,7 +9,7 @@ use super::Cluster;
 use super::fleet::{Departure, Program};
 use super::placer::{self, Duty, WhyNot, Wish};
 use super::policies::shedding::{self, Round};
-use super::policies::{Proposal, evacuation, recovery, requests};
+use super::policies::{Proposal, evacuation, load_sharing, recovery, requests};
 use crate::view::RefusalKind::{Overloaded, Unavailable};
 use crate::view::{Ending, Refusal};
 
@@ -41,6 +41,9 @@ impl Cluster {
             self.shed_load(source);
         }
         if may_rebalance {
+            for giver in self.policies.load_sharing.givers(&self.fleet, now) {
+                while self.share_load(giver).is_some() {}
+            }
             let thrifty = self.policies.thrift.poll(&self.fleet, now);
             for proposal in
                 self.policies.rebalancer.poll(&self.fleet, now).into_iter().chain(thrifty)
@@ -169,6 +172,19 @@ impl Cluster {
     pub(super) fn may_run_unreadable(&self, boot: Boot) -> bool {
         !self.unreadable.is_empty()
             && self.fleet.executor(boot).is_some_and(|it| it.vitals.programs > 0)
+    }
+
+    /// Begins one move, if any is due.
+    fn share_load(&mut self, giver: Boot) -> Option<()> {
+        let (wish, millicores) =
+            load_sharing::next_move(self.fleet.executor(giver)?, &self.fleet, self.now)?;
+        let taker = self.grant(&wish).ok()?;
+        self.policies.load_sharing.handle_move(giver, self.now);
+        self.fleet.executor_mut(taker)?.history.expect(millicores);
+        let history = &mut self.fleet.executor_mut(giver)?.history;
+        history.expect(-millicores);
+        history.shed_at = Some(self.now);
+        Some(())
     }
 
     fn shed_load(&mut self, boot: Boot) {

@@ -1,6 +1,6 @@
 //! All that the leader knows of one executor.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Vitals};
@@ -162,6 +162,11 @@ impl Executor {
 
     pub fn load(&self) -> usize {
         self.owned().len() + self.replicas().len()
+    }
+
+    /// How many of its programs it last reported to be awake.
+    pub fn awake(&self) -> usize {
+        self.usage.values().map(BTreeMap::len).sum()
     }
 
     /// By how many tenths its memory is more than half full. Up to half, only the number of programs

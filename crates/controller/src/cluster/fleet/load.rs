@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::pressure::{FULL_LOAD, Pressure, SPARE_LOAD};
+use driftwood_protocol::pressure::{FULL_LOAD, Load, Pressure, SPARE_LOAD};
 use driftwood_protocol::timeouts::TICK;
 
 use crate::cluster::consecutive_ticks;
@@ -16,10 +16,17 @@ const PAUSED_LOW_PERCENT: u64 = 5;
 const EVIDENCE: Duration = Duration::from_secs(5);
 /// For this long after an executor has shed a program, it is not filled up again for evenness.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// The time constant of the mean demand. Turns come at random, so a second's demand says little of the next's.
+const MEAN_OVER: Duration = Duration::from_secs(5);
 
 /// One executor's.
 #[derive(Default)]
 pub struct LoadHistory {
+    /// Its recent demand and supply in millicores, with the moves that they do not show yet.
+    mean_demand: f64,
+    mean_supply: f64,
+    /// The demand as it was measured, and among how many programs that were awake.
+    measured: (f64, f64),
     overload: Evidence,
     pauses: Evidence,
     /// The same, even while it keeps up.
@@ -46,8 +53,15 @@ impl Evidence {
 }
 
 impl LoadHistory {
-    pub fn handle_tick(&mut self, pressure: &Pressure, paused_percent: u64) {
-        let load = pressure.load.ratio();
+    pub fn handle_tick(&mut self, pressure: &Pressure, awake: usize, paused_percent: u64) {
+        let (load, weight) = (pressure.load.ratio(), TICK.div_duration_f64(MEAN_OVER));
+        let Load { demand_millicores, supply_millicores } = pressure.load;
+        let weight = if self.mean_supply > 0.0 { weight } else { 1.0 };
+        let blend = |mean: &mut f64, latest: f64| *mean += weight * (latest - *mean);
+        blend(&mut self.mean_demand, demand_millicores as f64);
+        blend(&mut self.mean_supply, supply_millicores as f64);
+        blend(&mut self.measured.0, demand_millicores as f64);
+        blend(&mut self.measured.1, awake as f64);
         self.overload.handle_tick(load > FULL_LOAD);
         // An executor that keeps up has no need of the time that it loses.
         let keeps_up = pressure.wait() < NOTICEABLE_WAIT;
@@ -57,12 +71,33 @@ impl LoadHistory {
         self.calm_ticks = consecutive_ticks(self.calm_ticks, is_calm);
     }
 
+    /// Programs that need so many millicores are about to come, or if it is negative to leave.
+    pub fn expect(&mut self, millicores: f64) {
+        self.mean_demand = (self.mean_demand + millicores).max(0.0);
+    }
+
+    /// What each of its programs that are awake needs, on average.
+    pub fn millicores_per_program(&self) -> f64 {
+        let (demand, awake) = self.measured;
+        demand / awake.max(1.0)
+    }
+
+    /// What its load would be with so many more. It is zero until it has measured its supply.
+    pub fn load_with(&self, millicores: f64) -> f64 {
+        if self.mean_supply > 0.0 {
+            (self.mean_demand + millicores) / self.mean_supply
+        } else {
+            0.0
+        }
+    }
+
     pub fn is_past_capacity(&self) -> bool {
         self.overload.is_enough()
     }
 
-    pub fn is_short_of_cpu(&self) -> bool {
-        self.is_past_capacity() || self.pauses.is_enough()
+    /// Whether its machine keeps pausing it, and its guests wait for that.
+    pub fn suffers_pauses(&self) -> bool {
+        self.pauses.is_enough()
     }
 
     /// Whether it has been short of CPU lately, if only for a moment.
@@ -71,8 +106,8 @@ impl LoadHistory {
     }
 
     /// One that keeps losing time may get by, and still has nothing left for the rush of a failover.
-    pub fn is_poor_heir(&self) -> bool {
-        self.is_lagging() || self.all_pauses.0 >= EVIDENCE / 2
+    pub fn loses_time(&self) -> bool {
+        self.was_slow || !self.pauses.0.is_zero() || self.all_pauses.0 >= EVIDENCE / 2
     }
 
     pub fn has_cpu_to_spare(&self) -> bool {

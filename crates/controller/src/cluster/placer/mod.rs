@@ -56,6 +56,11 @@ pub fn place(wish: &Wish, fleet: &Fleet, now: Duration) -> Result<Boot, WhyNot> 
     }
 }
 
+/// Whether one more move could be on its way to the executor.
+pub fn has_place_for_move(executor: &Executor) -> bool {
+    executor.replicas().len() < MOVES_PER_DESTINATION_MAX
+}
+
 impl<'a> Case<'a> {
     fn new(wish: &'a Wish, fleet: &'a Fleet, now: Duration) -> Option<Self> {
         let (module, program, source) = match &wish.subject {
@@ -142,7 +147,7 @@ impl Case<'_> {
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
             Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,
-            Duty::Replica(Purpose::Move(_)) => MOVES_PER_DESTINATION_MAX,
+            Duty::Replica(Purpose::Move(_)) => return !has_place_for_move(executor),
         };
         executor.replicas().len() >= most
     }

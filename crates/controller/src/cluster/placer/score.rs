@@ -2,12 +2,14 @@
 
 use std::cmp::Reverse;
 
+use driftwood_protocol::pressure::{SPARE_LOAD, Shortage};
+
 use super::{Case, Duty};
-use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness, Purpose, Readiness};
+use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness, Purpose, Readiness, Standby};
 
 impl<'a> Case<'a> {
     /// Who could run the program sooner than any score would tell: whoever has it in memory, and then
-    /// the standbys, the readier and then the healthier first.
+    /// the standbys, the readier and then the healthier first, and then the one with less load.
     pub(super) fn head_starts(&self) -> impl Iterator<Item = &'a Executor> {
         // A move goes where it was sent, even to an executor that once gave the program up.
         let replica = self.program.and_then(|it| it.replica.as_ref());
@@ -15,12 +17,20 @@ impl<'a> Case<'a> {
         let replica = replica.filter(|it| self.duty == Duty::Own && it.is_eligible());
         let standbys = self.source.into_iter().flat_map(|it| self.fleet.standbys_of(it));
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
-        standbys.sort_by_key(|(host, standby)| {
-            (
-                Reverse(standby.readiness_as_heir(self.now)),
-                host.fitness(),
-                host.history.is_poor_heir(),
-            )
+        let needs = standbys.iter().map(|(host, _)| host.history.millicores_per_program());
+        let millicores = needs.fold(0.0, f64::max);
+        standbys.sort_by(|(one, its), (other, theirs)| {
+            let rank = |host: &Executor, standby: &Standby| {
+                let is_short = host.is_short_of_memory() || host.is_short_of(Shortage::Journal);
+                (
+                    Reverse(standby.readiness_as_heir(self.now)),
+                    host.is_cordoned,
+                    is_short,
+                    host.history.loses_time(),
+                )
+            };
+            let load = |host| load_as_heir(host, millicores);
+            rank(one, its).cmp(&rank(other, theirs)).then(load(one).total_cmp(&load(other)))
         });
         // A replica that was begun on suspicion, with no chain, may wait for the store for long.
         let is_guess = self
@@ -50,6 +60,13 @@ impl<'a> Case<'a> {
         };
         is_fit && !(has_given_up || is_avoided || lacks_module)
     }
+}
+
+/// With the programs that it has been given since it measured, at so many `millicores` each. All that have cores to
+/// spare are alike, since the first standby has the least to replay.
+fn load_as_heir(host: &Executor, millicores: f64) -> f64 {
+    let inherited = host.load().saturating_sub(host.vitals.programs);
+    host.history.load_with(millicores * inherited as f64).max(SPARE_LOAD)
 }
 
 /// How good an executor is for running a program.

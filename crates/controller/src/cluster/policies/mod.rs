@@ -4,6 +4,7 @@
 //! executor for itself without the [placer](super::placer)'s consent, and it can change nothing but its own state.
 
 pub mod evacuation;
+pub mod load_sharing;
 pub mod races;
 pub mod rebalancing;
 pub mod recovery;
@@ -28,6 +29,7 @@ pub struct Policies {
     pub races: races::Races,
     pub stranded: stranded::Stranded,
     pub wakes: wakes::Wakes,
+    pub load_sharing: load_sharing::LoadSharing,
     pub rebalancer: rebalancing::Rebalancer,
     pub thrift: thrift::Thrift,
     pub standbys: standbys::Standbys,
@@ -42,6 +44,7 @@ impl Policies {
             races: races::Races::default(),
             stranded: stranded::Stranded::default(),
             wakes: wakes::Wakes::default(),
+            load_sharing: load_sharing::LoadSharing::default(),
             rebalancer: rebalancing::Rebalancer::new(now),
             thrift: thrift::Thrift::default(),
             standbys: standbys::Standbys::default(),

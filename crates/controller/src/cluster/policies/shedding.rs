@@ -1,4 +1,5 @@
-//! Takes programs off an executor that is short of memory or CPU. None of them is to blame for that.
+//! Takes programs off an executor that is short of memory, or that its machine keeps pausing. None of them is to
+//! blame for that.
 //!
 //! It goes in rounds. One begins only once the last one's moves are over and their effect has been
 //! measured, so it stops as soon as it has done enough.
@@ -34,7 +35,7 @@ pub enum Round {
 pub fn sources(fleet: &Fleet, may_shed_for_cpu: bool, now: Duration) -> Vec<Boot> {
     let strained = fleet.executors().values().filter(|it| {
         let is_strained = it.vitals.memory.percent_with(0) >= SHED_PERCENT
-            || (it.history.is_short_of_cpu() && may_shed_for_cpu);
+            || (it.history.suffers_pauses() && may_shed_for_cpu);
         let is_measured = it.history.shed_at.is_none_or(|at| now >= at + MEASURED_AFTER);
         is_strained && is_measured && it.is_healthy()
     });
@@ -84,14 +85,16 @@ fn moves_for_cpu(source: &Executor, fleet: &Fleet, now: Duration) -> Proposal {
     let running = fleet.each(source.owned()).filter(|it| it.activity == Activity::Running);
     let running = Vec::from_iter(running);
     let bytes = source.vitals.memory_bytes / running.len().max(1) as u64;
-    let free = running.iter().filter(|it| {
-        it.may_move(now)
-            && !it.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, &fleet.wall, now)
-    });
+    let free = running.iter().filter(|it| may_shed_for_cpu(it, fleet, now));
     Proposal::some_of(
         free.map(|it| wish(it, bytes, true)),
         running.len().div_ceil(CPU_ROUND_ONE_IN),
     )
+}
+
+pub fn may_shed_for_cpu(program: &Program, fleet: &Fleet, now: Duration) -> bool {
+    program.may_move(now)
+        && !program.came_here_within(SHED_FOR_CPU_AT_MOST_EVERY, Ending::Shed, &fleet.wall, now)
 }
 
 fn wish(program: &Program, bytes: u64, spare_cpu: bool) -> Wish {

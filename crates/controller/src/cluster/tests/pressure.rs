@@ -1,3 +1,8 @@
+use std::collections::BTreeMap;
+
+use driftwood_protocol::control::Report;
+use driftwood_protocol::usage::Share;
+
 use super::world::*;
 use crate::cluster::Command;
 use crate::view::{Drain, ProblemKind, RefusalKind};
@@ -55,4 +60,52 @@ fn capacity_counts_cores_and_a_drain_that_would_leave_too_few_is_refused() {
 
     drain(&mut world, 50).unwrap();
     assert_eq!(world.cluster.capacity().load, 0.75, "a drained executor supplies nothing");
+}
+
+/// Each executor reports every second. Its programs are all awake, and each takes `permille` of its cores.
+fn pass_with_demand(world: &mut World, permille: u64, seconds: u64) {
+    for _ in 0..seconds {
+        for name in Vec::from_iter(world.nodes.keys().filter(|it| it.starts_with('e')).cloned()) {
+            let node = world.node(&name);
+            let awake =
+                BTreeMap::from_iter(node.running().map(|it| (it.program, Share::default())));
+            node.vitals.programs = awake.len();
+            node.set_load(awake.len() as u64 * permille / 10);
+            world.report(&name, Report::Usage([("app".to_owned(), awake)].into()));
+        }
+        world.pass(secs(1));
+    }
+}
+
+#[test]
+fn a_new_executor_soon_carries_its_share_of_an_overload_and_then_nothing_moves() {
+    let mut world = World::with_programs(1, 1, 200);
+    pass_with_demand(&mut world, 7, 30);
+    world.boot("e1", "r1");
+    pass_with_demand(&mut world, 7, 20);
+    let taken = world.load("e1");
+    assert!((85..=105).contains(&taken), "{taken}");
+    pass_with_demand(&mut world, 7, 300);
+    assert_eq!(world.load("e1"), taken);
+}
+
+#[test]
+fn a_new_executor_is_not_filled_past_its_own_capacity() {
+    let mut world = World::with_programs(1, 1, 200);
+    pass_with_demand(&mut world, 15, 30);
+    world.boot("e1", "r1");
+    pass_with_demand(&mut world, 15, 60);
+    assert!((50..=66).contains(&world.load("e1")), "{}", world.load("e1"));
+}
+
+#[test]
+fn heirs_that_are_near_their_limit_share_a_lost_executors_programs_though_one_is_busier() {
+    let mut world = World::with_programs(3, 3, 300);
+    (0..300).for_each(|index| _ = world.checkpoint(&format!("p{index}"), &[1]));
+    pass_with_demand(&mut world, 9, 30);
+    world.node("e1").set_load(105);
+    world.pass(secs(3));
+    world.kill(&["e0"]);
+    let loads = [world.load("e1"), world.load("e2")];
+    assert!(loads[0] + loads[1] == 300 && (135..150).contains(&loads[0]), "{loads:?}");
 }

@@ -125,5 +125,5 @@ fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
         }
         fleet.pass(1);
     }
-    assert_eq!(fleet.moves(), 1);
+    assert_eq!(fleet.moves(), 0);
 }

@@ -1,0 +1,79 @@
+//! Moves programs from an executor that is past its capacity to those with less load, until the loads are even.
+//!
+//! A move counts at both ends as soon as it is granted. So the next need not wait for a measurement, and as many
+//! are under way as the placer allows. A program is taken to need the mean of its owner's that are awake, since
+//! what it used a moment ago shows only whether it was in a turn.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftwood_protocol::Boot;
+use driftwood_protocol::pressure::SPARE_LOAD;
+
+use super::shedding::may_shed_for_cpu;
+use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, ROOMY_PERCENT, SHED_PERCENT};
+use crate::cluster::placer::{self, Needs, Room, Wish};
+use crate::view::Ending;
+
+/// No executor is filled beyond this, so a cluster that is evenly overloaded moves nothing.
+const FILLED_LOAD: f64 = 0.9;
+/// A smaller difference is noise.
+const LOAD_GAP_MIN: f64 = 0.1;
+/// By this long after its last move, an executor's mean load shows whether more are needed.
+const GIVES_FOR: Duration = Duration::from_secs(10);
+/// The placer is asked about no more of one executor's programs for each move.
+const CANDIDATES_MAX: usize = 16;
+
+#[derive(Default)]
+pub struct LoadSharing {
+    /// The executors that are giving programs away, and until when.
+    givers: BTreeMap<Boot, Duration>,
+}
+
+impl LoadSharing {
+    pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
+        let overloaded = fleet.executors().values().filter(|it| it.history.is_past_capacity());
+        self.givers.extend(overloaded.map(|it| (it.boot, now + GIVES_FOR)));
+        self.givers.retain(|_, until| now < *until);
+        self.givers.keys().copied().collect()
+    }
+
+    pub fn handle_move(&mut self, giver: Boot, now: Duration) {
+        self.givers.insert(giver, now + GIVES_FOR);
+    }
+}
+
+/// The giver's next move, and how many millicores go with it.
+pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish, f64)> {
+    // One that is short of memory must give its largest programs first.
+    if !giver.is_healthy() || giver.vitals.memory.percent_with(0) >= SHED_PERCENT {
+        return None;
+    }
+    let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
+    let takers = fleet.executors().values().filter(|it| {
+        let then = it.history.load_with(millicores);
+        // A dearer one takes only what a cheap one has no room for.
+        (it.price() <= giver.price() || load >= SPARE_LOAD)
+            && then < FILLED_LOAD.min(load - LOAD_GAP_MIN)
+            && it.fitness() == Fitness::Good
+            && !it.history.loses_time()
+            && it.lacked_anchors.is_empty()
+    });
+    let mut takers = Vec::from_iter(takers);
+    takers.sort_by(|one, other| {
+        one.history.load_with(millicores).total_cmp(&other.history.load_with(millicores))
+    });
+
+    let running = || fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running);
+    let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
+    let room = Room::new(bytes, ROOMY_PERCENT);
+    let has_place = |it: &&Executor| placer::has_place_for_move(it) && room.is_on(it);
+    let taker = takers.into_iter().find(has_place)?.boot;
+    let free = || running().filter(|it| may_shed_for_cpu(it, fleet, now));
+    // A program whose copy is there already costs the giver least.
+    let candidates = free().filter(|it| it.has_copy_on(taker)).chain(free());
+    let needs = || Needs { only: Some(taker), room: Some(room), ..Needs::at_worst(Fitness::Good) };
+    let mut wishes =
+        candidates.take(CANDIDATES_MAX).map(|it| Wish::to_move(it, Ending::Shed, needs()));
+    Some((wishes.find(|it| placer::place(it, fleet, now).is_ok())?, millicores))
+}
