@@ -8,7 +8,7 @@
 The existing rules then apply: it sheds programs to executors with CPU to spare, `status` says so, and starts are refused once every executor is overloaded.
 The same request now takes 14 s, and `status` says that both executors are overloaded.
 
-**Test.** `a_guest_is_starved_while_it_computes_with_a_sliver_of_a_core_and_at_no_other_time`.
+**Test.** `a_guest_is_starved_while_it_computes_with_a_sliver_of_a_core_and_at_no_other_time`. The rule and its test have since given way to [one measure of pressure](../one-measure-of-pressure.md).
 
 **Cost.** Two overloaded executors are not evened out, so one may stay busier than the other. A guest that is moved in a computation without host calls begins that again,
 at most once in ten minutes. No format changes.
