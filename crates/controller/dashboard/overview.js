@@ -54,8 +54,10 @@ function racks(nodes) {
 function node({ name, role, state, is_cordoned, connections, vitals, programs: owned }) {
   const load = role === "anchor" ? count(connections, "connection") : count(owned, "program");
   const memory = vitals?.memory_bytes ? ` · ${size(vitals.memory_bytes)}` : "";
+  const { demand_millicores = 0, supply_millicores = 0 } = vitals?.pressure.load ?? {};
+  const cores = supply_millicores ? ` · load ${(demand_millicores / supply_millicores).toFixed(2)}` : "";
   const verb = state.startsWith("drain") ? "undrain" : "drain";
-  const details = [faint(load + memory), h("button", { "data-verb": verb, "data-node": name }, verb)];
+  const details = [faint(load + memory + cores), h("button", { "data-verb": verb, "data-node": name }, verb)];
   const line = h("div", {}, h("strong", {}, name), badge(state), is_cordoned ? badge("cordoned") : null, state === "down" ? null : details);
   return h("div", { class: "node", "data-name": name }, line);
 }

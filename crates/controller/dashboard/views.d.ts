@@ -18,7 +18,7 @@ export interface Node {
   is_cordoned: boolean;
   programs: number;
   connections: number;
-  vitals: Record<string, number> | null;
+  vitals: (Record<string, number> & { pressure: { load: Record<string, number> } }) | null;
 }
 
 export interface Event {
