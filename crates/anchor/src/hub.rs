@@ -113,18 +113,15 @@ impl Hub {
         }
     }
 
-    pub fn credentials_version(&self) -> CredentialsVersion {
-        *self.credentials_version.lock()
-    }
-
-    /// `version` is that of their secrets and logins. Newer ones, which an executor has brought, stay.
-    pub fn adopt(&self, mut settings: AnchorSettings, version: CredentialsVersion) {
+    /// Newer secrets and logins, which an executor has brought, stay.
+    pub fn adopt(&self, mut settings: AnchorSettings) {
         let mut newest = self.credentials_version.lock();
-        if version < *newest {
+        if settings.credentials_version < *newest {
             let old = self.settings.lock();
             (settings.secrets, settings.logins) = (old.secrets.clone(), old.logins.clone());
+            settings.credentials_version = *newest;
         }
-        *newest = version.max(*newest);
+        *newest = settings.credentials_version;
         self.replace_settings(settings);
     }
 
@@ -134,7 +131,8 @@ impl Hub {
             && let Some(Credentials { secrets, logins }) = encrypted.open(&old.url_key)
         {
             *newest = encrypted.version;
-            self.replace_settings(AnchorSettings { secrets, logins, ..(*old).clone() });
+            let (credentials_version, old) = (encrypted.version, (*old).clone());
+            self.replace_settings(AnchorSettings { secrets, logins, credentials_version, ..old });
         }
     }
 

@@ -14,7 +14,6 @@ use driftwood_net::{Listener, Network, Uplink, UplinkEvent};
 use driftwood_protocol::control::{
     AnchorOrder, AnchorReport, AnchorSettings, Hello, HostPattern, LIST_ITEMS_MAX, Role,
 };
-use driftwood_protocol::credentials::CredentialsVersion;
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
@@ -149,8 +148,6 @@ pub struct Anchor {
     url: String,
     link_address: String,
     drain_deadline: Option<Instant>,
-    /// What the leader has announced for its next settings.
-    next_version: CredentialsVersion,
     egress_filter: Option<Arc<FilteredTcp>>,
 }
 
@@ -214,7 +211,6 @@ impl Anchor {
             url,
             link_address,
             drain_deadline: None,
-            next_version: CredentialsVersion::default(),
             egress_filter: None,
         })
     }
@@ -351,7 +347,6 @@ impl Anchor {
                         // No sooner, or a login that these withdraw could still create a program.
                         self.hub.questions.set_has_leader(true);
                     }
-                    UplinkEvent::Message(AnchorOrder::CredentialsVersion(it)) => self.next_version = it,
                     UplinkEvent::Message(AnchorOrder::Access(program, access)) => {
                         self.hub.switchboard().set_access(program, access);
                     }
@@ -408,7 +403,7 @@ impl Anchor {
     fn adopt(&mut self, settings: AnchorSettings) {
         self.apply(&settings);
         let executors = settings.executors.clone();
-        self.hub.adopt(settings, std::mem::take(&mut self.next_version));
+        self.hub.adopt(settings);
         self.hub.switchboard().allow(&executors);
     }
 

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use driftwood_checkpoint::{Cache, Disk, Fill, Stamp, Store, Trust};
 use driftwood_encryption::Keys;
 use driftwood_image::Source;
+use driftwood_protocol::KeyId;
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{FormatLevel, KeyId};
 use futures::FutureExt;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::task::{spawn_blocking, yield_now};
@@ -153,7 +153,7 @@ async fn a_write_to_the_cache_does_not_hold_up_a_keys_rotation() {
         let mut ring = Keys::ring_for_tests();
         ring.keys.insert(KeyId(2), Secret("second".into()));
         ring.current = KeyId(2);
-        keys.set(&ring, FormatLevel::CURRENT);
+        keys.set(&ring);
         assert_eq!(keys.progress().writes, KeyId(2));
     };
     let disk = Scripted { read_ms: Arc::default(), while_writing: Box::new(rotate) };

@@ -9,7 +9,7 @@ use driftwood_checkpoint::{Cache, Store, Trust};
 use driftwood_encryption::Keys;
 use driftwood_image::{Encrypted, Source};
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{FormatLevel, KeyId, KeyRing};
+use driftwood_protocol::{KeyId, KeyRing};
 use tempfile::tempdir;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -107,13 +107,13 @@ async fn a_file_outlives_the_key_that_it_was_written_under_and_waits_for_one_tha
     let (dir, store, mut ring) = (tempdir().unwrap(), Store::memory(), rotated());
     let cache = Cache::open(&dir, store.clone(), u64::MAX);
     cache.insert("a", object(), Trust::Verified).await;
-    store.keys().set(&ring, FormatLevel::CURRENT);
+    store.keys().set(&ring);
     renew(&cache, 2).await;
     ring.keys.remove(&KeyId(1));
 
     let restarted = Cache::open(&dir, Store::memory(), u64::MAX);
     assert!(restarted.verify("a").await.is_none() && restarted.contains("a"));
-    restarted.store().keys().set(&ring, FormatLevel::CURRENT);
+    restarted.store().keys().set(&ring);
     assert!(restarted.verify("a").await == Some(object()));
 }
 

@@ -2,7 +2,6 @@
 
 use driftwood_checkpoint::{Error, Store, contract};
 use driftwood_encryption::Keys;
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::Secret;
 
 #[tokio::test]
@@ -45,7 +44,7 @@ async fn a_file_is_given_up_if_it_cannot_be_read_but_not_for_want_of_its_key() {
     let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
     ring.current = ring.current.next();
     ring.keys.insert(ring.current, Secret("second".into()));
-    keys.set(&ring, FormatLevel::CURRENT);
+    keys.set(&ring);
     Store::open(&url, None, keys).unwrap().put("newer", "x".into()).await.unwrap();
     std::os::unix::fs::symlink("bad", dir.path().join("bad")).unwrap();
 

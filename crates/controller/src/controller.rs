@@ -10,7 +10,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Listener, Network};
-use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
+use driftwood_protocol::{ClusterId, Term};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
@@ -22,6 +22,7 @@ use crate::election::{Candidate, Following, Won};
 use crate::leader_term::{Clock, HeartbeatPort, LeaderTerm, Lobby};
 use crate::metadata_writer::{Deposed, MetadataWriter};
 use crate::mirror::{Mirror, Target};
+use crate::older_cluster::wait_until_stopped;
 use crate::records::Contact;
 use crate::{Handle, Leadership, Policy, StorePace, Unreadable, Vault};
 
@@ -126,10 +127,11 @@ impl Controller {
         );
         self.stores.store.set_custody(false);
         let look = async {
+            wait_until_stopped(&*self.stores.metadata).await?;
             if !self.config.policy.trust_metadata {
                 custody::await_bookies(&self.stores).await?;
             }
-            custody::look_for_original(&self.stores).await
+            Ok::<_, Stopped>(custody::look_for_original(&self.stores).await?)
         };
         let began_in_doubt = tokio::select! {
             biased;
@@ -138,7 +140,6 @@ impl Controller {
         };
         loop {
             let mut lobby = Lobby::new(id, StdRng::from_rng(&mut self.config.rng));
-            let (level, levels) = watch::channel(None);
             let succession = Succession {
                 config: &mut self.config,
                 stores: &self.stores,
@@ -147,15 +148,14 @@ impl Controller {
             };
             let prepared = tokio::select! {
                 biased;
-                prepared = succession.prepare(&mut candidate, &level) => prepared?,
-                never = lobby.run(&mut *self.listener, &mut self.heartbeats, levels) => match never {},
+                prepared = succession.prepare(&mut candidate) => prepared?,
+                never = lobby.run(&mut *self.listener, &mut self.heartbeats) => match never {},
                 never = custody::keep_own_disk_noted(&self.stores) => match never {},
             };
             let Some((Won { writer, predecessor }, mut follower)) = prepared else { continue };
             let (heard, callers) = lobby.open(&mut self.heartbeats);
             follower.set_wall(self.clock.wall(), self.clock.now());
-            let cluster =
-                follower.take_over(writer.term(), writer.format(), heard, self.clock.now());
+            let cluster = follower.take_over(writer.term(), heard, self.clock.now());
             let network = self.config.network.clone();
             let mut leader_term = LeaderTerm::new(
                 id,
@@ -195,7 +195,6 @@ impl Succession<'_> {
     async fn prepare(
         mut self,
         candidate: &mut Candidate,
-        level: &watch::Sender<Option<FormatLevel>>,
     ) -> Result<Option<(Won, Follower)>, Unreadable> {
         let ((target, targets), (is_warm, warmth)) =
             (watch::channel(Target::Unknown), watch::channel(false));
@@ -203,7 +202,7 @@ impl Succession<'_> {
             let mut mirror = std::pin::pin!(self.mirror(targets, &is_warm));
             let mut won = tokio::select! {
                 biased;
-                won = candidate.campaign(Following { target: &target, level, is_warm: warmth }) => won?,
+                won = candidate.campaign(Following { target: &target, is_warm: warmth }) => won?,
                 _ = &mut mirror => unreachable!("it has not been given its last target"),
             };
             target.send_replace(Target::Last(won.writer.changes()));
@@ -245,7 +244,7 @@ impl Succession<'_> {
         let read = writer.keep_lease_during(self.mirror(last.subscribe(), &is_warm)).await;
         let Ok(Mirror { follower, inventory, .. }) = read else { return Ok(None) };
         // This confirms that nobody else has written meanwhile.
-        let Ok(()) = writer.commit(writer.format(), Vec::new()).await else { return Ok(None) };
+        let Ok(()) = writer.commit(Vec::new()).await else { return Ok(None) };
         follower.check()?;
         writer.adopt(inventory);
         if self.config.policy.trust_metadata || writer.has_all_records().is_none() {
@@ -276,8 +275,6 @@ impl Succession<'_> {
                 name: config.name.clone(),
                 api_url: config.api_url.clone(),
                 term: Term::default(),
-                format: FormatLevel::default(),
-                formats: FormatRange::SUPPORTED,
                 policy: config.policy,
                 store_pace,
                 vault: config.vault.clone(),

@@ -40,28 +40,17 @@ pub enum Deposed {
 pub struct MetadataWriter {
     metadata: Arc<dyn Metadata>,
     lease: Lease,
-    /// The cluster's format level, as stored in the lease.
-    format: FormatLevel,
     lease_version: Version,
     inventory: Inventory,
 }
 
 impl MetadataWriter {
-    pub fn new(
-        metadata: Arc<dyn Metadata>,
-        lease: Lease,
-        format: FormatLevel,
-        version: Version,
-    ) -> Self {
-        Self { metadata, lease, format, lease_version: version, inventory: Inventory::default() }
+    pub fn new(metadata: Arc<dyn Metadata>, lease: Lease, version: Version) -> Self {
+        Self { metadata, lease, lease_version: version, inventory: Inventory::default() }
     }
 
     pub fn term(&self) -> Term {
         self.lease.term
-    }
-
-    pub fn format(&self) -> FormatLevel {
-        self.format
     }
 
     /// The number of the latest list of changes.
@@ -78,7 +67,7 @@ impl MetadataWriter {
         loop {
             match timeout(LEASE_RENEW_EVERY, &mut work).await {
                 Ok(outcome) => return Ok(outcome),
-                Err(_) => self.commit(self.format, Vec::new()).await?,
+                Err(_) => self.commit(Vec::new()).await?,
             }
         }
     }
@@ -98,27 +87,23 @@ impl MetadataWriter {
         self.lease.checksum = Some(self.inventory.sum());
     }
 
-    /// Applies `writes`, waiting out any outage. `format` becomes the cluster's level with them.
+    /// Applies `writes`, waiting out any outage.
     /// If it fails, this writer must not be used again.
-    pub async fn commit(
-        &mut self,
-        format: FormatLevel,
-        mut writes: Vec<Write>,
-    ) -> Result<(), Deposed> {
+    pub async fn commit(&mut self, mut writes: Vec<Write>) -> Result<(), Deposed> {
         let mut lease = Lease { serial: self.lease.serial + 1, ..self.lease.clone() };
         writes.retain(|it| it.value.is_some() || self.inventory.expect(&it.path) != Expect::Absent);
         if !writes.is_empty() {
             lease.changes += 1;
             let paths = writes.iter().map(|it| &it.path).filter(|it| !it.starts_with("specs/"));
             let changes = Changes { number: lease.changes, paths: paths.cloned().collect() };
-            let value = Some(encode_compactly(format, &changes));
+            let value = Some(encode_compactly(&changes));
             writes.push(Write { path: Changes::path(lease.changes), value });
         }
         let sum_before = self.inventory.sum();
         let mut ops = Vec::from_iter(writes.into_iter().map(|write| self.plan(write)));
         let change = self.inventory.sum().wrapping_sub(sum_before);
         lease.checksum = lease.checksum.map(|sum| sum.wrapping_add(change));
-        let (value, expect) = (encode(format, &lease), Expect::Version(self.lease_version));
+        let (value, expect) = (encode(&lease), Expect::Version(self.lease_version));
         ops.push(Op::Put { key: LEASE_KEY.to_owned(), value: value.clone(), expect });
 
         self.lease_version = loop {
@@ -139,7 +124,7 @@ impl MetadataWriter {
             tracing::warn!(%error, "a commit has not been applied; trying again");
             sleep(RETRY_AFTER).await;
         };
-        (self.lease, self.format) = (lease, format);
+        self.lease = lease;
         Ok(())
     }
 
@@ -157,7 +142,7 @@ impl MetadataWriter {
 /// The format level of the cluster whose metadata this is, unless there is none yet. It only reads,
 /// and waits out any outage.
 pub async fn cluster_format(metadata: &dyn Metadata) -> Result<Option<FormatLevel>, Unreadable> {
-    // The settings are rewritten by every raise, and stand in for a lease that somebody has deleted.
+    // Every new leader rewrites the settings, which stand in for a lease that somebody has deleted.
     for path in [LEASE_KEY.to_owned(), Key::Settings.path()] {
         if let Some(found) = retry(CALL_TIMEOUT, || metadata.get(&path)).await {
             let level = split_level(&found.value).map(|(level, _)| Some(level));
@@ -216,21 +201,18 @@ mod tests {
     /// applied.
     #[tokio::test]
     async fn every_commit_changes_the_lease() {
-        let (metadata, format) = (Arc::new(Memory::new()), FormatLevel::V1);
+        let metadata = Arc::new(Memory::new());
         let [name, control_address, api_url] = Default::default();
         let holder = Contact { name, control_address, api_url };
         let lease =
             Lease { term: Term(1), holder, nonce: 1, serial: 0, checksum: None, changes: 0 };
-        let claim = Op::Put {
-            key: LEASE_KEY.into(),
-            value: encode(format, &lease),
-            expect: Expect::Absent,
-        };
+        let claim =
+            Op::Put { key: LEASE_KEY.into(), value: encode(&lease), expect: Expect::Absent };
         let version = metadata.commit(vec![claim]).await.unwrap()[0];
-        let mut writer = MetadataWriter::new(metadata.clone(), lease.clone(), format, version);
-        let mut seen = vec![encode(format, &lease)];
+        let mut writer = MetadataWriter::new(metadata.clone(), lease.clone(), version);
+        let mut seen = vec![encode(&lease)];
         for _ in 0..2 {
-            writer.commit(format, Vec::new()).await.unwrap();
+            writer.commit(Vec::new()).await.unwrap();
             let stored = metadata.get(LEASE_KEY).await.unwrap().unwrap().value;
             assert!(!seen.contains(&stored));
             seen.push(stored);

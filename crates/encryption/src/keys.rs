@@ -47,7 +47,7 @@ impl Keys {
     /// A ring that anybody can know, for stores that belong to no cluster.
     pub fn for_tests() -> Self {
         let keys = Self::new(StdRng::seed_from_u64(0));
-        keys.set(&Self::ring_for_tests(), FormatLevel::CURRENT);
+        keys.set(&Self::ring_for_tests());
         keys
     }
 
@@ -56,9 +56,14 @@ impl Keys {
         KeyRing::new(Secret("first".into()), Secret("label".into()))
     }
 
-    /// Reads with the keys of `ring` from now on, and writes with its current one at `level`. A ring
+    /// Reads with the keys of `ring` from now on, and writes with its current one. A ring
     /// that lacks its own current key is ignored.
-    pub fn set(&self, ring: &KeyRing, level: FormatLevel) {
+    pub fn set(&self, ring: &KeyRing) {
+        self.set_as_level(ring, FormatLevel::CURRENT);
+    }
+
+    /// The same for tests, which label what they write as another release would.
+    pub fn set_as_level(&self, ring: &KeyRing, level: FormatLevel) {
         let prepare = |secret: &Secret| hmac::Key::new(hmac::HMAC_SHA256, secret.0.as_bytes());
         let Some(key) = ring.keys.get(&ring.current).map(prepare) else { return };
         let keys = ring.keys.iter().map(|(&id, secret)| (id, prepare(secret))).collect();

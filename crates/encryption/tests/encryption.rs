@@ -17,7 +17,7 @@ fn ring(ids: &[u64], current: u64) -> KeyRing {
 
 fn node(ring: &KeyRing) -> Keys {
     let keys = Keys::new(StdRng::seed_from_u64(1));
-    keys.set(ring, FormatLevel::CURRENT);
+    keys.set(ring);
     keys
 }
 
@@ -95,7 +95,7 @@ async fn a_key_that_has_yet_to_arrive_is_awaited_but_a_retired_or_foreign_one_is
 #[tokio::test]
 async fn what_a_newer_version_wrote_is_unsupported_and_not_corrupt() {
     let (keys, next) = (node(&ring(&[1], 1)), FormatLevel(FormatLevel::CURRENT.0 + 1));
-    keys.set(&ring(&[1], 1), next);
+    keys.set_as_level(&ring(&[1], 1), next);
     let refusal = decrypt(&keys, OBJECT, &encrypt(&keys, OBJECT, b"text").await).await;
     assert!(matches!(refusal, Err(Error::Unsupported(format)) if format.level == next));
 }
@@ -104,8 +104,8 @@ async fn what_a_newer_version_wrote_is_unsupported_and_not_corrupt() {
 fn a_key_is_in_use_until_the_last_write_that_began_with_it_has_ended() {
     let keys = node(&ring(&[1], 1));
     let upload = keys.for_writing().unwrap();
-    keys.set(&ring(&[1, 2], 2), FormatLevel::CURRENT);
-    keys.set(&ring(&[1, 2, 3], 2), FormatLevel::CURRENT);
+    keys.set(&ring(&[1, 2], 2));
+    keys.set(&ring(&[1, 2, 3], 2));
     assert_eq!(keys.progress(), KeyProgress { reads: KeyId(3), writes: KeyId(1) });
     drop(upload);
     assert_eq!(keys.progress(), KeyProgress { reads: KeyId(3), writes: KeyId(2) });

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake};
+use driftwood_protocol::Boot;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::timeouts::LIFELINE_RENEW_EVERY;
-use driftwood_protocol::{Boot, FormatRange};
 use tokio::time::{sleep, timeout};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -96,8 +96,7 @@ impl Lifeline {
 
     async fn dial_once(&self) -> io::Result<Connection> {
         let socket = self.network.connect_to(driftwood_tls::Role::Anchor, &self.address).await?;
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await?;
         outbound.send(&ToAnchor::Lifeline(self.anchor)).await?;
         inbound.recv::<FromAnchor>().await?;
         Ok(Connection { inbound, _outbound: outbound })
@@ -113,8 +112,7 @@ mod tests {
 
     async fn answer(listener: &mut dyn Listener) -> (Inbound, Outbound) {
         let socket = listener.accept().await.unwrap();
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await.unwrap();
         assert_eq!(inbound.recv::<ToAnchor>().await.unwrap(), ToAnchor::Lifeline(Boot(1)));
         outbound.send(&FromAnchor::Pong(Default::default())).await.unwrap();
         (inbound, outbound)

@@ -10,8 +10,7 @@ use driftwood_protocol::link::{Seen, Serials};
 use driftwood_protocol::permit::{AccessVersion, Permit};
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::{
-    Boot, Checkpoint, ClockShift, Epoch, FormatLevel, Frame, Layer, Offset, Position, ProgramId,
-    Spec, StreamId,
+    Boot, Checkpoint, ClockShift, Epoch, Frame, Layer, Offset, Position, ProgramId, Spec, StreamId,
 };
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
@@ -50,7 +49,6 @@ pub enum Mail {
     Permit(Permit),
     /// The anchor knows of this version of the program's access.
     AccessKnown(Boot, AccessVersion),
-    FormatLevel(FormatLevel),
     /// The wall clock has been set forward, so an alarm may be due sooner.
     WallClockSet,
     /// An operator's question, with the number that the answer must carry.

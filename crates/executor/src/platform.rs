@@ -1,10 +1,8 @@
 //! What an executor takes from the machine that it runs on. A simulation supplies its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
 use futures::future::BoxFuture;
@@ -89,15 +87,14 @@ impl dyn Platform {
     }
 }
 
-/// The machine's uptime, and the format level to write at.
+/// The machine's uptime.
 pub(crate) struct Clock {
     platform: Arc<dyn Platform>,
-    format_level: AtomicU8,
 }
 
 impl Clock {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
-        Self { platform, format_level: FormatLevel::CURRENT.0.into() }
+        Self { platform }
     }
 
     pub fn uptime(&self) -> Duration {
@@ -108,15 +105,6 @@ impl Clock {
     pub fn instant(&self, uptime: Duration) -> Instant {
         let wait = uptime.saturating_sub(self.uptime()).min(Duration::from_hours(24));
         Instant::now() + wait
-    }
-
-    pub fn format_level(&self) -> FormatLevel {
-        FormatLevel(self.format_level.load(Ordering::Relaxed))
-    }
-
-    /// Returns whether the level has changed.
-    pub fn set_format_level(&self, level: FormatLevel) -> bool {
-        self.format_level.swap(level.0, Ordering::Relaxed) != level.0
     }
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_encryption::Keys;
-use driftwood_journal::Journal;
 use driftwood_protocol::audit::Check;
 use driftwood_protocol::control::{
     Assignment, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Memory, Order, Report, Status, Vitals,
@@ -61,7 +60,6 @@ struct Slot {
 /// Owns every task of one boot, so dropping it ends them all.
 pub struct Supervisor {
     ports: Arc<Ports>,
-    journal: Journal,
     keys: Keys,
     limits: CheckpointLimits,
     holders: Holders,
@@ -105,7 +103,6 @@ impl Supervisor {
             consoles: Consoles::new(ports.restorer.clone()),
             holders: ports.restorer.holders.clone(),
             ports,
-            journal: executor.journal.clone(),
             keys: executor.keys.clone(),
             limits: executor.limits,
             connections,
@@ -393,14 +390,10 @@ impl Supervisor {
 
     fn handle_cluster_info(&mut self, cluster_info: ClusterInfo) {
         if let Some(ring) = &cluster_info.keys {
-            self.keys.set(ring, cluster_info.format);
+            self.keys.set(ring);
             self.ports.log.start();
         }
-        self.journal.set_format_level(cluster_info.format);
         self.ports.restorer.layers.cache.store().set_custody(!cluster_info.is_custody_in_doubt);
-        if self.ports.clock.set_format_level(cluster_info.format) {
-            self.post_to_all(|| Mail::FormatLevel(cluster_info.format));
-        }
         self.idle_times.handle_lifetimes(cluster_info.idle_ms);
         self.ports.restorer.modules.trust(cluster_info.code_key);
         self.connections.handle_contacts(self.now(), cluster_info.anchors);
@@ -506,7 +499,7 @@ impl Supervisor {
     fn rescue(&mut self, request: u64, parent: Assignment) {
         let ports = self.ports.clone();
         self.run_errand(async move {
-            Some(Report::Rescued(request, ports.restorer.rescue(&parent, &ports.clock).await))
+            Some(Report::Rescued(request, ports.restorer.rescue(&parent).await))
         });
     }
 

@@ -7,8 +7,6 @@
 
 use std::sync::Arc;
 
-use driftwood_protocol::FormatLevel;
-
 use crate::block::{self, Block};
 use crate::frame::Frame;
 use crate::section::Section;
@@ -76,7 +74,6 @@ pub(crate) struct Part {
 /// One layer that has been verified. Cheap to clone.
 #[derive(Clone)]
 pub struct Layer {
-    pub(crate) level: FormatLevel,
     /// There is at least one.
     pub(crate) parts: Arc<[Part]>,
     pub(crate) state: Frame,

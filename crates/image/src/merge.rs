@@ -1,7 +1,6 @@
 //! Folds consecutive layers into one.
 
 use bytes::Bytes;
-use driftwood_protocol::FormatLevel;
 
 use crate::block::{BLOCK_PAGES, Block, Inflater};
 use crate::layer::{self, Header};
@@ -71,7 +70,6 @@ impl Merger {
 
 /// What is known of a merged layer so far.
 struct Fold {
-    level: FormatLevel,
     state: StoredState,
     /// For each memory, its header in the result and the pages that have been planned.
     memories: Vec<(Header, Newer)>,
@@ -85,7 +83,6 @@ impl Fold {
         let stored = last.state.verified(&last.source)?.to_vec();
         let memories = last.headers().into_iter().map(|it| (it, Newer::none(it.pages())));
         Ok(Self {
-            level: last.level.max(FormatLevel::CURRENT),
             state: StoredState { stored, bytes: last.state.bytes },
             memories: memories.collect(),
             bottom: Vec::new(),
@@ -139,7 +136,7 @@ impl Fold {
             }
             memories.push((header, lines));
         }
-        Ok(writer.finish(self.level, &memories, &self.state))
+        Ok(writer.finish(&memories, &self.state))
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftwood_protocol::FormatLevel;
 use sha2::{Digest, Sha256};
 
 use crate::layer::{Header, Id, MAX_MEMORIES, MAX_STATE_BYTES};
@@ -123,7 +122,6 @@ impl Copies {
 
 /// A layer that has not been finished yet.
 pub struct Snapshot {
-    level: FormatLevel,
     /// There is at least one.
     memories: Vec<(Header, Copies)>,
     state: Vec<u8>,
@@ -144,20 +142,13 @@ impl Snapshot {
             .finalize();
         let id = Id(u128::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")));
         let header = Header { id, parent, baseline_bytes, memory_bytes, sum: copies.sum };
-        Self { level: FormatLevel::CURRENT, memories: vec![(header, copies)], state }
+        Self { memories: vec![(header, copies)], state }
     }
 
     /// One that has no page and no state.
     pub(crate) fn empty(header: Header) -> Self {
         let memories = vec![(header, Copies::default())];
-        Self { level: FormatLevel::CURRENT, memories, state: Vec::new() }
-    }
-
-    /// Makes it a layer at `level` rather than at the oldest. A merge takes its last layer's level.
-    #[must_use]
-    pub fn at_level(mut self, level: FormatLevel) -> Self {
-        self.level = level;
-        self
+        Self { memories, state: Vec::new() }
     }
 
     /// Adds the program's next memory, as it was at the same moment. Every later layer of the chain must
@@ -199,7 +190,7 @@ impl Snapshot {
         }
         let mut writer = writer.expect("there is a memory");
         let state = writer.compress_state(&self.state);
-        writer.finish(self.level, &memories, &state).finish()
+        writer.finish(&memories, &state).finish()
     }
 
     /// The same, as bytes in this process.
@@ -216,7 +207,7 @@ fn repack(
     writer: &mut Writer<Spool>,
 ) -> Result<(), Corrupt> {
     let memory = [(*header, LinesByPage::new())];
-    let layer = first_pass.finish(FormatLevel::CURRENT, &memory, &StoredState::default());
+    let layer = first_pass.finish(&memory, &StoredState::default());
     let layer = Layer::reopen(layer.finish())?;
     let plan = Plan::beneath(&[layer], 0, &mut Newer::none(header.pages()))?;
     copy_live_pages(&plan, header.memory_bytes, writer)

@@ -12,8 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use driftwood_metadata::{self as metadata, Expect, Metadata, Op, Version};
-use driftwood_protocol::{Boot, FormatLevel};
-use tokio::sync::watch;
+use driftwood_protocol::Boot;
 
 use crate::chain::Chain;
 use crate::{Error, format};
@@ -24,7 +23,6 @@ const DELETED: &str = "deleted-logs";
 #[derive(Clone)]
 pub struct Chains {
     pub metadata: Arc<dyn Metadata>,
-    pub format_level: watch::Receiver<FormatLevel>,
 }
 
 impl Chains {
@@ -167,7 +165,7 @@ impl Chains {
     }
 
     fn encode(&self, chain: &Chain) -> Bytes {
-        format::encode_chain(*self.format_level.borrow(), chain)
+        format::encode_chain(chain)
     }
 
     /// Whether `ops` were applied, rather than conflicting with another write.

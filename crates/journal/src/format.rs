@@ -30,9 +30,9 @@ pub struct SegmentV1 {
     pub end: u64,
 }
 
-pub fn encode_chain(level: FormatLevel, chain: &Chain) -> Bytes {
+pub fn encode_chain(chain: &Chain) -> Bytes {
     let body = postcard::to_stdvec(&ChainV1::from(chain)).expect("a chain is plain data");
-    envelope::wrap(level, &body).into()
+    envelope::wrap(FormatLevel::CURRENT, &body).into()
 }
 
 pub fn decode_chain(value: &[u8]) -> Result<Chain, Unreadable> {
@@ -43,8 +43,8 @@ pub fn decode_chain(value: &[u8]) -> Result<Chain, Unreadable> {
     }
 }
 
-pub fn encode_header(level: FormatLevel, start: Position) -> Bytes {
-    envelope::wrap(level, &start.0.to_be_bytes()).into()
+pub fn encode_header(start: Position) -> Bytes {
+    envelope::wrap(FormatLevel::CURRENT, &start.0.to_be_bytes()).into()
 }
 
 pub fn decode_header(entry: &[u8]) -> Result<Position, Unreadable> {
@@ -59,6 +59,10 @@ mod tests {
     use super::*;
     use crate::chain::Segment;
 
+    fn body(stored: &[u8]) -> Vec<u8> {
+        envelope::open(stored).unwrap().1.to_vec()
+    }
+
     #[test]
     fn a_chain_is_stored_as_it_was_at_level_1() {
         let mut chain = Chain::default();
@@ -66,14 +70,14 @@ mod tests {
         chain.advance(&[Segment { index: 1, range: Position(7)..Position(300) }], None).unwrap();
         chain.freeze();
         let stored = b"\x02\x01\x01\x07\xac\x02\x02\x00\x02\xac\x02\x03\x01\x55\x5e\x26\x22";
-        assert_eq!(encode_chain(FormatLevel::V1, &chain), &stored[..]);
+        assert_eq!(body(&encode_chain(&chain)), body(stored));
         assert_eq!(decode_chain(stored), Ok(chain));
     }
 
     #[test]
     fn a_header_is_stored_as_it_was_at_level_1() {
         let stored = b"\x02\x00\x00\x00\x00\x00\x00\x01\x2c\x8a\x61\x3c\xe3";
-        assert_eq!(encode_header(FormatLevel::V1, Position(300)), &stored[..]);
+        assert_eq!(body(&encode_header(Position(300))), body(stored));
         assert_eq!(decode_header(stored), Ok(Position(300)));
     }
 
@@ -86,7 +90,7 @@ mod tests {
             for length in 0..=body.len() {
                 if let Ok(chain) = decode_chain(&envelope::wrap(FormatLevel::V1, &body[..length])) {
                     prop_assert!(chain.sealed_range().is_none_or(|range| range.start <= range.end));
-                    prop_assert_eq!(decode_chain(&encode_chain(FormatLevel::V1, &chain)), Ok(chain));
+                    prop_assert_eq!(decode_chain(&encode_chain(&chain)), Ok(chain));
                 }
             }
         }

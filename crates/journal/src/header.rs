@@ -73,7 +73,7 @@ mod tests {
     proptest! {
         #[test]
         fn only_a_whole_header_is_read(start: u64, length in 0..20usize) {
-            let mut entry = format::encode_header(Default::default(), Position(start)).to_vec();
+            let mut entry = format::encode_header(Position(start)).to_vec();
             let is_whole = length == entry.len();
             entry.resize(length, 0);
             prop_assert_eq!(format::decode_header(&entry).ok(), is_whole.then_some(Position(start)));

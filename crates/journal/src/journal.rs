@@ -8,11 +8,10 @@ use bytes::Bytes;
 use driftwood_bookkeeper::{Client, Recent, transport};
 use driftwood_encryption::Keys;
 use driftwood_metadata::Metadata;
-use driftwood_protocol::{Boot, FormatLevel, KeyId, Position};
+use driftwood_protocol::{Boot, KeyId, Position};
 use driftwood_tls::Credentials;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::watch;
 use tracing::warn;
 
 use crate::chain::Chain;
@@ -36,17 +35,14 @@ pub struct Journal {
     pub(crate) outage: Arc<Outage>,
     pub(crate) keys: Keys,
     pub(crate) rolling: Rolling,
-    pub(crate) format_level: watch::Sender<FormatLevel>,
 }
 
 impl Journal {
     /// A journal that keeps its entries in `ledgers`, encrypted with `keys`, and its chains in `metadata`.
     pub fn new(ledgers: Arc<dyn Ledgers>, metadata: Arc<dyn Metadata>, keys: Keys) -> Self {
-        let format_level = watch::Sender::new(FormatLevel::CURRENT);
         Self {
             ledgers,
-            chains: Chains { metadata, format_level: format_level.subscribe() },
-            format_level,
+            chains: Chains { metadata },
             keys,
             recent_chains: Arc::default(),
             outage: Arc::default(),
@@ -76,12 +72,6 @@ impl Journal {
     #[must_use]
     pub fn with_rolling(self, rolling: Rolling) -> Self {
         Self { rolling, ..self }
-    }
-
-    /// Makes this handle, its clones and their writers store chains and ledger headers at `level`.
-    /// Until then they use the oldest.
-    pub fn set_format_level(&self, level: FormatLevel) {
-        self.format_level.send_replace(level);
     }
 
     /// Makes an embedded journal unavailable whenever its directory lacks a file of this name.

@@ -8,7 +8,7 @@ use driftwood_encryption::Keys;
 use driftwood_journal::contract::{commit, entry, positions};
 use driftwood_journal::{Error, Journal, LedgerEvent, LedgerId, Ledgers, Memory};
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{Boot, FormatLevel, KeyId};
+use driftwood_protocol::{Boot, KeyId};
 
 const LOG: Boot = Boot(1);
 const OTHER_LOG: Boot = Boot(2);
@@ -59,11 +59,11 @@ async fn a_log_that_spans_a_rotation_is_unavailable_to_a_reader_until_it_has_the
     let mut writer = journal.create(LOG).await.unwrap();
     assert_eq!(journal.oldest_key(LOG).await, Ok(None));
     commit(&mut writer, 0..1).await;
-    keys[0].set(&ring, FormatLevel::CURRENT);
+    keys[0].set(&ring);
     commit(&mut writer, 1..2).await;
     assert_eq!(journal.oldest_key(LOG).await, Ok(Some(KeyId(1))));
 
     assert!(matches!(reader.read(LOG, positions(0..2)).await, Err(Error::Unavailable(_))));
-    keys[1].set(&ring, FormatLevel::CURRENT);
+    keys[1].set(&ring);
     assert_eq!(reader.read(LOG, positions(0..2)).await, Ok(vec![entry(0), entry(1)]));
 }

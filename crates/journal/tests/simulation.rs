@@ -160,9 +160,8 @@ async fn no_seal_waits_for_a_silent_bookie_whether_or_not_an_entry_follows_the_h
     let wait = Duration::from_millis(40);
     for (end, silent) in [0, 10].into_iter().flat_map(|end| (0..3).map(move |it| (end, it))) {
         let mut quickest = Duration::MAX;
-        for (seed, level) in (0..40).zip([FormatLevel::V1, FormatLevel::V2].into_iter().cycle()) {
+        for seed in 0..40 {
             let (cluster, [journal, sealer]) = in_three_zones(3, seed);
-            journal.set_format_level(level);
             let mut writer = journal.create(LOG).await.unwrap();
             append(&mut writer, 0..end);
             sleep(Duration::from_secs(1)).await;

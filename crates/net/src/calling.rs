@@ -115,8 +115,7 @@ impl Caller<'_> {
         let greet = async {
             let socket = self.network.connect_to(driftwood_tls::Role::Controller, address).await?;
             let address = socket.peer.map_or(address.to_owned(), |peer| peer.to_string());
-            let (mut inbound, mut outbound) =
-                handshake(socket, Encoding::Json, self.hello.formats).await?;
+            let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await?;
             let hello = Hello { cluster: self.standing.borrow().cluster, ..self.hello.clone() };
             outbound.pad_next();
             outbound.send(&Greeting::Node(hello)).await?;

@@ -3,7 +3,6 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
-use driftwood_protocol::FormatLevel;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -44,7 +43,6 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         buffer: Vec::new(),
         written: 0,
         is_flushed: true,
-        level: FormatLevel::CURRENT,
         refused_bytes: None,
         pads_next: false,
     };
@@ -115,22 +113,12 @@ pub struct Outbound {
     written: usize,
     /// TLS takes bytes that the socket has no room for, and sends them only when flushed.
     is_flushed: bool,
-    level: FormatLevel,
     /// The size of a message that was too long to send.
     refused_bytes: Option<usize>,
     pads_next: bool,
 }
 
 impl Outbound {
-    pub(crate) fn at_level(self, level: FormatLevel) -> Self {
-        Self { level, ..self }
-    }
-
-    /// The newest level that the other end is known to read.
-    pub fn level(&self) -> FormatLevel {
-        self.level
-    }
-
     /// Has the next message fill packets of the largest size, with spaces that both encodings ignore.
     ///
     /// A path with a wrong MTU passes small packets only. If each end pads its first message, such a

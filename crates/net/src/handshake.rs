@@ -1,4 +1,4 @@
-//! The first bytes of every connection, with which its ends agree on a format level.
+//! The first bytes of every connection, by which its ends see that they are of one format level.
 //!
 //! ```text
 //! ┌────────┬──────────────┬──────────────┐
@@ -7,8 +7,7 @@
 //! └────────┴──────────────┴──────────────┘
 //! ```
 //!
-//! This layout never changes, so that any two versions can tell why they cannot talk. The messages
-//! that follow are at the newest level that both ends have named.
+//! This layout never changes, so that any two versions can tell why they cannot talk.
 
 use std::io;
 
@@ -19,14 +18,11 @@ use crate::{Encoding, Inbound, Outbound, Socket, channel};
 
 const MAGIC: [u8; 4] = *b"DRFT";
 
-/// Frames a socket, once its other end has shown that it speaks one of the levels in `ours`.
+/// Frames a socket, once its other end has shown that it speaks this build's format level.
 ///
-/// If it speaks none, [`format_mismatch`] finds the reason in the error.
-pub async fn handshake(
-    mut socket: Socket,
-    encoding: Encoding,
-    ours: FormatRange,
-) -> io::Result<(Inbound, Outbound)> {
+/// If it does not, [`format_mismatch`] finds the reason in the error.
+pub async fn handshake(mut socket: Socket, encoding: Encoding) -> io::Result<(Inbound, Outbound)> {
+    let ours = FormatRange::SUPPORTED;
     socket.writer.write_all(&[&MAGIC[..], &[ours.oldest.0, ours.newest.0]].concat()).await?;
     socket.writer.flush().await?;
 
@@ -37,10 +33,9 @@ pub async fn handshake(
         let problem = "the other end is not a node of Driftwood 0.3.0 or later";
         return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
     }
-    let level = FormatLevel(newest).min(ours.newest).max(FormatLevel(oldest));
-    ours.check(level).map_err(|mismatch| io::Error::new(io::ErrorKind::Unsupported, mismatch))?;
-    let (inbound, outbound) = channel(socket, encoding);
-    Ok((inbound, outbound.at_level(level)))
+    let theirs = FormatRange { oldest: FormatLevel(oldest), newest: FormatLevel(newest) };
+    theirs.check_peer().map_err(|mismatch| io::Error::new(io::ErrorKind::Unsupported, mismatch))?;
+    Ok(channel(socket, encoding))
 }
 
 /// The other end's level that was nearest to ours, if `error` is that they have none in common.
@@ -52,36 +47,30 @@ pub fn format_mismatch(error: &io::Error) -> Option<UnsupportedFormat> {
 mod tests {
     use super::*;
 
-    fn range(oldest: u8, newest: u8) -> FormatRange {
-        FormatRange { oldest: FormatLevel(oldest), newest: FormatLevel(newest) }
-    }
-
-    /// The level that each end settles on, or the one that it is refused for.
-    async fn meet(ours: FormatRange, theirs: FormatRange) -> [Result<u8, u8>; 2] {
-        let (near, far) = tokio::io::duplex(64);
-        let shake = |end, range| handshake(Socket::new(end), Encoding::Json, range);
-        <[_; 2]>::from(tokio::join!(shake(near, ours), shake(far, theirs))).map(|end| match end {
-            Ok((_, outbound)) => Ok(outbound.level().0),
-            Err(error) => Err(format_mismatch(&error).unwrap().level.0),
-        })
-    }
-
-    #[tokio::test]
-    async fn both_ends_take_the_newest_level_that_they_share_or_learn_why_there_is_none() {
-        assert_eq!(meet(range(1, 1), range(1, 2)).await, [Ok(1), Ok(1)]);
-        assert_eq!(meet(range(1, 3), range(2, 4)).await, [Ok(3), Ok(3)]);
-        assert_eq!(meet(range(1, 2), range(4, 5)).await, [Err(4), Err(2)]);
-    }
-
-    #[tokio::test]
-    async fn the_layout_is_frozen_and_a_node_from_before_it_is_refused() {
+    /// What comes of meeting an end that sends `theirs`. What it is sent never changes its layout.
+    async fn meet(theirs: &[u8]) -> io::Result<()> {
         let (near, mut far) = tokio::io::duplex(64);
-        far.write_all(b"\0\0\0\x40{\"name\"").await.unwrap();
-        let refusal = handshake(Socket::new(near), Encoding::Json, range(1, 2)).await.err();
-        assert!(refusal.unwrap().to_string().contains("0.3.0"));
-
+        far.write_all(theirs).await.unwrap();
+        let outcome = handshake(Socket::new(near), Encoding::Json).await.map(drop);
         let mut received = Vec::new();
         far.read_to_end(&mut received).await.unwrap();
-        assert_eq!(received, b"DRFT\x01\x02");
+        assert_eq!(received, [&b"DRFT"[..], &[FormatLevel::CURRENT.0; 2]].concat());
+        outcome
+    }
+
+    #[tokio::test]
+    async fn only_a_node_of_this_level_is_spoken_to() {
+        let ours = FormatLevel::CURRENT.0;
+        meet(&[b'D', b'R', b'F', b'T', ours, ours]).await.unwrap();
+        for (oldest, newest) in [(1, 1), (2, 2), (2, 3), (ours + 1, ours + 1)] {
+            let refusal = meet(&[b'D', b'R', b'F', b'T', oldest, newest]).await.unwrap_err();
+            assert_eq!(format_mismatch(&refusal).unwrap().level.0, newest);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_from_before_the_handshake_is_refused() {
+        let refusal = meet(b"\0\0\0\x40{\"name\"").await.unwrap_err();
+        assert!(refusal.to_string().contains("0.3.0"));
     }
 }

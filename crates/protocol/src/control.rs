@@ -31,8 +31,8 @@ use crate::stream::Summary;
 use crate::ticket::{IssuedTicket, Terms};
 use crate::upgrade::{NotUpgraded, Successor};
 use crate::{
-    Boot, Checkpoint, ClockShift, ClusterId, Epoch, FormatLevel, FormatRange, History, KeyProgress,
-    KeyRing, Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
+    Boot, Checkpoint, ClockShift, ClusterId, Epoch, FormatRange, History, KeyProgress, KeyRing,
+    Layer, ModuleHash, Offset, Page, Position, ProgramId, Spec, Term, Watermarks,
 };
 
 /// The most ids, hashes or inquiries in one message.
@@ -59,22 +59,21 @@ pub fn micros(duration: Duration) -> u64 {
     u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)
 }
 
-/// The first message on a control connection, after a handshake in which the leader names only the
-/// cluster's format level. A controller that does not lead hangs up on all but nodes, and one of another cluster
-/// does so once it has [named its own](Down::Cluster).
+/// The first message on a control connection. A controller that does not lead hangs up on all but nodes,
+/// and one of another cluster does so once it has [named its own](Down::Cluster).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     /// From an executor or an anchor.
     Node(Hello),
     /// From a controller that waits for its turn, with its name and its API's URL. It answers every `Leading`, and the
     /// leader answers that with the number of its latest change, if its commits are going through.
-    Follower(ClusterId, String, String, FormatRange),
+    Follower(ClusterId, String, String),
     /// From the controller that has taken over.
     Successor(ClusterId, Term),
     /// From any node: some of the cluster's own ports. It disconnects once it has been
     /// answered.
     Ports(Vec<String>),
-    /// From level 3 on: the same, with the name of the node that has them.
+    /// The same, with the name of the node that has them.
     PortsOf(String, Vec<String>),
 }
 
@@ -89,9 +88,7 @@ impl Greeting {
                 };
                 [name, rack].into_iter().chain(zone).chain(addresses).all(|text| is_label(text))
             }
-            Self::Follower(_, name, api_url, _) => {
-                is_label(name) && api_url.len() <= LABEL_BYTES_MAX
-            }
+            Self::Follower(_, name, api_url) => is_label(name) && api_url.len() <= LABEL_BYTES_MAX,
             Self::PortsOf(name, _) => is_label(name),
             Self::Successor(..) | Self::Ports(_) => true,
         }
@@ -127,7 +124,7 @@ pub struct Hello {
     pub boot: Boot,
     /// What it does.
     pub role: Role,
-    /// The format levels that it reads and writes.
+    /// The format levels that its build runs at.
     pub formats: FormatRange,
 }
 
@@ -275,13 +272,13 @@ pub enum Order {
     Evicted,
     /// After `Leaving`: nothing runs here any more, so the process may exit.
     Dismissed,
-    /// After `Assign`, from level 3 on: the program has had no use for this many milliseconds.
+    /// After `Assign`: the program has had no use for this many milliseconds.
     WasIdle(Incarnation, u64),
-    /// From level 3 on: pass these on to every anchor, now and on each new link. Answered by `CredentialsPassed`.
+    /// Pass these on to every anchor, now and on each new link. Answered by `CredentialsPassed`.
     Credentials(EncryptedCredentials),
     /// The answer to `Errand`, for that anchor.
     ErrandDone(Boot, Box<ErrandDone>),
-    /// From level 3 on: count on from this, and tell each new leader how far it has come.
+    /// Count on from this, and tell each new leader how far it has come.
     KeepTime(SleepTime),
 }
 
@@ -330,8 +327,6 @@ pub struct ClusterInfo {
     pub code_key: CodeKey,
     /// Encrypt checkpoints and journal entries. A new cluster has none until its first commit.
     pub keys: Option<KeyRing>,
-    /// The level at which to write whatever another node may read, as the metadata store holds it.
-    pub format: FormatLevel,
     /// Whether the checkpoint store may be another cluster's too, or the leader cannot read all records.
     /// Nothing in the store may then be overwritten, and no module is deleted for not being listed.
     pub is_custody_in_doubt: bool,
@@ -446,7 +441,7 @@ pub enum Report {
     Leaving,
     /// The answer to `Credentials`. Whatever it sends an anchor from now on comes after them.
     CredentialsPassed(CredentialsVersion),
-    /// From level 3 on: this anchor has no leader, and asks through us. Answered by `ErrandDone`.
+    /// This anchor has no leader, and asks through us. Answered by `ErrandDone`.
     Errand(Boot, Box<Errand>),
     /// On a new connection: the last `KeepTime`, and all the time since.
     TimeKept(SleepTime),
@@ -499,10 +494,9 @@ pub struct Vitals {
     pub old_key_on_disk: Option<crate::KeyId>,
     /// How many controllers it was given. The leader may not have met them all.
     pub controllers: usize,
-    /// How many of them it is connected to, besides the leader. 0.4.0 does not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub followers: Option<u8>,
-    /// The programs of whose replicas here layers are arriving just now. 0.4.0 does not say.
+    /// How many of them it is connected to, besides the leader.
+    pub followers: u8,
+    /// The programs of whose replicas here layers are arriving just now.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub downloading: Vec<ProgramId>,
     /// How near it is to its limit. Failovers may come even when it is past that.
@@ -680,8 +674,6 @@ pub enum AnchorOrder {
     Ticket(u64, Result<IssuedTicket, Denial>),
     /// It was declared dead, so it must reset its peers and exit.
     Evicted,
-    /// From level 3 on: that of the secrets and logins in the `Settings` which come next.
-    CredentialsVersion(CredentialsVersion),
 }
 
 /// What an anchor needs to know about the rest of the cluster.
@@ -699,6 +691,8 @@ pub struct AnchorSettings {
     pub reserved: Vec<String>,
     /// The apps that accept JWTs.
     pub logins: BTreeMap<String, JwtAuth>,
+    /// That of `secrets` and `logins`.
+    pub credentials_version: CredentialsVersion,
 }
 
 /// What an anchor needs to know about one program, if it is not the default.
@@ -737,7 +731,7 @@ pub enum AnchorReport {
     Inquire(Vec<Inquiry>),
     /// It has had output of these programs. Said at the first frame, and to each new leader a page at a time.
     ///
-    /// An empty list says that all from before this connection have been named. 0.4.0 sends none.
+    /// An empty list says that all from before this connection have been named.
     Witness(Vec<ProgramId>),
     /// These programs have no room for more users, and have turned some away. Sent in each
     /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.

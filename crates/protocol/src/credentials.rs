@@ -6,7 +6,7 @@
 //! ```
 //!
 //! An anchor serves nobody without a link to an executor, so it cannot miss what comes there. It keeps the
-//! newest version, whoever brings it. All of this begins at format level 3.
+//! newest version, whoever brings it.
 
 use std::collections::BTreeMap;
 

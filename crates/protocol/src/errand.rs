@@ -1,4 +1,4 @@
-//! From level 3 on: what an anchor that has no leader asks of it for a program, through executors.
+//! What an anchor that has no leader asks of it for a program, through executors.
 //!
 //! An answer repeats its question, since it may reach a process that has replaced the one which asked.
 

@@ -34,9 +34,10 @@ impl FormatLevel {
     }
 }
 
+/// What a host's interface is until it has been given its module's.
 impl Default for FormatLevel {
     fn default() -> Self {
-        Self::CURRENT
+        Self::V2
     }
 }
 
@@ -56,7 +57,7 @@ pub struct FormatRange {
 }
 
 impl FormatRange {
-    /// Those at which this build writes, and talks to other nodes.
+    /// What this build says of itself to other nodes. Those before 0.5.0 named two levels.
     pub const SUPPORTED: Self = Self { oldest: FormatLevel::CURRENT, newest: FormatLevel::CURRENT };
     /// Those whose stored data this build reads.
     pub const READABLE: Self = Self { oldest: FormatLevel::V1, newest: FormatLevel::CURRENT };
@@ -66,13 +67,13 @@ impl FormatRange {
         (self.oldest.0..=self.newest.0).map(FormatLevel)
     }
 
-    /// Just one level.
-    pub fn only(level: FormatLevel) -> Self {
-        Self { oldest: level, newest: level }
+    /// Fails unless a node that has named these levels speaks this build's.
+    pub fn check_peer(self) -> Result<(), UnsupportedFormat> {
+        let nearest = FormatLevel::CURRENT.min(self.newest).max(self.oldest);
+        Self::SUPPORTED.check(nearest).map(drop)
     }
 
-    /// Fails unless `level` is among them.
-    pub fn check(self, level: FormatLevel) -> Result<FormatLevel, UnsupportedFormat> {
+    fn check(self, level: FormatLevel) -> Result<FormatLevel, UnsupportedFormat> {
         let is_supported = (self.oldest..=self.newest).contains(&level);
         is_supported.then_some(level).ok_or(UnsupportedFormat { level, supported: self })
     }
@@ -91,8 +92,12 @@ impl fmt::Display for FormatRange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is at format level {level}, and this version of Driftwood works only with {supported}\n\
-     help: run {} version; see docs/upgrading.md",
-    if *.level > .supported.newest { "a newer" } else { "an older" }
+     help: {}; see docs/upgrading.md",
+    if *.level > .supported.newest {
+        "run a newer version"
+    } else {
+        "run an older version, or stop all that is of the older one before starting this one"
+    }
 )]
 pub struct UnsupportedFormat {
     /// The level that was found.

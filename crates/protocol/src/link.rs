@@ -90,7 +90,7 @@ pub enum ToAnchor {
     Named(String, Holder),
     /// The leader's answer to `LookUp`.
     LookedUp(Box<LookedUp>),
-    /// From level 3 on: the leader's secrets and logins, first on each link and whenever they change.
+    /// The leader's secrets and logins, first on each link and whenever they change.
     Credentials(EncryptedCredentials),
     /// The leader's answer to `Errand`.
     ErrandDone(Box<ErrandDone>),
@@ -160,7 +160,7 @@ pub enum FromAnchor {
     SeekName(String),
     /// Passed on like `Inquire`, with a number for the answer to carry.
     LookUp(u64, Lookup),
-    /// Likewise, on a link that has brought `Credentials`, and so is at level 3.
+    /// Likewise.
     Errand(Box<Errand>),
 }
 

@@ -41,14 +41,15 @@ pub(crate) struct Decoded {
 }
 
 pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u8> {
-    let (level, state, idle) = (recorder.format_level(), recorder.state.store(), recorder.idle());
+    let (state, idle) = (recorder.state.store(), recorder.idle());
     let checkpoint = stored::Checkpoint {
         owner: owner.store(),
         guest: guest.store(),
         state,
         idle: idle.store(),
     };
-    postcard::to_stdvec(&(level.version(), checkpoint)).expect("stored types are plain data")
+    postcard::to_stdvec(&(FormatLevel::CURRENT.version(), checkpoint))
+        .expect("stored types are plain data")
 }
 
 /// It may also be the last checkpoint of the owner's `predecessor`.

@@ -66,8 +66,6 @@ impl Boundary {
 /// The chunk being written.
 #[derive(Default)]
 pub(crate) struct Writer {
-    /// The cluster's level when the first of `records` was written. All of a chunk is at one level.
-    level: FormatLevel,
     records: Vec<u8>,
 }
 
@@ -75,13 +73,6 @@ impl Writer {
     /// Room for a few streamed events, which is all that is worth keeping between chunks.
     const KEPT_BYTES: usize = 4096;
     const FRAMING_BYTES: usize = 40;
-
-    /// Writes at `level` from now on, unless a chunk has been begun.
-    pub fn follow(&mut self, level: FormatLevel) {
-        if self.records.is_empty() {
-            self.level = level;
-        }
-    }
 
     pub fn push(&mut self, boundary: Boundary, calls: u64, record: Record<'_>) {
         let record: stored::Record = record.store();
@@ -101,7 +92,7 @@ impl Writer {
             digest,
         }
         .store();
-        append(&mut chunk, &(self.level.version(), relative));
+        append(&mut chunk, &(FormatLevel::CURRENT.version(), relative));
         chunk.append(&mut self.records);
         self.records.shrink_to(Self::KEPT_BYTES);
         *boundary = Boundary { calls, steps, checksum: boundary.checksum_of(&chunk) };

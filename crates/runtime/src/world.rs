@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
+use driftwood_protocol::{Boot, Frame, StreamId};
 
 /// The clocks, entropy and format level of the machine that a program is live on.
 pub trait World: Send + Sync {
@@ -14,10 +14,6 @@ pub trait World: Send + Sync {
     fn wall(&self) -> Duration;
     /// Fills `out` with bytes that nobody can predict.
     fn entropy(&self, out: &mut [u8]);
-    /// The level at which to write chunks and checkpoints. It may rise at any time.
-    fn format_level(&self) -> FormatLevel {
-        FormatLevel::CURRENT
-    }
 }
 
 /// An input to a live program. Delivering one twice does no harm, except for standard input.

@@ -28,7 +28,7 @@ use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::upgrade::NotUpgraded;
-use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Position, Serial, Spec, StreamId};
+use driftwood_protocol::{Boot, Frame, Offset, Position, Serial, Spec, StreamId};
 use driftwood_runtime::{CHUNK_BYTES_MAX, Fault, Survey};
 use serde::{Deserialize, Serialize};
 
@@ -97,8 +97,6 @@ pub enum Command {
         /// Whether it must hold every page, because the layers before it are lost.
         is_base: bool,
     },
-    /// Write chunks and layers at this level from now on.
-    FormatLevel(FormatLevel),
     /// Answer with stdout and stderr from an offset on.
     ReadConsole(Offset),
     /// Answer with the program's connections and effects.

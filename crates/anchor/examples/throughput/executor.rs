@@ -9,7 +9,7 @@ use driftwood_net::{Encoding, Network, Outbound, Tcp, handshake};
 use driftwood_protocol::link::{FromAnchor, Holdings, ToAnchor};
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
 use driftwood_protocol::timeouts::KEEPALIVE;
-use driftwood_protocol::{Boot, EgressRule, Epoch, FormatRange, Frame, ProgramId, Serial};
+use driftwood_protocol::{Boot, EgressRule, Epoch, Frame, ProgramId, Serial};
 use tokio::time::interval;
 
 use crate::peers::{
@@ -32,8 +32,7 @@ struct Executor {
 }
 
 pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Result<()> {
-    let (mut inbound, mut link) =
-        handshake(Tcp.connect(&anchor).await?, Encoding::Compact, FormatRange::SUPPORTED).await?;
+    let (mut inbound, mut link) = handshake(Tcp.connect(&anchor).await?, Encoding::Compact).await?;
     link.push(&ToAnchor::Hello { executor: Boot(boot), anchor: ANCHOR });
     let prompter = ProgramId(args.streams + boot);
     let programs = (0..args.streams).filter(|program| program % args.executors == boot);

@@ -69,8 +69,6 @@ pub struct Effect {
     interface: FormatLevel,
     follow_up: Option<FollowUp>,
     stage: Stage,
-    /// They are handed over apart: an anchor of level 2 could not read them.
-    #[serde(skip)]
     pub offers: Offers,
 }
 

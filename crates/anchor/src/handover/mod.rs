@@ -22,7 +22,6 @@ use std::io;
 use std::sync::Arc;
 
 use driftwood_net::{Listener, Socket};
-use driftwood_protocol::FormatLevel;
 pub use format::Task;
 use format::{Connection, State};
 pub use gate::{Exit, Gate, Stage};
@@ -68,8 +67,7 @@ impl Handover {
     /// Gives an anchor from [`Anchor::succeed`](crate::Anchor::succeed) its predecessor's
     /// [`state`](Frozen::state) and [`sockets`](Frozen::sockets). It does not touch them yet.
     pub fn load(&self, state: &[u8], sockets: Vec<Socket>) -> io::Result<Frozen> {
-        let (State { settings, switchboard, connections }, (version, key_sets)) =
-            format::decode_state(state)?;
+        let State { settings, key_sets, switchboard, connections } = format::decode(state)?;
         let needed = connections.iter().filter(|it| it.has_socket).count();
         let slots = connections.iter().map(|it| it.slot);
         if needed != sockets.len()
@@ -79,7 +77,7 @@ impl Handover {
             return Err(io::Error::other("the old anchor's state does not fit its sockets"));
         }
         self.0.key_sets.load(key_sets);
-        settings.into_iter().for_each(|settings| self.0.adopt(settings, version));
+        settings.into_iter().for_each(|settings| self.0.adopt(settings));
         let mut sockets = sockets.into_iter();
         let park = |Connection { slot, has_socket, tls, mut task }| {
             if let Some(offer) = task.offers().and_then(|it| it.open.as_mut()) {
@@ -116,7 +114,7 @@ pub struct Frozen {
 
 impl Frozen {
     /// All that a successor must know. It holds keys, secrets and conversations.
-    pub fn state(&self, level: FormatLevel) -> Vec<u8> {
+    pub fn state(&self) -> Vec<u8> {
         let describe = |Parked { port, wire, task }: &Parked| Connection {
             slot: port.slot(),
             has_socket: wire.is_some(),
@@ -126,12 +124,8 @@ impl Frozen {
         let settings = self.hub.current_settings().map(|settings| (*settings).clone());
         let switchboard = self.hub.switchboard().save();
         let connections = self.parked.iter().map(describe).collect();
-        let mut state = State { settings, switchboard, connections };
-        format::encode_state(
-            level,
-            &mut state,
-            &(self.hub.credentials_version(), self.hub.key_sets.save()),
-        )
+        let key_sets = self.hub.key_sets.save();
+        format::encode(&State { settings, key_sets, switchboard, connections })
     }
 
     /// The sockets that the state speaks of, in its order.
@@ -159,9 +153,9 @@ pub struct Departures(mpsc::UnboundedReceiver<Visitor>);
 
 impl Departures {
     /// The state and the socket of the next. Once there is none, the process has nothing left to do.
-    pub async fn next(&mut self, level: FormatLevel) -> Option<(Vec<u8>, Socket)> {
+    pub async fn next(&mut self) -> Option<(Vec<u8>, Socket)> {
         let Visitor { wire: Wire { socket, tls, .. }, received } = self.0.recv().await?;
-        Some((format::encode_visitor(level, &format::Visitor { tls, received }), socket))
+        Some((format::encode(&format::Visitor { tls, received }), socket))
     }
 }
 
@@ -174,7 +168,7 @@ pub struct Arrivals {
 impl Arrivals {
     /// Serves one.
     pub fn welcome(&self, state: &[u8], socket: Socket) -> io::Result<()> {
-        let format::Visitor { tls, received } = format::decode_visitor(state)?;
+        let format::Visitor { tls, received } = format::decode(state)?;
         let visitor = Visitor { wire: Wire::new(socket, tls), received };
         ingress::await_request(self.hub.clone(), visitor, self.exit.clone());
         Ok(())

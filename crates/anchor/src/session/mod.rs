@@ -88,8 +88,7 @@ pub struct Session {
     pong_bytes: usize,
     shutdown: Option<Shutdown>,
     /// Whether the answer's chunks are taken apart, for a user of HTTP/1.0. Only a reset then shows that it is cut.
-    #[serde(skip)]
-    pub unchunks: bool,
+    unchunks: bool,
 }
 
 impl Session {
@@ -122,15 +121,6 @@ impl Session {
         let (site, asks_for_head, answer) = (Box::new(site), head.method == "HEAD", Box::default());
         let stage = Stage::Asking { site, request, asks_for_head, early_frames, answer, next };
         Self { stage, unchunks: head.minor_version == 0, ..Self::raw() }
-    }
-
-    /// For a successor that cannot take chunks apart. It would put their sizes into the rest of the body.
-    pub fn give_up_unchunking(&mut self) {
-        if self.unchunks
-            && matches!(self.stage, Stage::Answering { answer, .. } if !answer.is_complete())
-        {
-            self.shutdown = Some(Shutdown::Reset);
-        }
     }
 
     /// Whether to read from the peer. Input that nobody wants is read and dropped.

@@ -120,9 +120,7 @@ impl Switchboard {
     /// Likewise.
     pub fn relay_errand(&mut self, errand: &Errand) {
         for link in self.links.relays() {
-            if self.links.get(link).is_some_and(|it| it.takes_errands) {
-                self.links.notify(link, FromAnchor::Errand(errand.clone().into()));
-            }
+            self.links.notify(link, FromAnchor::Errand(errand.clone().into()));
         }
     }
 

@@ -49,8 +49,6 @@ pub struct Link {
     echo: Round,
     is_doubted: bool,
     has_leader: bool,
-    /// Whether its executor has shown that the cluster is at level 3.
-    pub takes_errands: bool,
     pub pace: Pace,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,

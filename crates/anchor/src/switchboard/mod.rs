@@ -268,8 +268,10 @@ impl Switchboard {
                 self.links.handle_ping(link, echo, has_leader, pace)
             }
             // The link gives these to the directory.
-            ToAnchor::Named(..) | ToAnchor::LookedUp(..) | ToAnchor::ErrandDone(_) => {}
-            ToAnchor::Credentials(_) => _ = self.links.get(link).map(|it| it.takes_errands = true),
+            ToAnchor::Named(..)
+            | ToAnchor::LookedUp(..)
+            | ToAnchor::ErrandDone(_)
+            | ToAnchor::Credentials(_) => {}
             ToAnchor::Hello { .. } | ToAnchor::Lifeline(_) => self.close_link(link),
         }
         None

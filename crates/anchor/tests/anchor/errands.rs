@@ -1,7 +1,6 @@
 //! An anchor that has lost the leader asks about children and tickets through executors.
 
 use driftwood_protocol::control::ChildAnswer;
-use driftwood_protocol::credentials::EncryptedCredentials;
 use driftwood_protocol::errand::{Errand, ErrandDone};
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::naming::Denial;
@@ -11,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::effects::opening;
 use crate::executor::Executor;
-use crate::rig::{Rig, settings};
+use crate::rig::Rig;
 
 async fn next_errand(executor: &mut Executor) -> Errand {
     loop {
@@ -32,7 +31,7 @@ fn refusal(errand: Errand, status: u16) -> ToAnchor {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_asks_only_at_level_3_and_takes_no_answer_to_another_question_of_that_number() {
+async fn it_takes_no_answer_to_another_question_of_that_number() {
     for (origin, request) in [
         ("http://kid.app.driftwood", "PUT /k HTTP/1.1\r\n\r\n"),
         (
@@ -47,11 +46,6 @@ async fn it_asks_only_at_level_3_and_takes_no_answer_to_another_question_of_that
         let serial = executor.open(opening(&rule, 1, false, FormatLevel::V2));
         executor.write(serial, request);
         executor.end(serial);
-        assert!(timeout(STALL_MAX, next_errand(&mut executor)).await.is_err());
-
-        let (version, credentials) = Default::default();
-        let credentials = EncryptedCredentials::new(&settings().url_key, version, &credentials);
-        executor.send(ToAnchor::Credentials(credentials));
         let errand = timeout(STALL_MAX, next_errand(&mut executor)).await.unwrap();
         let mut other = errand.clone();
         match &mut other {

@@ -7,7 +7,7 @@ use driftwood_protocol::link::{FromAnchor, Holdings, Retirement, Seen, ToAnchor}
 use driftwood_protocol::round::Round;
 use driftwood_protocol::stream::{Ending, Opening, Receiver, Sender};
 use driftwood_protocol::timeouts::KEEPALIVE;
-use driftwood_protocol::{Epoch, FormatRange, Frame, ProgramId, Serial};
+use driftwood_protocol::{Epoch, Frame, ProgramId, Serial};
 use tokio::sync::mpsc;
 
 pub const APP: &str = "app";
@@ -20,8 +20,7 @@ pub struct Link {
 
 impl Link {
     pub async fn over(socket: Socket, hello: ToAnchor) -> Self {
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await.unwrap();
         let (to_anchor, mut unsent) = mpsc::unbounded_channel();
         let (received, from_anchor) = mpsc::unbounded_channel();
         let write_loop = async move {

@@ -287,8 +287,10 @@ async fn an_executors_word_withdraws_a_login_and_a_secret_and_nothing_older_brin
         expect_failure(&mut executor, serial, "driftwood secret set KEY").await;
         assert!(product.show(&login).await.starts_with("401 no JWT opens this"));
         // From a leader that has been deposed.
-        product.0.order(AnchorOrder::CredentialsVersion(version(1, 9)));
-        product.0.order(AnchorOrder::Settings(settings()));
+        product.0.order(AnchorOrder::Settings(AnchorSettings {
+            credentials_version: version(1, 9),
+            ..settings()
+        }));
         sleep(Duration::from_millis(10)).await;
     }
 }

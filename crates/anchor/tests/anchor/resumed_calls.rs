@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::Resume::{LastEventId, OpenaiResponses};
 use driftwood_protocol::stream::{Ending, Failure};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -23,26 +22,24 @@ async fn call(streams: &[&str]) -> (String, bool) {
     answer_at("/mcp", LastEventId, streams).await
 }
 
-/// The same, and how each of the program's streams ends. With a `level`, the anchor is replaced once.
-async fn watch(
-    path: &str,
-    level: Option<FormatLevel>,
-    streams: &[&str],
-) -> ((String, bool), Vec<Ending>) {
+/// The same, and how each of the program's streams ends. The anchor may be replaced once.
+async fn watch(path: &str, is_replaced: bool, streams: &[&str]) -> ((String, bool), Vec<Ending>) {
     let mut rig = Rig::on_pipes().await;
     let (executor, (server, mut rule)) = (rig.executor().await, rig.server(HTTP).await);
     rule.resume = Some(if path == "/responses" { OpenaiResponses } else { LastEventId });
     tokio::spawn(serve(server, streams.iter().map(ToString::to_string).collect()));
-    let (due, mut level, mut endings) = (Instant::now() + REPLACED_AFTER, level, Vec::new());
+    let (due, mut is_due, mut endings) = (Instant::now() + REPLACED_AFTER, is_replaced, Vec::new());
     let read = async |executor: &mut Executor, serial| {
         let read = loop {
             let reading = executor.read_bytes_to_end(serial);
-            let Some(at) = level else { break reading.await };
+            if !is_due {
+                break reading.await;
+            }
             if let Ok(read) = timeout_at(due, reading).await {
                 break read;
             }
-            level = None;
-            rig.replace_anchor_at(at).await;
+            is_due = false;
+            rig.replace_anchor().await;
             executor.resume(rig.link().await).await;
         };
         endings.push(read.1);
@@ -50,7 +47,7 @@ async fn watch(
     };
     let following = follow_with(executor, rule, path, read);
     let (shown, is_whole) = timeout(HOUR, following).await.expect("it hangs");
-    assert_eq!(level, None, "it ended before the handover");
+    assert!(!is_due, "it ended before the handover");
     ((body_of(&shown), is_whole), endings)
 }
 
@@ -66,16 +63,14 @@ fn status(code: u16) -> String {
 #[tokio::test(start_paused = true)]
 async fn a_cut_call_breaks_though_its_anchor_has_been_replaced() {
     let late_head = "HTTP/1.1 200 OK\r\n^Content-Type: text/event-stream\r\n\r\n".to_owned();
-    for level in [FormatLevel::V3, FormatLevel::V2] {
-        for first in [ids("1 2") + "^", late_head.clone() + &ids("1 2")] {
-            let (got, _) = watch("/mcp", Some(level), &[&first, NOT_FOUND]).await;
-            assert_eq!(got, (ids("1 2"), false), "{level:?}");
-            let (got, _) = watch("/mcp", Some(level), &[&first, RESPONSE, RESPONSE]).await;
-            assert_eq!(got, (ids("1 2") + RESPONSE, true), "{level:?}");
-        }
-        let whole = sized(&(ids("1 2") + "^" + RESPONSE), 0);
-        assert_eq!(watch("/mcp", Some(level), &[&whole]).await.0, (ids("1 2") + RESPONSE, true));
+    for first in [ids("1 2") + "^", late_head.clone() + &ids("1 2")] {
+        let (got, _) = watch("/mcp", true, &[&first, NOT_FOUND]).await;
+        assert_eq!(got, (ids("1 2"), false));
+        let (got, _) = watch("/mcp", true, &[&first, RESPONSE, RESPONSE]).await;
+        assert_eq!(got, (ids("1 2") + RESPONSE, true));
     }
+    let whole = sized(&(ids("1 2") + "^" + RESPONSE), 0);
+    assert_eq!(watch("/mcp", true, &[&whole]).await.0, (ids("1 2") + RESPONSE, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +79,7 @@ async fn a_call_ends_with_its_response_though_its_anchor_has_been_replaced() {
     for rest in [format!("^{RESPONSE}"), long("result").replace("}}", "^}}")] {
         let expected = (start.clone() + &rest.replace('^', ""), true);
         for streams in [&[&*(start.clone() + &rest)][..], &[&start, &(rest + "$")]] {
-            assert!(watch("/mcp", Some(FormatLevel::V3), streams).await.0 == expected);
+            assert!(watch("/mcp", true, streams).await.0 == expected);
         }
     }
 }
@@ -92,13 +87,13 @@ async fn a_call_ends_with_its_response_though_its_anchor_has_been_replaced() {
 #[tokio::test(start_paused = true)]
 async fn a_successor_knows_which_events_are_repeats_and_which_is_the_last() {
     let streams = [sized(&ids("1 2 3"), 1), sized(&(ids("2") + "^" + &ids("3 4")), 0)];
-    let (got, _) = watch("/", Some(FormatLevel::V3), &[&streams[0], &streams[1]]).await;
+    let (got, _) = watch("/", true, &[&streams[0], &streams[1]]).await;
     assert_eq!(got, (ids("1 2 3 4"), true));
 
     let image = format!(r#","image":"{}"^}}}}"#, "x".repeat(5 << 20));
     let all =
         openai("response.created", 0) + &openai("response.completed", 1).replace("}}", &image);
-    let (got, _) = watch("/responses", Some(FormatLevel::V3), &[&all]).await;
+    let (got, _) = watch("/responses", true, &[&all]).await;
     assert!(got == (all.replace('^', ""), true));
 }
 
@@ -156,7 +151,7 @@ async fn a_moved_answer_can_go_back_if_its_server_has_declined_every_request() {
     for code in [409, 429, 503] {
         let declined = status(code);
         let streams = |count| [vec![&*start], vec![&*declined; count], vec![&*rest]].concat();
-        let (got, endings) = watch("/", None, &streams(8)).await;
+        let (got, endings) = watch("/", false, &streams(8)).await;
         assert!(!got.1);
         assert_eq!(endings[1..], [Ending::Broken(Failure::Unreachable)], "it cannot go back");
     }
@@ -188,13 +183,13 @@ async fn a_declined_answer_is_asked_for_again_and_does_not_go_back() {
     for code in [409, 429, 503] {
         let declined = status(code);
         let streams = |count| [vec![&*start], vec![&*declined; count], vec![&*rest]].concat();
-        let (got, endings) = watch("/", None, &streams(8)).await;
+        let (got, endings) = watch("/", false, &streams(8)).await;
         assert_eq!((got.1, endings[1]), (false, Ending::Broken(Failure::Unknown)));
-        assert_eq!(watch("/", None, &streams(7)).await.0, (ids("1 2"), true));
+        assert_eq!(watch("/", false, &streams(7)).await.0, (ids("1 2"), true));
     }
     // These may come after the server has acted on the request.
     for doubtful in [status(500), status(502), status(504), "HTTP".into()] {
-        let (_, endings) = watch("/", None, &[&start, &status(409), &doubtful, NOT_FOUND]).await;
+        let (_, endings) = watch("/", false, &[&start, &status(409), &doubtful, NOT_FOUND]).await;
         assert!(!endings.contains(&Ending::Broken(Failure::Unreachable)), "{doubtful}");
     }
 }

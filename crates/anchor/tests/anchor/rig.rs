@@ -14,7 +14,7 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::timeouts::VITALS_EVERY;
-use driftwood_protocol::{Boot, EgressRule, FormatLevel, FormatRange, Serial, Term};
+use driftwood_protocol::{Boot, EgressRule, Serial, Term};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -50,9 +50,7 @@ async fn lead(
     settings: AnchorSettings,
 ) -> (JoinHandle<()>, mpsc::UnboundedSender<AnchorOrder>, Inbound) {
     let (mut reports, mut outbound) =
-        handshake(control.accept().await.unwrap(), Encoding::Json, FormatRange::SUPPORTED)
-            .await
-            .unwrap();
+        handshake(control.accept().await.unwrap(), Encoding::Json).await.unwrap();
     reports.recv::<Greeting>().await.unwrap();
     outbound.push(&Down::<()>::Cluster(Default::default()));
     let (orders, mut unsent) = mpsc::unbounded_channel();
@@ -123,18 +121,13 @@ impl Rig {
 
     /// For an anchor on pipes. Its successor has other ports.
     pub async fn replace_anchor(&mut self) {
-        self.replace_anchor_at(FormatLevel::CURRENT).await;
-    }
-
-    /// The same, if `level` is the newest that both processes know.
-    pub async fn replace_anchor_at(&mut self, level: FormatLevel) {
         let network = self.network.clone();
         let listen = async || network.listen(ANY_PORT).await.unwrap();
         let listeners = Listeners { users: listen().await, links: listen().await };
         let (config, options) = config(network.clone(), network.clone(), Trust::nobody());
         let mut anchor = Anchor::succeed(listeners, config, options).unwrap();
         let frozen = self.handover.freeze().await;
-        let (state, (sockets, _)) = (frozen.state(level), frozen.commit());
+        let (state, (sockets, _)) = (frozen.state(), frozen.commit());
         anchor.take_over(anchor.handover().load(&state, sockets).unwrap());
         *self = Self::around(anchor, network, self.settings.clone()).await;
     }

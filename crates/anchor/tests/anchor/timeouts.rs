@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use driftwood_anchor::{Anchor, Config, Trust};
 use driftwood_net::{Encoding, Network, Pipes, handshake};
+use driftwood_protocol::Frame;
 use driftwood_protocol::link::{FromAnchor, ToAnchor};
 use driftwood_protocol::round::Round;
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::timeouts::{HANDOVER_MAX, KEEPALIVE, LIFELINE_AGE_MAX, STALL_MAX};
-use driftwood_protocol::{FormatRange, Frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, advance, sleep};
 
@@ -140,9 +140,7 @@ async fn a_link_that_falls_silent_is_closed() {
     let rig = Rig::on_pipes().await;
     rig.link().await;
     let (mut inbound, mut outbound) =
-        handshake(rig.link_socket().await, Encoding::Compact, FormatRange::SUPPORTED)
-            .await
-            .unwrap();
+        handshake(rig.link_socket().await, Encoding::Compact).await.unwrap();
     outbound.push(&ToAnchor::Hello { executor: EXECUTOR, anchor: ANCHOR });
     outbound.send(&ToAnchor::PING).await.unwrap();
     assert!(matches!(inbound.recv().await.unwrap(), FromAnchor::Pong(_)));
@@ -155,8 +153,7 @@ async fn a_lifeline_to_this_boot_is_held_in_silence_until_it_is_old_or_the_ancho
     let rig = Rig::on_pipes().await;
     let dial = async |anchor| {
         let socket = rig.link_socket().await;
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.unwrap();
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await.unwrap();
         outbound.send(&ToAnchor::Lifeline(anchor)).await.unwrap();
         inbound.recv::<FromAnchor>().await.map(|_| (inbound, outbound, Instant::now()))
     };

@@ -48,16 +48,15 @@ pub async fn programs(
     headers: HeaderMap,
 ) -> Reply<Page> {
     let reads = headers.get(READS_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-    let (level, page) =
-        api.handle.read(move |it| (it.format_level(), it.backup_page(&id, from))).await?;
-    if reads.map_or(FormatLevel::V2, FormatLevel) < level {
+    let level = FormatLevel::CURRENT;
+    if reads.is_none_or(|it| FormatLevel(it) < level) {
         return Err(Conflict
             .because(format!(
                 "this command is too old to back up a cluster at format level {level}"
             ))
             .help("run it with the release that the cluster's nodes have"));
     }
-    page.map(Filtered)
+    api.handle.read(move |it| it.backup_page(&id, from)).await?.map(Filtered)
 }
 
 pub async fn catalog(Extension(api): Extension<Api>, Path(id): Path<String>) -> Reply<Catalog> {
@@ -115,11 +114,7 @@ impl Client {
         members: &BTreeSet<ProgramId>,
     ) -> Result<(), Refusal> {
         let path = format!("/v1/backups/{id}/freeze");
-        match self.call(Method::POST, &path, to_json(members)).await {
-            // A follower of 0.4.0 does not pass this on. The copy is checked all the same.
-            Err(refusal) if refusal.kind == NotFound => Ok(()),
-            answer => answer.map(drop),
-        }
+        self.call(Method::POST, &path, to_json(members)).await.map(drop)
     }
 
     pub(crate) async fn end_backup(&self, id: &str) -> Result<(), Refusal> {

@@ -384,7 +384,7 @@ impl Client {
         self.call(Method::DELETE, &format!("/v1/nodes/{node}"), Bytes::new()).await.map(drop)
     }
 
-    /// Raises the cluster's format level to the newest that its nodes read.
+    /// Returns once a controller leads, which has then raised the format level to its own.
     pub async fn raise_format(&self) -> Result<(), Refusal> {
         self.call(Method::POST, "/v1/format/raise", Bytes::new()).await.map(drop)
     }

@@ -270,8 +270,9 @@ pub async fn claim_store(Extension(api): Extension<Api>) -> Done {
     crate::custody::claim(&api.stores).await.map(|()| StatusCode::NO_CONTENT).map_err(refuse)
 }
 
+/// A leader has raised the level by taking over, so it is enough that one answers.
 pub async fn raise_format(Extension(api): Extension<Api>) -> Done {
-    api.carry_out(Command::RaiseFormat).await
+    api.handle.read(|_| StatusCode::NO_CONTENT).await
 }
 
 pub async fn keys(Extension(api): Extension<Api>) -> Reply<KeysView> {

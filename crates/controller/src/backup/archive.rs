@@ -15,8 +15,8 @@ use std::time::{Duration, SystemTime};
 use bytes::{Buf, Bytes};
 use driftwood_checkpoint::{Error, Store};
 use driftwood_encryption::Keys;
+use driftwood_protocol::KeyRing;
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{FormatLevel, KeyRing};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use ring::hmac;
@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::contents::{Manifest, Section, Summary};
 use super::transfers::Transfers;
-use crate::records::{decode, encode, split_level};
+use crate::records::{decode, encode};
 use crate::view::Refusal;
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Unavailable};
 
@@ -59,7 +59,7 @@ impl Repository {
         let [data, labels] = ["backups", "labels of backups"]
             .map(|purpose| Secret(hex::encode(hmac::sign(&key, purpose.as_bytes()))));
         let keys = Keys::new(StdRng::from_os_rng());
-        keys.set(&KeyRing::new(data, labels), FormatLevel::CURRENT);
+        keys.set(&KeyRing::new(data, labels));
         Ok(Self { store: Store::open(url, None, keys).map_err(refusal)? })
     }
 
@@ -115,13 +115,11 @@ impl Archive {
                 .help("give the file that it was made with as --key-file"),
             error => refusal(error),
         })?;
-        split_level(&stored)
-            .and_then(|(level, _)| Ok(Manifest { level, ..decode(&stored)? }))
-            .map_err(|why| Invalid.because(format!("cannot read backup {id}: {why}")))
+        decode(&stored).map_err(|why| Invalid.because(format!("cannot read backup {id}: {why}")))
     }
 
     pub(super) async fn finish(&self, manifest: &Manifest) -> Result<(), Refusal> {
-        self.clone().put(self.manifest_key(), encode(manifest.level, manifest)).await
+        self.clone().put(self.manifest_key(), encode(manifest)).await
     }
 
     /// Deletes what there is of one that will not be finished.

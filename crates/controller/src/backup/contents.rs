@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use driftwood_protocol::control::{Access, Outcome};
 use driftwood_protocol::edition::Edition;
-use driftwood_protocol::{FormatLevel, ModuleHash, ProgramId, Spec};
+use driftwood_protocol::{ModuleHash, ProgramId, Spec};
 use serde::{Deserialize, Serialize};
 
 use super::logs::LogCopy;
@@ -28,9 +28,6 @@ pub struct Summary {
 /// It is written last, so a backup that has one is whole.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    /// The cluster's, once all had been copied. The manifest is stored at this level.
-    #[serde(skip)]
-    pub level: FormatLevel,
     pub summary: Summary,
     pub catalog: Catalog,
     /// Each item is a list of [`SavedProgram`]s, as compressed JSON.

@@ -16,7 +16,9 @@ use super::contents::{Manifest, Page, SavedProgram, Section, Wanted, pack, unpac
 use super::families::{Families, Original};
 use super::logs::{LogCopy, Needs};
 use super::transfers::Transfers;
-use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Repository, Summary, format_level};
+use super::{
+    Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Repository, Summary, check_format_level,
+};
 use crate::api::Client;
 use crate::records::Pinned;
 use crate::view::Refusal;
@@ -35,6 +37,7 @@ pub async fn create(
     progress: &Progress,
     interrupted: impl Future,
 ) -> Result<Summary, Refusal> {
+    check_format_level(client).await?;
     let archive = &repository.begin().await?;
     let backup = Backup { client, archive, progress };
     let copied = match client.begin_backup(archive.id()).await {
@@ -103,8 +106,7 @@ impl Backup<'_> {
             apps: catalog.apps.len(),
             bytes,
         };
-        let level = format_level(self.client).await?;
-        Ok(Manifest { level, summary, catalog, records, logs, objects })
+        Ok(Manifest { summary, catalog, records, logs, objects })
     }
 
     async fn copy_records(&self, survey: &mut Survey) -> Result<Section, Refusal> {
@@ -269,7 +271,6 @@ mod tests {
     #[test]
     fn a_console_is_left_out_only_if_the_store_has_lost_it() {
         let console = Wanted::Console("c".into());
-        // These are the words of 0.4.0's leader too.
         let corrupt = Conflict.because("the checkpoint store's copy of `c` is corrupt");
         let missing = NotFound.because("the checkpoint store has no object `c`");
         assert!(may_leave_out(&console, &corrupt) && may_leave_out(&console, &missing));

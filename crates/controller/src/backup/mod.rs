@@ -38,10 +38,17 @@ pub(crate) const PIECE_BYTES: usize = 4 << 20;
 /// Each waits a few seconds for a leader.
 const STATUS_ATTEMPTS: usize = 10;
 
-async fn format_level(client: &Client) -> Result<FormatLevel, Refusal> {
+/// A backup is in the formats of the command that makes it, and must open in the release that it was made of.
+async fn check_format_level(client: &Client) -> Result<(), Refusal> {
     for _ in 0..STATUS_ATTEMPTS {
         if let Some(format) = client.status().await?.format {
-            return Ok(format.level);
+            let (theirs, ours) = (format.level, FormatLevel::CURRENT);
+            let refusal = RefusalKind::Conflict
+                .because(format!(
+                    "the cluster is at format level {theirs}, and this command at {ours}"
+                ))
+                .help("run it with the release that the cluster's nodes have");
+            return if theirs == ours { Ok(()) } else { Err(refusal) };
         }
     }
     Err(RefusalKind::Unavailable.because("no controller leads"))

@@ -6,10 +6,10 @@ use driftwood_protocol::Boot;
 use super::contents::{Manifest, Section, unpack};
 use super::logs::{LogCopy, Relocation};
 use super::transfers::Transfers;
-use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Summary, format_level};
+use super::{Archive, OBJECTS_AT_ONCE, PIECE_BYTES, Progress, Summary, check_format_level};
 use crate::api::Client;
 use crate::view::Refusal;
-use crate::view::RefusalKind::{Conflict, Invalid, NotFound};
+use crate::view::RefusalKind::{Invalid, NotFound};
 
 /// How often to begin an upload, of which each new leader has nothing.
 const ATTEMPTS: usize = 5;
@@ -36,13 +36,8 @@ pub async fn restore(
 ) -> Result<Summary, Refusal> {
     let (id, manifest) = (archive.id(), archive.manifest().await?);
     let restore = Restore { client, archive, progress };
+    check_format_level(client).await?;
     let has_objects = client.check_may_restore(id).await?;
-    let (needed, level) = (manifest.level, format_level(client).await?);
-    if needed > level {
-        return Err(Conflict
-            .because(format!("the backup is at format level {needed}, and the cluster at {level}"))
-            .help("upgrade the cluster, and run `driftwood raise-format`"));
-    }
     if !has_objects {
         verify(archive, progress).await?;
         client.begin_restore(id).await?;

@@ -17,8 +17,8 @@ impl Cluster {
     pub(super) fn handle_anchor_report(&mut self, session: SessionId, report: AnchorReport) {
         let boot = self.membership.admitted_boot(session).or_else(|| {
             let boot = self.admit(session, true)?;
-            let orders = self.settings_for(self.anchors.all().get(&boot)?, session);
-            self.outputs.extend(orders);
+            let order = self.settings_for(self.anchors.all().get(&boot)?, session);
+            self.outputs.push_back(order);
             Some(boot)
         });
         let Some(boot) = boot.filter(|boot| self.anchors.all().contains_key(boot)) else { return };
@@ -89,21 +89,19 @@ impl Cluster {
             drain_within_ms: deadline_ms.map(|at_ms| at_ms.saturating_sub(self.now_ms())),
             reserved: self.settings.record().ports.iter().cloned().collect(),
             logins: self.logins(),
+            credentials_version: self.credentials_version(),
         }
     }
 
-    fn settings_for(&self, anchor: &Anchor, session: SessionId) -> Vec<Output> {
-        let version = self.credentials_version().map(AnchorOrder::CredentialsVersion);
-        let orders =
-            version.into_iter().chain([AnchorOrder::Settings(self.anchor_settings(anchor))]);
-        orders.map(|order| Output::AnchorOrder(session, order)).collect()
+    fn settings_for(&self, anchor: &Anchor, session: SessionId) -> Output {
+        Output::AnchorOrder(session, AnchorOrder::Settings(self.anchor_settings(anchor)))
     }
 
     pub(super) fn send_anchor_settings(&mut self) {
         for anchor in self.anchors.all().values() {
             if let Some(session) = anchor.presence.session {
-                let orders = self.settings_for(anchor, session);
-                self.outputs.extend(orders);
+                let order = self.settings_for(anchor, session);
+                self.outputs.push_back(order);
             }
         }
     }

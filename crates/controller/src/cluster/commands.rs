@@ -22,7 +22,7 @@ use super::{Census, Cluster, Expected, Output, RequestId, millis};
 use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
-use crate::view::{Drain, Fork, FormatView, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
+use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
 use crate::view::{Quota, Release, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
@@ -68,8 +68,6 @@ pub enum Command {
     ClaimStore,
     /// Stop counting a node that is down as part of the cluster. It may join again.
     Forget(String),
-    /// Raise the cluster's format level to the newest that any node reads, if all do.
-    RaiseFormat,
     /// Done once every executor encrypts with a new key.
     RotateKey,
     /// Done once the stores have been read to see which keys are still needed.
@@ -195,7 +193,8 @@ impl Cluster {
             }
             Command::By(caller, command) => self.begin_for(request, &caller, *command),
             Command::CreateToken(id, asked) => {
-                let clock = self.claim_sleep_clock().then(|| self.sleep_clock());
+                self.claim_sleep_clock();
+                let clock = self.sleep_clock();
                 self.teams.tokens.create(id, asked, &self.fleet.wall, self.now, clock)?;
                 Ok(self.save(Key::Tokens))
             }
@@ -236,7 +235,6 @@ impl Cluster {
             Command::Uncordon(name) => self.set_cordon(name, false),
             Command::Enrol | Command::ClaimStore | Command::Record(_) => Ok(Goal::Confirmed),
             Command::Forget(name) => self.forget(&name).map(|()| Goal::Saved(Key::Settings)),
-            Command::RaiseFormat => self.raise_format().map(|()| Goal::Saved(Key::Settings)),
             Command::RotateKey => self
                 .keys
                 .rotate(&self.fleet, &mut self.leader, &mut self.unsaved)
@@ -526,24 +524,6 @@ impl Cluster {
         }
         self.policies.rebalancer.restart_wait(self.now);
         self.record_event(name.to_owned(), text);
-    }
-
-    /// The level rises only by command, because no older version can be rolled back to afterwards.
-    fn raise_format(&mut self) -> Result<(), Refusal> {
-        let FormatView { newest, held_back_by, .. } = self.format_view();
-        if newest <= self.leader.format {
-            return Ok(());
-        }
-        if !held_back_by.is_empty() {
-            return Err(Conflict
-                .because(format!("{} cannot read format level {newest}", held_back_by.join(", ")))
-                .help("upgrade each, or `driftwood forget` one that is gone for good"));
-        }
-        // The next commit writes the lease at this level too, so from that commit on no controller
-        // that could not read what it wrote can lead.
-        self.leader.format = newest;
-        self.unsaved.urgently(Key::Settings);
-        Ok(())
     }
 
     fn count_keys(&mut self) {

@@ -122,8 +122,7 @@ impl Controllers {
         let up = self.heard_at.keys().filter(|name| self.is_up(name, now)).count();
         fleet.executors().values().filter(move |it| {
             let expected = up.min(it.vitals.controllers.saturating_sub(1));
-            it.presence.is_responsive()
-                && it.vitals.followers.is_some_and(|it| usize::from(it) < expected)
+            it.presence.is_responsive() && usize::from(it.vitals.followers) < expected
         })
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
 
@@ -21,10 +20,8 @@ pub struct Carriers {
 }
 
 impl Cluster {
-    /// There is none while some nodes may not know what that is.
-    pub(super) fn credentials_version(&self) -> Option<CredentialsVersion> {
-        let version = CredentialsVersion { term: self.leader.term, changes: self.carriers.changes };
-        (self.settings.format() >= FormatLevel::V3).then_some(version)
+    pub(super) fn credentials_version(&self) -> CredentialsVersion {
+        CredentialsVersion { term: self.leader.term, changes: self.carriers.changes }
     }
 
     pub(super) fn credentials_changed(&mut self) {
@@ -34,7 +31,7 @@ impl Cluster {
     }
 
     pub(super) fn tell_carriers(&mut self) {
-        let Some(version) = self.credentials_version() else { return };
+        let version = self.credentials_version();
         let sessions = self.fleet.executors().values().filter_map(|it| it.presence.session);
         let told = &mut self.carriers.told;
         let untold =
@@ -57,7 +54,7 @@ impl Cluster {
         session: SessionId,
         version: CredentialsVersion,
     ) {
-        if self.credentials_version() == Some(version) {
+        if self.credentials_version() == version {
             self.carriers.told.insert(session, true);
             self.progressed = true;
         }
@@ -68,10 +65,8 @@ impl Cluster {
         let mut responsive =
             self.fleet.executors().values().filter(|it| it.presence.is_responsive());
         match responsive.find(|it| !it.presence.session.is_some_and(has_passed)) {
-            Some(slow) if self.credentials_version().is_some() => {
-                Err(Pending.because(format!("{} has not told the anchors", slow.name)))
-            }
-            _ => Ok(()),
+            Some(slow) => Err(Pending.because(format!("{} has not told the anchors", slow.name))),
+            None => Ok(()),
         }
     }
 }

@@ -255,7 +255,6 @@ impl Cluster {
             anchors: self.anchor_contacts(),
             code_key: self.leader.vault.code_key().clone(),
             keys: self.keys.saved().cloned(),
-            format: self.settings.format(),
             is_custody_in_doubt: !self.knows_all_that_is_named(),
         }
     }

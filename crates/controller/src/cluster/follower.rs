@@ -11,7 +11,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_protocol::heartbeat::HeartbeatVerifier;
-use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, ProgramId, Term};
+use driftwood_protocol::{Boot, FormatRange, KeyRing, ProgramId, Term};
 use rand::Rng;
 
 use super::audit::Audit;
@@ -61,7 +61,7 @@ pub struct Heard {
 }
 
 impl Follower {
-    /// The term and the level of `leader` do not count yet.
+    /// The term of `leader` does not count yet.
     pub fn new(leader: Leader, now: Duration) -> Self {
         Self {
             cluster: Cluster::new(leader, now),
@@ -107,8 +107,9 @@ impl Follower {
         match record {
             Record::DataKeys(ring) => self.keys = ring,
             Record::Calls(page, it) => {
-                self.cluster.teams.audit_log.handle_stored(page, it.unwrap_or_default())
+                self.cluster.teams.handle_stored_calls(page, it.unwrap_or_default())
             }
+            Record::Receipt(slot, it) => self.cluster.teams.receipts.handle_stored(slot, it),
             Record::Tokens(it) => self.cluster.teams.tokens.handle_stored(it.unwrap_or_default()),
             Record::Secrets(secrets) => self.secrets = secrets,
             Record::NextId(id) => self.cluster.fleet.raise_next_id(id.unwrap_or_default()),
@@ -215,13 +216,7 @@ impl Follower {
     }
 
     /// Begins to lead. It must have caught up with the last leader, and have passed [`Self::check`].
-    pub fn take_over(
-        self,
-        term: Term,
-        format: FormatLevel,
-        heard: Vec<Heard>,
-        now: Duration,
-    ) -> Cluster {
+    pub fn take_over(self, term: Term, heard: Vec<Heard>, now: Duration) -> Cluster {
         let (mut cluster, mut loose_ends) = (self.cluster, self.loose_ends);
         let mut parked = self.parked;
         cluster.unreadable = UnreadableRecords::new(self.unreadable);
@@ -230,9 +225,9 @@ impl Follower {
             cluster.unload_program(id);
         }
         loose_ends.extend(parked.keys());
-        (cluster.leader.term, cluster.leader.format) = (term, format);
+        cluster.leader.term = term;
         (cluster.now, cluster.elected_at) = (now, now);
-        cluster.settings = ClusterSettings::new(self.settings, format, now);
+        cluster.settings = ClusterSettings::new(self.settings, now);
         cluster.keys = Keys::new(self.keys, &mut cluster.leader);
         if let Some(secrets) = self.secrets {
             cluster.secrets = ClusterSecrets::new(secrets);
@@ -273,11 +268,7 @@ impl Cluster {
         self.unsaved.urgently(Key::DataKeys);
         self.unsaved.urgently(Key::Secrets);
         self.unsaved.urgently(Key::Settings);
-        self.settings.handle_controller(
-            self.leader.name.clone(),
-            self.leader.formats,
-            &mut self.unsaved,
-        );
+        self.settings.handle_controller(self.leader.name.clone(), &mut self.unsaved);
     }
 
     /// Watches the nodes that live, and finishes the evictions that the last leader began.
@@ -307,7 +298,7 @@ impl Cluster {
     fn hello_of_ended(&self, boot: Boot) -> Hello {
         let known = self.membership.hello(boot).cloned();
         let (name, rack) = known.map_or((boot.to_string(), String::new()), |it| (it.name, it.rack));
-        let formats = FormatRange::only(self.leader.format);
+        let formats = FormatRange::SUPPORTED;
         Hello {
             cluster: None,
             name,

@@ -149,10 +149,12 @@ impl Cluster {
         });
         let Some((request, pending)) = asker else { return };
         let Some(waiter) = self.waiters.remove(&request) else { return };
-        match self.check_may_act(&waiter).and_then(|()| make(self, &pending)) {
+        let (child, changed) =
+            self.changed_by(|it| it.check_may_act(&waiter).and_then(|()| make(it, &pending)));
+        match child {
             Ok(child) => {
                 if let Some(call) = waiter.caller.as_ref().and_then(|it| it.id) {
-                    self.teams.audit_log.note_made(call, child.0, &mut self.unsaved);
+                    self.teams.receipts.note_made(call, child.0, changed, &mut self.unsaved);
                 }
                 self.await_goal(request, Goal::Live(child), waiter.caller);
             }

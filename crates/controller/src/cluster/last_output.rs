@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::{Boot, Epoch, FormatLevel, ProgramId};
+use driftwood_protocol::{Boot, Epoch, ProgramId};
 
 use super::fleet::{PAST_INCARNATIONS_MAX, Program};
 use super::names::Names;
@@ -54,9 +54,7 @@ impl Cluster {
         let program = self.fleet.program(id).filter(|it| it.has_ended() && !it.removed)?;
         let executor = self.place(&recovery::reader(program, avoid)).ok()?;
         let past = self.durable_past(program);
-        if past.history.latest.spans.is_empty() || self.replays_for_consoles(executor) {
-            self.order(executor, Order::SaveConsole(past));
-        }
+        self.order(executor, Order::SaveConsole(past));
         self.consoles.handle_asked(id, executor, self.now);
         Some(())
     }
@@ -94,26 +92,12 @@ impl Cluster {
             Some(epoch) => epoch == program.record.epoch || !program.keeps_history(),
             None if self.consoles.has_answer(program.id()) => true,
             None if program.record.has_console || !program.keeps_history() => true,
-            None if self.can_rebuild_consoles() => {
-                !was_retried && program.record.past.len() < PAST_INCARNATIONS_MAX
-            }
-            None => !was_retried || !program.record.stopping,
+            None => !was_retried && program.record.past.len() < PAST_INCARNATIONS_MAX,
         }
-    }
-
-    fn can_rebuild_consoles(&self) -> bool {
-        let executors = self.fleet.executors();
-        !executors.is_empty() && executors.keys().all(|it| self.replays_for_consoles(*it))
-    }
-
-    /// An executor of 0.4.0 would store only what the checkpoint has, which is all of a long sleeper's.
-    fn replays_for_consoles(&self, executor: Boot) -> bool {
-        self.membership.hello(executor).is_some_and(|it| it.formats.newest >= FormatLevel::V3)
     }
 
     fn handle_console_found(&mut self, id: ProgramId) {
         self.consoles.close(id);
-        let may_record = self.settings.format() >= FormatLevel::V3;
         let clock = self.settings.clock(self.now);
         let Some(program) = self.fleet.program(id) else { return };
         let unneeded = program.awaits_only_console(clock).then(|| program.spec.module.clone());
@@ -121,8 +105,8 @@ impl Cluster {
             // The scrub comes back to it, and so drops its history in time.
             self.consoles.add_to_scrub(id);
         }
-        if unneeded.is_some() || may_record && !program.record.has_console {
-            self.fleet.change(id, |it| it.handle_console_stored(may_record, clock));
+        if unneeded.is_some() || !program.record.has_console {
+            self.fleet.change(id, |it| it.handle_console_stored(clock));
             self.review_standbys(id);
             self.unsaved.urgently(Key::Program(id));
         }

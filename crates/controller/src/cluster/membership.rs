@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_protocol::wall_clock::WallClock;
-use driftwood_protocol::{Boot, FormatLevel, Watermarks};
+use driftwood_protocol::{Boot, Watermarks};
 
 use super::SessionId;
 use super::anchor_states::AnchorStates;
@@ -39,11 +39,6 @@ enum SessionState {
     Over,
 }
 
-/// An anchor that is replaced in place keeps its boot, and may then know other formats.
-fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
-    known.hello.clone().is_some_and(|known| Hello { formats: hello.formats, ..known } == *hello)
-}
-
 fn link_host(hello: &Hello) -> Option<&str> {
     let Role::Anchor { link_address, .. } = &hello.role else { return None };
     link_address.rsplit_once(':').map(|(host, _)| host)
@@ -61,14 +56,10 @@ pub struct Incumbents<'a> {
     pub fleet: &'a Fleet,
     pub anchors: &'a AnchorStates,
     pub settings: &'a Settings,
-    /// The level that the leader writes. The handshake has asked for it, but a raise may have begun since.
-    pub format: FormatLevel,
 }
 
 /// What is to become of a session that waits.
 pub enum Admission {
-    /// It cannot read the cluster's level. Its next handshake tells it so.
-    HangUp,
     /// Its boot is over, or is another node's.
     Reject,
     Known(Hello),
@@ -256,8 +247,7 @@ impl Membership {
         let hello = &waiting.hello;
         let is_impostor = || waiting.is_certified && self.is_another_hosts_name(hello);
         match self.boots.get(&hello.boot) {
-            _ if hello.formats.check(others.format).is_err() => Some(Admission::HangUp),
-            Some(known) if known.ended_at_ms.is_some() || !is_same_node(known, hello) => {
+            Some(known) if known.ended_at_ms.is_some() || known.hello.as_ref() != Some(hello) => {
                 Some(Admission::Reject)
             }
             Some(_) => Some(Admission::Known(hello.clone())),

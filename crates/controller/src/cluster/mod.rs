@@ -94,7 +94,7 @@ use driftwood_protocol::control::{Secret, UrlKey, millis};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatPath};
 use driftwood_protocol::timeouts::EVICT_AFTER;
 pub use driftwood_protocol::timeouts::TICK;
-use driftwood_protocol::{Boot, FormatLevel, FormatRange, KeyRing, Position, ProgramId, Term};
+use driftwood_protocol::{Boot, KeyRing, Position, ProgramId, Term};
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde::Serialize;
@@ -182,7 +182,7 @@ pub enum Input {
     AnchorReport(SessionId, AnchorReport),
     Disconnected(SessionId, DisconnectReason),
     /// The controller of this name is alive.
-    Follower(String, FormatRange),
+    Follower(String),
     /// What that follower has said. It comes first.
     FollowerSays(String, FromFollower),
     /// A follower's name, and the URL of its API.
@@ -225,7 +225,7 @@ pub enum Output {
     HangUp(SessionId),
     Reply(RequestId, Result<Answer, Refusal>),
     /// Apply these and renew the lease at this level, at once. No other follows before `Committed`.
-    Commit(FormatLevel, Vec<Write>),
+    Commit(Vec<Write>),
     /// Seal this log, however long it takes.
     Seal(Boot),
     /// Look for this log, for as long as the session lasts.
@@ -236,7 +236,7 @@ pub enum Output {
     /// List the checkpoint store, to see which of these it lacks.
     FindMissing(Vec<Object>),
     /// Read the stores with these keys from now on, and write to them at this level.
-    UseKeys(KeyRing, FormatLevel),
+    UseKeys(KeyRing),
     /// Find out which keys the stores' contents are encrypted with.
     TakeCensus(Expected),
     /// Another controller may be better placed, so let it lead.
@@ -250,10 +250,6 @@ pub struct Leader {
     pub name: String,
     pub api_url: String,
     pub term: Term,
-    /// The level at which it writes records. It is the cluster's, or about to be.
-    pub format: FormatLevel,
-    /// The levels that its build reads.
-    pub formats: FormatRange,
     pub policy: Policy,
     pub store_pace: StorePace,
     pub vault: Vault,
@@ -262,11 +258,11 @@ pub struct Leader {
 
 impl Leader {
     fn encrypt(&mut self, record: &impl Serialize) -> Bytes {
-        encrypt(self.format, record, &self.vault, self.rng.random())
+        encrypt(record, &self.vault, self.rng.random())
     }
 
     fn encrypt_compactly(&mut self, record: &impl Serialize) -> Bytes {
-        encrypt_compactly(self.format, record, &self.vault, self.rng.random())
+        encrypt_compactly(record, &self.vault, self.rng.random())
     }
 
     fn random_uid(&mut self) -> String {
@@ -335,7 +331,7 @@ impl Cluster {
     fn new(mut leader: Leader, now: Duration) -> Self {
         let secrets = Secrets { url_key: UrlKey(leader.random_key()), ..Secrets::default() };
         Self {
-            settings: ClusterSettings::new(Settings::default(), leader.format, now),
+            settings: ClusterSettings::new(Settings::default(), now),
             keys: Keys::new(None, &mut leader),
             timekeeping: Default::default(),
             census_list: None,
@@ -399,7 +395,7 @@ impl Cluster {
             Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
-            Input::Follower(name, formats) => self.handle_follower(name, formats),
+            Input::Follower(name) => self.handle_follower(name),
             Input::FollowerServes(name, url) => self.controllers.handle_api_url(name, url),
             Input::KeepPorts => self.settings.keep_ports(now),
             Input::FollowerSays(name, says) => {
@@ -489,18 +485,14 @@ impl Cluster {
     }
 
     /// One that cannot read the cluster's level exits when it next looks at the lease.
-    fn handle_follower(&mut self, name: String, formats: FormatRange) {
-        if formats.check(self.leader.format).is_ok() {
-            self.controllers.handle_follower(name.clone(), self.now);
-            self.settings.handle_controller(name, formats, &mut self.unsaved);
-        }
+    fn handle_follower(&mut self, name: String) {
+        self.controllers.handle_follower(name.clone(), self.now);
+        self.settings.handle_controller(name, &mut self.unsaved);
     }
 
     /// Whether to ask this follower now if it can write to the checkpoint store.
     pub fn poll_store_trial(&mut self, follower: &str) -> bool {
-        self.settings.format() >= FormatLevel::V3
-            && self.store_outage().is_some()
-            && self.controllers.poll_store_trial(follower, self.now)
+        self.store_outage().is_some() && self.controllers.poll_store_trial(follower, self.now)
     }
 
     /// For how long this leader has been unable to write to the checkpoint store. Store nodes take no writes

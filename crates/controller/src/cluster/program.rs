@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::control::{Assignment, Order, Outcome, Status, millis};
-use driftwood_protocol::{
-    Boot, Epoch, FormatLevel, History, Lineage, ModuleHash, Position, ProgramId,
-};
+use driftwood_protocol::{Boot, Epoch, History, Lineage, ModuleHash, Position, ProgramId};
 
 use super::Cluster;
 use super::fleet::{Activity, BACK_OFF, Deferred, PlacementFailure, Program, Purpose, Readiness};
@@ -295,7 +293,6 @@ impl Cluster {
     pub(super) fn apply_deferred(&mut self, id: ProgramId, owner: Boot) {
         let watermarks =
             self.fleet.executor(owner).map(|it| it.vitals.watermarks).unwrap_or_default();
-        let keeps_refuges = self.settings.format() >= FormatLevel::V3;
         let Some(mut program) = self.fleet.program_mut(id) else { return };
         let Deferred { checkpoint, waited_after, adoption, drop_fallback } =
             std::mem::take(&mut program.deferred);
@@ -309,7 +306,7 @@ impl Cluster {
         let may_drop_fallback = drop_fallback && !is_damaged(latest);
         let history = &mut program.record.history;
         adoption.into_iter().for_each(|shift| history.adopt(shift));
-        let displaced = history.fallback.clone().filter(|_| keeps_refuges && spared.is_none());
+        let displaced = history.fallback.clone().filter(|_| spared.is_none());
         let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
         let is_new = advanced == Some(Ok(true));
         if let Some(displaced) = displaced.filter(|_| is_new) {

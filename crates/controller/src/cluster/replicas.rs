@@ -12,7 +12,7 @@
 //! where it is, or its `Released` reaches the next leader, which finds it an owner.
 
 use driftwood_protocol::control::{Incarnation, Order};
-use driftwood_protocol::{Boot, FormatLevel, ProgramId};
+use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
 use super::fleet::{
@@ -77,11 +77,10 @@ impl Cluster {
         }
     }
 
-    /// Call it for each new checkpoint. An executor of 0.4.0 would finish the round first, while users waited.
+    /// Call it for each new checkpoint.
     pub(super) fn release_if_outrun(&mut self, id: ProgramId, owner: Boot) {
         let replica = self.fleet.program(id).and_then(|it| it.replica.as_ref());
         if replica.and_then(|it| self.fleet.executor(it.host)).is_some_and(Executor::is_healthy)
-            && self.settings.format() >= FormatLevel::V3
             && let Some(Some(why)) =
                 self.fleet.change(id, |it| it.replica.as_mut()?.handle_checkpoint(self.now))
         {

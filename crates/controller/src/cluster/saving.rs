@@ -1,11 +1,12 @@
 //! Asks each part for its changed records, and tells it once they are saved.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::Order;
 use driftwood_protocol::timeouts::{LEASE_CONFIRM_EVERY, LEASE_RENEW_EVERY};
-use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
+use driftwood_protocol::{Boot, KeyRing, ProgramId};
 
 use super::unsaved::Copy;
 use super::{Cluster, Output};
@@ -62,25 +63,39 @@ impl Cluster {
         if is_watched { LEASE_RENEW_EVERY } else { LEASE_CONFIRM_EVERY }
     }
 
+    /// Does `work`, and says which records it has changed.
+    pub(super) fn changed_by<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> (T, BTreeSet<Key>) {
+        self.unsaved.watched = Some(BTreeSet::new());
+        let outcome = work(self);
+        (outcome, self.unsaved.watched.take().unwrap_or_default())
+    }
+
     pub(super) fn begin_commit(&mut self) {
         let Some(mut batch) = self.unsaved.poll_batch() else { return };
         while let Some(key) = self.unsaved.next_key(&batch) {
             let mut writes = Vec::new();
             let copy = self.write(&key, &mut writes);
             let has_spec = writes.len() > 1;
+            let receipts = self.teams.receipts.waiting_for(&key);
+            for &slot in &receipts {
+                self.write(&Key::Receipt(slot), &mut writes);
+            }
             if !self.unsaved.add(&mut batch, key.clone(), writes, copy) {
                 if let Key::Program(id) = key {
                     self.fleet.change(id, |program| program.is_spec_dirty = has_spec);
                 }
                 break;
             }
+            self.teams.receipts.stop_waiting(&receipts);
         }
         let writes = self.unsaved.begin(batch, self.now);
-        self.outputs.push_back(Output::Commit(self.leader.format, writes));
+        self.outputs.push_back(Output::Commit(writes));
     }
 
     fn write(&mut self, key: &Key, writes: &mut Vec<Write>) -> Copy {
-        let format = self.leader.format;
         let (value, copy) = match key {
             Key::DataKeys => {
                 let ring = self.keys.ring();
@@ -90,20 +105,23 @@ impl Cluster {
                 self.teams.audit_log.record(page).map(|it| self.leader.encrypt_compactly(it)),
                 Copy::Calls(page, self.teams.audit_log.last_serial()),
             ),
+            &Key::Receipt(slot) => {
+                (self.teams.receipts.record(slot).map(|it| self.leader.encrypt(it)), Copy::Unneeded)
+            }
             Key::Tokens => (Some(self.leader.encrypt(&self.teams.tokens.record())), Copy::Unneeded),
             Key::Secrets => (Some(self.leader.encrypt(self.secrets.record())), Copy::Unneeded),
-            Key::NextId => (Some(encode(format, &self.fleet.next_id())), Copy::Unneeded),
-            Key::Settings => (Some(encode(format, self.settings.record())), Copy::Format(format)),
+            Key::NextId => (Some(encode(&self.fleet.next_id())), Copy::Unneeded),
+            Key::Settings => (Some(encode(self.settings.record())), Copy::Unneeded),
             Key::App(name) => (
                 self.apps.revisions(name).ok().map(|it| self.leader.encrypt_compactly(it)),
                 Copy::Unneeded,
             ),
             &Key::Reservation(name) => {
-                (self.door.reservations.get(name).map(|it| encode(format, it)), Copy::Unneeded)
+                (self.door.reservations.get(name).map(encode), Copy::Unneeded)
             }
             &Key::Boot(boot) => {
                 let record = self.membership.boots().get(&boot);
-                (record.map(|it| encode(format, it)), Copy::Boot(boot, record.cloned()))
+                (record.map(encode), Copy::Boot(boot, record.cloned()))
             }
             &Key::Program(id) => {
                 let Some(mut program) = self.fleet.program_mut(id) else { return Copy::Unneeded };
@@ -115,7 +133,7 @@ impl Cluster {
                     writes.push(Write { path: spec_path(id), value });
                 }
                 program.saving = record.cloned();
-                (record.map(|it| encode_compactly(format, it)), Copy::Program(id))
+                (record.map(encode_compactly), Copy::Program(id))
             }
             &Key::Access(id) => {
                 let access = self.accesses.wanted().get(&id);
@@ -123,7 +141,7 @@ impl Cluster {
             }
             Key::Damage(subject) => {
                 let damage = Vec::from_iter(self.audit.damage(subject));
-                ((!damage.is_empty()).then(|| encode(format, &damage)), Copy::Unneeded)
+                ((!damage.is_empty()).then(|| encode(&damage)), Copy::Unneeded)
             }
         };
         writes.push(Write { path: key.path(), value });
@@ -142,7 +160,6 @@ impl Cluster {
                     None => ended.extend(self.program_deleted(id)),
                 },
                 Copy::Access(id, access) => self.access_saved(id, access),
-                Copy::Format(level) => self.format_saved(level),
                 Copy::Keys(ring) => self.keys_saved(ring),
                 Copy::Calls(page, serial) => self.teams.audit_log.handle_saved(page, serial),
                 Copy::Unneeded => {}
@@ -169,17 +186,6 @@ impl Cluster {
         true
     }
 
-    fn format_saved(&mut self, level: FormatLevel) {
-        if self.settings.handle_format_saved(level) {
-            self.record_event(
-                self.leader.name.clone(),
-                format!("raised the format level to {level}"),
-            );
-            self.use_keys();
-            self.send_cluster_info();
-        }
-    }
-
     fn keys_saved(&mut self, ring: KeyRing) {
         let (current, before) = (ring.current, self.keys.saved().map(|it| it.current));
         if self.keys.handle_saved(ring) {
@@ -194,7 +200,7 @@ impl Cluster {
     /// The leader stores modules, and reads for `logs` and `replay`.
     pub(super) fn use_keys(&mut self) {
         let ring = self.keys.saved().cloned();
-        self.outputs.extend(ring.map(|ring| Output::UseKeys(ring, self.settings.format())));
+        self.outputs.extend(ring.map(Output::UseKeys));
     }
 
     /// Tells everybody concerned how `new` differs from what was saved before. Returns `id` if it has just ended.

@@ -30,9 +30,8 @@ impl Cluster {
     /// Tries to admit a session that waits, and returns its boot. One that is not known yet must be fit.
     pub(super) fn admit(&mut self, session: SessionId, is_fit: bool) -> Option<Boot> {
         let (fleet, anchors, settings) = (&self.fleet, &self.anchors, self.settings.record());
-        let others = Incumbents { fleet, anchors, settings, format: self.leader.format };
+        let others = Incumbents { fleet, anchors, settings };
         match self.membership.judge(session, is_fit, &others)? {
-            Admission::HangUp => self.hang_up(session),
             Admission::Reject => self.reject_session(session),
             Admission::Known(hello) => {
                 self.membership.record(&hello, &mut self.unsaved);

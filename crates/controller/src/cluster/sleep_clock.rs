@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::long_sleep::SleepTime;
 use rand::Rng;
@@ -43,14 +42,13 @@ impl Cluster {
         }
     }
 
-    /// Call it before a time by this clock goes into a record. Returns whether the format level allows a claim.
-    pub(super) fn claim_sleep_clock(&mut self) -> bool {
+    /// Call it before a time by this clock goes into a record.
+    pub(super) fn claim_sleep_clock(&mut self) {
         let clock = self.settings.record().sleep_clock.unwrap_or_default();
-        if self.settings.format() >= FormatLevel::V3 && self.timekeeping.tag != Some(clock.tag) {
+        if self.timekeeping.tag != Some(clock.tag) {
             let tag = *self.timekeeping.tag.insert(self.leader.rng.random());
             self.settings.set_sleep_clock(SleepClock { tag, ..clock }, &mut self.unsaved);
         }
-        self.timekeeping.tag.is_some()
     }
 
     pub(super) fn tick_sleep_clock(&mut self) {

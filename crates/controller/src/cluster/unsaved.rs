@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftwood_metadata::{MAX_COMMIT_BYTES, Op};
 use driftwood_protocol::control::Access;
 use driftwood_protocol::timeouts::LEASE_RENEW_EVERY;
-use driftwood_protocol::{Boot, FormatLevel, KeyRing, ProgramId};
+use driftwood_protocol::{Boot, KeyRing, ProgramId};
 
 use super::names::Names;
 use crate::records::{BootRecord, Key, Write};
@@ -38,6 +38,8 @@ pub struct Unsaved {
     /// Records that no commit has room for. Each is tried again when it next changes.
     oversized: BTreeSet<Key>,
     outdated: Outdated,
+    /// The keys that have become urgent, while a command is being watched.
+    pub watched: Option<BTreeSet<Key>>,
     lease_is_due: bool,
     in_flight: Option<BTreeMap<Key, Copy>>,
     last_begun_at: Duration,
@@ -73,7 +75,6 @@ impl Outdated {
 
 /// What was written, for the records whose saved form matters.
 pub enum Copy {
-    Format(FormatLevel),
     Keys(KeyRing),
     /// A page of the audit log, and the last serial at that time.
     Calls(u32, u64),
@@ -94,6 +95,7 @@ impl Unsaved {
             routine_turn_at: now,
             oversized: BTreeSet::new(),
             outdated,
+            watched: None,
             lease_is_due: false,
             in_flight: None,
             last_begun_at: now,
@@ -105,6 +107,7 @@ impl Unsaved {
     }
 
     pub fn urgently(&mut self, key: Key) {
+        self.watched.iter_mut().for_each(|it| _ = it.insert(key.clone()));
         self.routine.remove(&key);
         self.urgent.insert(key);
     }

@@ -7,7 +7,7 @@ use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::refuge::Refuge;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
-use driftwood_protocol::{Boot, FormatLevel, Position, ProgramId, Spec};
+use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 
 use super::Cluster;
 use super::fleet::Program;
@@ -126,14 +126,13 @@ impl Cluster {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
-        let keeps_refuges = self.settings.format() >= FormatLevel::V3;
         self.fleet.change(id, |program| {
             let lineage = std::mem::replace(&mut program.record.history, history).latest;
             let was_paused = program.record.hold == Hold::Paused;
             if was_paused {
                 program.record.hold = Hold::Held;
             }
-            let old_code = self.apps.old_code(&program.spec, was_paused).filter(|_| keeps_refuges);
+            let old_code = self.apps.old_code(&program.spec, was_paused);
             program.record.history.refuge =
                 old_code.is_some().then(|| Box::new(Refuge { lineage, old_code, age: 0 }));
         });

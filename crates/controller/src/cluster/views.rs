@@ -10,7 +10,7 @@ use driftwood_protocol::naming::{SHARED_LABEL, path_of};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::ticket::{IssuedTicket, Ticket};
-use driftwood_protocol::{Boot, FormatLevel, FormatRange, ModuleHash};
+use driftwood_protocol::{Boot, FormatRange, ModuleHash};
 
 use super::Cluster;
 use super::fleet::Program;
@@ -211,21 +211,6 @@ impl Cluster {
         self.keys.view()
     }
 
-    /// The level that the metadata store holds.
-    pub fn format_level(&self) -> FormatLevel {
-        self.settings.format()
-    }
-
-    /// Nodes that are down count as what they last were, since they may come back as that.
-    pub(super) fn format_view(&self) -> FormatView {
-        let nodes = self.nodes();
-        let newest =
-            nodes.iter().map(|node| node.formats.newest).max().unwrap_or(self.leader.format);
-        let behind = nodes.into_iter().filter(|node| node.formats.newest < newest);
-        let held_back_by = behind.map(|node| node.name).collect();
-        FormatView { level: self.settings.format(), newest, held_back_by }
-    }
-
     /// What a deploy needs to name its module.
     pub fn edition(&self) -> (Edition, BTreeSet<ModuleHash>) {
         (self.settings.record().edition, self.apps.modules().keys().cloned().collect())
@@ -322,7 +307,7 @@ impl Cluster {
         StatusView {
             leader: Some(self.leader.name.clone()),
             term: self.leader.term,
-            format: Some(self.format_view()),
+            format: Some(FormatView::CURRENT),
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
             programs: self.fleet.states(),

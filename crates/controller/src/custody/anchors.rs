@@ -10,7 +10,7 @@ use super::{Look, original};
 use crate::Stores;
 use crate::cluster::Follower;
 use crate::metadata_writer::{CALL_TIMEOUT, Deposed, MetadataWriter, retry};
-use crate::records::{BootRecord, Key, Stored, Write, encode};
+use crate::records::{BootRecord, Key, Stored, Write, decode, encode};
 
 /// Holds the generation at which that was last done, so that it is done once for each doubt.
 const KEY: &str = "cluster/disowned-at";
@@ -27,14 +27,14 @@ pub async fn disown_anchors(
         Err(_) => original::doubt_without_store(stores).await,
     };
     let Some((_, record)) = found else { return Ok(false) };
-    let (format, floor) = (writer.format(), encode(writer.format(), &record.floor()));
-    if retry(CALL_TIMEOUT, || stores.metadata.get(KEY)).await.is_some_and(|it| it.value == floor) {
+    let done_at = retry(CALL_TIMEOUT, || stores.metadata.get(KEY)).await;
+    if done_at.is_some_and(|it| decode(&it.value) == Ok(record.floor())) {
         return Ok(false);
     }
-    let mut writes = vec![Write { path: KEY.to_owned(), value: Some(floor) }];
+    let mut writes = vec![Write { path: KEY.to_owned(), value: Some(encode(&record.floor())) }];
     for (boot, it) in follower.boots().clone() {
         if it.is_anchor && it.ended_at_ms.is_none() {
-            let value = encode(format, &BootRecord { ended_at_ms: Some(millis(now)), ..it });
+            let value = encode(&BootRecord { ended_at_ms: Some(millis(now)), ..it });
             follower.handle_record(
                 now,
                 Key::Boot(boot),
@@ -43,5 +43,5 @@ pub async fn disown_anchors(
             writes.push(Write { path: Key::Boot(boot).path(), value: Some(value) });
         }
     }
-    writer.commit(format, writes).await.map(|()| true)
+    writer.commit(writes).await.map(|()| true)
 }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use driftwood_checkpoint::{Generation, Sighting};
 use driftwood_metadata::{Expect, Metadata, Op};
-use driftwood_protocol::{FormatLevel, Tag};
+use driftwood_protocol::Tag;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
@@ -338,7 +338,7 @@ async fn load(metadata: &dyn Metadata) -> Result<(Record, Expect), Failure> {
 }
 
 async fn save(metadata: &dyn Metadata, record: &Record, expect: Expect) -> Result<Expect, Failure> {
-    let put = Op::Put { key: KEY.into(), value: encode(FormatLevel::CURRENT, record), expect };
+    let put = Op::Put { key: KEY.into(), value: encode(record), expect };
     Ok(within(CALL_TIMEOUT, metadata.commit(vec![put])).await?.first().copied().into())
 }
 

@@ -6,11 +6,11 @@ use driftwood_checkpoint::object_store::throttle::{ThrottleConfig, ThrottledStor
 use driftwood_encryption::Keys;
 use driftwood_journal::Journal;
 use driftwood_metadata::Memory;
-use driftwood_protocol::{Checkpoint, Epoch, Layer, ProgramId};
+use driftwood_protocol::{Checkpoint, Epoch, FormatLevel, Layer, ProgramId};
 use futures::FutureExt;
 
 use super::*;
-use crate::records::{Key, ProgramRecord};
+use crate::records::{Key, ProgramRecord, at_level};
 
 struct Disks(&'static str);
 
@@ -245,8 +245,8 @@ async fn metadata_from_before_generations_is_behind_a_store_with_layers_that_it_
         record.history.latest.checkpoint = Checkpoint { layers: vec![layer(5)], chunks: 0 };
         let put = |key: Key, value| Op::Put { key: key.path(), value, expect: Expect::Absent };
         let puts = vec![
-            put(Key::NextId, encode(FormatLevel::V1, &ProgramId(2))),
-            put(Key::Program(ProgramId(1)), encode(FormatLevel::V1, &record)),
+            put(Key::NextId, at_level(FormatLevel::V1, encode(&ProgramId(2)))),
+            put(Key::Program(ProgramId(1)), at_level(FormatLevel::V1, encode(&record))),
         ];
         stores.metadata.commit(puts).await.unwrap();
         for &(id, serial) in stored {
@@ -265,7 +265,7 @@ async fn a_copy_of_metadata_from_before_generations_deletes_nothing_of_its_origi
     let bucket = Arc::new(InMemory::new());
     let [original, copy] = ["abc", "xyz"].map(|disks| cluster(&bucket, disks));
     for stores in [&original, &copy] {
-        let value = encode(FormatLevel::V1, &ProgramId(2));
+        let value = at_level(FormatLevel::V1, encode(&ProgramId(2)));
         let put = Op::Put { key: Key::NextId.path(), value, expect: Expect::Absent };
         stores.metadata.commit(vec![put]).await.unwrap();
     }
@@ -392,7 +392,7 @@ async fn metadata_from_before_generations_waits_for_one_bookie_and_a_new_cluster
         timeout(Duration::from_hours(1), await_bookies(&stores)).await.is_ok()
     };
     assert!(leads(&[None]).await);
-    let value = encode(FormatLevel::V1, &ProgramId(2));
+    let value = at_level(FormatLevel::V1, encode(&ProgramId(2)));
     let put = Op::Put { key: Key::NextId.path(), value, expect: Expect::Absent };
     stores.metadata.commit(vec![put]).await.unwrap();
     let (copied, joined) = (Some(1), Some(2));

@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::messages::{FromFollower, ToFollower};
 use self::watcher::{Contacts, LeaderWatcher};
-use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, cluster_format, within};
+use crate::metadata_writer::{CALL_TIMEOUT, MetadataWriter, within};
 use crate::mirror::Target;
 use crate::older_cluster::older_leader;
 use crate::records::{self, Contact, LEASE_KEY, Lease, encode, split_level};
@@ -56,8 +56,6 @@ pub struct Candidate {
 pub struct Following<'a> {
     /// How far the leader is known to have written.
     pub target: &'a watch::Sender<Target>,
-    /// The cluster's format level, once it is known.
-    pub level: &'a watch::Sender<Option<FormatLevel>>,
     /// Whether this controller has read the records.
     pub is_warm: watch::Receiver<bool>,
 }
@@ -176,24 +174,18 @@ impl Candidate {
             }
             match read {
                 Ok(found) => {
-                    let (found, format) = match &found {
-                        Some(found) => decode(found).map(|(lease, at)| (Some(lease), Some(at)))?,
-                        None => (None, cluster_format(&*self.metadata).await?),
-                    };
-                    if let (Some((lease, version)), Some(level)) = (&found, format) {
-                        lease_watch.refuse_older_leader(lease, *version, level)?;
+                    let found = found.as_ref().map(decode).transpose()?;
+                    if let Some(((lease, version), level)) = &found {
+                        lease_watch.refuse_older_leader(lease, *version, *level)?;
                     }
-                    // The claim itself raises a stopped cluster of an older release.
-                    let format =
-                        format.map_or(FormatLevel::CURRENT, |it| it.max(FormatLevel::CURRENT));
-                    following.level.send_replace(Some(format));
+                    let found = found.map(|(lease, _)| lease);
                     following.target.send_replace(Target::AtLeast(
                         found.as_ref().map_or(0, |(lease, _)| lease.changes),
                     ));
                     if found
                         .as_ref()
                         .is_none_or(|found| self.is_vacant(found, &mut lease_watch, &following))
-                        && let Some(writer) = self.claim(found.as_ref(), format).await
+                        && let Some(writer) = self.claim(found.as_ref()).await
                     {
                         self.leadership.send_replace(Leadership::Unknown);
                         let predecessor = found
@@ -257,18 +249,15 @@ impl Candidate {
         }
     }
 
-    async fn claim(
-        &mut self,
-        old: Option<&(Lease, Version)>,
-        format: FormatLevel,
-    ) -> Option<MetadataWriter> {
+    /// The claim itself raises the format level of a cluster that an older release has stored.
+    async fn claim(&mut self, old: Option<&(Lease, Version)>) -> Option<MetadataWriter> {
         let term = old.map_or(Term(0), |(lease, _)| lease.term).next();
         let checksum = old.and_then(|(lease, _)| lease.checksum);
         let (nonce, changes) = (self.rng.random(), old.map_or(0, |(lease, _)| lease.changes));
         let lease =
             Lease { term, holder: self.contact.clone(), nonce, serial: 0, checksum, changes };
         let expect = old.map(|&(_, version)| version).into();
-        let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(format, &lease), expect };
+        let put = Op::Put { key: LEASE_KEY.to_owned(), value: encode(&lease), expect };
         let outcome = within(CALL_TIMEOUT, self.metadata.commit(vec![put])).await;
         self.may_reclaim = match outcome {
             Ok(_) => false,
@@ -276,7 +265,7 @@ impl Candidate {
             Err(_) => self.may_reclaim,
         };
         let version = *outcome.ok()?.first()?;
-        Some(MetadataWriter::new(self.metadata.clone(), lease, format, version))
+        Some(MetadataWriter::new(self.metadata.clone(), lease, version))
     }
 }
 

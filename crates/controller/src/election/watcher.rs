@@ -8,11 +8,11 @@ use driftwood_checkpoint::Store;
 use driftwood_journal::Journal;
 use driftwood_metadata::Metadata;
 use driftwood_net::{Encoding, Network, handshake};
+use driftwood_protocol::ClusterId;
 use driftwood_protocol::control::{Down, Greeting, Up};
 use driftwood_protocol::timeouts::{
     CONTROL_DIAL_TIMEOUT, LEASE_CONFIRM_EVERY, LEASE_POLL_EVERY, STORE_TRIAL_TIMEOUT,
 };
-use driftwood_protocol::{ClusterId, FormatRange};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -134,14 +134,14 @@ impl LeaderWatcher {
             }
             _ => return Outcome::Unanswered,
         };
-        let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED);
+        let greeted = handshake(socket, Encoding::Json);
         let (mut inbound, mut outbound) = match timeout(CONTROL_DIAL_TIMEOUT, greeted).await {
             Ok(Ok(channel)) => channel,
             Ok(Err(_)) => return Outcome::Rejected,
             Err(_) => return Outcome::Unanswered,
         };
         let (name, api_url) = (self.name.clone(), self.api_url.clone());
-        outbound.push(&Greeting::Follower(self.cluster, name, api_url, FormatRange::SUPPORTED));
+        outbound.push(&Greeting::Follower(self.cluster, name, api_url));
         let mut has_answered = false;
         let mut store_trial = JoinSet::new();
         loop {

@@ -11,10 +11,9 @@ use driftwood_net::Listener;
 use driftwood_protocol::control::{Greeting, Role, Secret};
 use driftwood_protocol::heartbeat::HeartbeatVerifier;
 use driftwood_protocol::timeouts::{FOLLOWING_EVERY, SESSION_SILENCE_MAX, TICK};
-use driftwood_protocol::{Boot, ClusterId, FormatLevel};
+use driftwood_protocol::{Boot, ClusterId};
 use rand::Rng;
 use rand::rngs::StdRng;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
@@ -56,12 +55,10 @@ impl Lobby {
         Self { cluster, rng, greeting, callers, executors, opened }
     }
 
-    /// Hangs up on everybody until the cluster's `level` is known.
     pub async fn run(
         &mut self,
         listener: &mut dyn Listener,
         heartbeats: &mut HeartbeatPort,
-        level: watch::Receiver<Option<FormatLevel>>,
     ) -> Infallible {
         let (mut ticks, mut may_accept) = (interval(TICK), true);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -84,10 +81,10 @@ impl Lobby {
                 socket = listener.accept(), if may_accept => {
                     may_accept = socket.is_ok();
                     let has_room = self.greeting.len() + self.callers.waiting.len() < SESSIONS_MAX;
-                    if let (Ok(socket), Some(level), true) = (socket, *level.borrow(), has_room)
+                    if let (Ok(socket), true) = (socket, has_room)
                         && let Some(caller) = self.callers.quotas.admit_caller(socket)
                     {
-                        self.greeting.spawn(session::greet(self.cluster, level, caller));
+                        self.greeting.spawn(session::greet(self.cluster, caller));
                     }
                 }
             }

@@ -221,9 +221,9 @@ impl LeaderTerm {
                     self.sessions.remove(&session);
                     self.cluster.handle(self.clock.now(), Input::Disconnected(session, reason));
                 }
-                Incoming::Follower { session, name, formats, says } => {
+                Incoming::Follower { session, name, says } => {
                     self.cluster.handle(self.clock.now(), Input::FollowerSays(name.clone(), says));
-                    self.cluster.handle(self.clock.now(), Input::Follower(name.clone(), formats));
+                    self.cluster.handle(self.clock.now(), Input::Follower(name.clone()));
                     let reassurance = self
                         .cluster
                         .may_reassure(&name)
@@ -256,7 +256,6 @@ impl LeaderTerm {
                 Input::NotSealed(log, why)
             }
             Done::Committed(writer) => {
-                self.stores.journal.set_format_level(writer.format());
                 self.changes = writer.changes();
                 self.writer = Some(writer);
                 Input::Committed
@@ -289,7 +288,7 @@ impl LeaderTerm {
     }
 
     fn greet(&mut self, caller: Caller, inbox: Inbox) {
-        self.serve(session::greet(self.cluster_id, self.cluster.format_level(), caller), inbox);
+        self.serve(session::greet(self.cluster_id, caller), inbox);
     }
 
     fn serve(
@@ -351,11 +350,11 @@ impl LeaderTerm {
                 let respond: Respond = Box::new(|it, confirmed| to(it, confirmed.and(reply)));
                 self.unconfirmed.push((commit, respond));
             }
-            Output::Commit(format, writes) => {
+            Output::Commit(writes) => {
                 let mut writer = self.writer.take().expect("one commit at a time");
                 self.urgent.spawn(async move {
                     writer
-                        .commit(format, writes)
+                        .commit(writes)
                         .await
                         .map_or_else(Done::Deposed, |()| Done::Committed(writer))
                 });
@@ -390,7 +389,7 @@ impl LeaderTerm {
                 let task = tasks::find_missing(self.stores.store.clone(), objects);
                 self.background.spawn(async move { Done::Input(Input::Missing(task.await)) });
             }
-            Output::UseKeys(ring, format) => self.stores.keys.set(&ring, format),
+            Output::UseKeys(ring) => self.stores.keys.set(&ring),
             Output::TakeCensus(expected) => {
                 let task = census::take(self.stores.clone(), expected);
                 self.background.spawn(async move { Done::Input(Input::Census(task.await)) });

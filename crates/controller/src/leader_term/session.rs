@@ -9,7 +9,7 @@ use driftwood_protocol::control::{
     AnchorOrder, Down, Greeting, Hello, Order, Role, SHORT_MESSAGE_BYTES_MAX, Up,
 };
 use driftwood_protocol::timeouts::{FOLLOWER_PING_EVERY, SESSION_SILENCE_MAX, VITALS_EVERY};
-use driftwood_protocol::{ClusterId, FormatLevel, FormatRange, Term};
+use driftwood_protocol::{ClusterId, Term};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
@@ -44,9 +44,8 @@ pub async fn announce(
 ) -> io::Result<()> {
     let exchange = async {
         let socket = network.connect_to(driftwood_tls::Role::Controller, address).await?;
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
-        let greeting = match node.filter(|_| outbound.level() >= FormatLevel::V3) {
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await?;
+        let greeting = match node {
             Some(node) => Greeting::PortsOf(node.to_owned(), ports.to_vec()),
             None => Greeting::Ports(ports.to_vec()),
         };
@@ -59,7 +58,7 @@ pub async fn announce(
 #[expect(clippy::large_enum_variant, reason = "nearly all of them are inputs")]
 pub enum Incoming {
     Input(Input),
-    Follower { session: SessionId, name: String, formats: FormatRange, says: FromFollower },
+    Follower { session: SessionId, name: String, says: FromFollower },
     Successor(Term),
     End(SessionId, DisconnectReason),
 }
@@ -90,15 +89,10 @@ pub struct Greeted {
 }
 
 /// The start of a connection, which is the same whether or not this controller leads.
-pub async fn greet(
-    cluster: ClusterId,
-    format: FormatLevel,
-    Caller { socket, permit }: Caller,
-) -> Option<Greeted> {
+pub async fn greet(cluster: ClusterId, Caller { socket, permit }: Caller) -> Option<Greeted> {
     let roles = socket.roles;
     let greeted = async {
-        let (mut inbound, outbound) =
-            handshake(socket, Encoding::Json, FormatRange::only(format)).await?;
+        let (mut inbound, outbound) = handshake(socket, Encoding::Json).await?;
         inbound.set_limit(Some(SHORT_MESSAGE_BYTES_MAX));
         io::Result::Ok((inbound.recv::<Greeting>().await?, inbound, outbound))
     };
@@ -164,12 +158,11 @@ pub async fn run(
                     listen(inbound, inbox, Some(backlog), permit, input).await
                 }
             }
-            Greeting::Follower(_, name, api_url, formats) => {
+            Greeting::Follower(_, name, api_url) => {
                 inbox.send(Incoming::Input(Input::FollowerServes(name.clone(), api_url))).await;
                 listen(inbound, inbox, None, None, |says| Incoming::Follower {
                     session: id,
                     name: name.clone(),
-                    formats,
                     says,
                 })
                 .await

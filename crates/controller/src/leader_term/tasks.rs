@@ -13,9 +13,7 @@ use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
 use driftwood_protocol::timeouts::STORE_TRIAL_TIMEOUT;
-use driftwood_protocol::{
-    Boot, ClusterId, FormatRange, ModuleHash, Position, ProgramId, Term, is_superseded,
-};
+use driftwood_protocol::{Boot, ClusterId, ModuleHash, Position, ProgramId, Term, is_superseded};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Finding, Job, Layers};
@@ -85,7 +83,7 @@ pub async fn depose(network: Arc<dyn Network>, address: String, cluster: Cluster
         let tell = async {
             let socket = network.connect_to(driftwood_tls::Role::Controller, &address).await?;
             // One that hangs up does not lead any more.
-            let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await;
+            let greeted = handshake(socket, Encoding::Json).await;
             let Ok((_, mut outbound)) = greeted else { return Ok(()) };
             outbound.send(&Greeting::Successor(cluster, term)).await
         };

@@ -280,7 +280,6 @@ fn millis_up_to(most: u64, text: &str) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::FormatLevel;
     use proptest::prelude::*;
 
     use super::*;
@@ -292,7 +291,7 @@ mod tests {
 
     fn stored(manifest: &Manifest) -> Result<Manifest, String> {
         let app = App { manifest: manifest.clone(), module: Default::default() };
-        let value = encode(FormatLevel::CURRENT, &app);
+        let value = encode(&app);
         decode::<App>(&value).map(|app| app.manifest)
     }
 

@@ -5,8 +5,8 @@ use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, BootRecord, Key, NameDigest, ProgramRecord, Reservation, Revisions, Secrets, Settings,
-    decode, decrypt, split_level,
+    App, BootRecord, Key, NameDigest, ProgramRecord, Receipt, Reservation, Revisions, Secrets,
+    Settings, decode, decrypt, split_level,
 };
 use crate::Vault;
 use crate::view::{AuditEntry, Token};
@@ -23,6 +23,7 @@ pub struct Stored<'a> {
 pub enum Record {
     DataKeys(Option<KeyRing>),
     Calls(u32, Option<Vec<AuditEntry>>),
+    Receipt(u32, Option<Receipt>),
     Tokens(Option<Vec<Token>>),
     Secrets(Option<Secrets>),
     NextId(Option<ProgramId>),
@@ -44,6 +45,9 @@ impl Stored<'_> {
             Key::DataKeys => Record::DataKeys(value.map(|it| decrypt(it, vault)).transpose()?),
             Key::Calls(page) => {
                 Record::Calls(page, value.map(|it| decrypt(it, vault)).transpose()?)
+            }
+            Key::Receipt(slot) => {
+                Record::Receipt(slot, value.map(|it| decrypt(it, vault)).transpose()?)
             }
             Key::Tokens => Record::Tokens(value.map(|it| decrypt(it, vault)).transpose()?),
             Key::Secrets => Record::Secrets(value.map(|it| decrypt(it, vault)).transpose()?),
@@ -113,6 +117,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::records::at_level;
     use crate::records::{encode, encode_compactly, encrypt};
 
     #[test]
@@ -124,8 +129,10 @@ mod tests {
         for (level, said) in
             [(FormatLevel::V1, Retry::Default), (FormatLevel::V2, Retry::Idempotent)]
         {
-            let (spec, record) =
-                (encrypt(level, &spec, &vault, [7; 12]), encode(level, &ProgramRecord::default()));
+            let (spec, record) = (
+                at_level(level, encrypt(&spec, &vault, [7; 12])),
+                at_level(level, encode(&ProgramRecord::default())),
+            );
             let (read, _) = program(&record, Some(&spec), &vault).unwrap();
             assert_eq!(read.egress, [said, Retry::Never].map(rule));
         }
@@ -135,7 +142,7 @@ mod tests {
         #[test]
         fn a_damaged_record_is_read_or_refused_and_a_shortened_one_is_refused(at: prop::sample::Index, byte: u8) {
             let record = ProgramRecord::default();
-            for value in [encode(FormatLevel::V1, &record), encode_compactly(FormatLevel::V2, &record)] {
+            for value in [at_level(FormatLevel::V1, encode(&record)), at_level(FormatLevel::V2, encode_compactly(&record))] {
                 let (at, mut value) = (at.index(value.len()), value.to_vec());
                 prop_assert!(decode::<ProgramRecord>(&value[..at]).is_err());
                 value[at] = byte;

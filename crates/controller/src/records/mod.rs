@@ -8,6 +8,7 @@
 //!   cluster/settings    Settings
 //!   cluster/tokens      the Tokens, encrypted
 //!   calls/PAGE          entries of the audit log, encrypted
+//!   receipts/SLOT       Receipt, encrypted; written in the same commit as its command's first change
 //!   boots/BOOT          BootRecord
 //!   apps/NAME           Revisions, encrypted
 //!   reserved/DIGEST     Reservation
@@ -27,6 +28,7 @@ mod compression;
 mod decoding;
 mod family;
 mod long_sleep;
+mod receipt;
 mod reservation;
 mod revisions;
 mod value;
@@ -49,16 +51,21 @@ pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::{LongSleep, SleepClock};
+pub use self::receipt::Receipt;
 pub use self::reservation::{NameDigest, Reservation};
 pub use self::revisions::Revisions;
+#[cfg(test)]
+pub use self::value::at_level;
 pub use self::value::{
     decode, decrypt, encode, encode_compactly, encrypt, encrypt_compactly, split_level, to_json,
 };
 use crate::view::PastIncarnation;
 
 /// Every directory that holds records.
-pub const DIRECTORIES: [&str; 9] =
-    ["cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage", "calls"];
+pub const DIRECTORIES: [&str; 10] = [
+    "cluster", "boots", "apps", "reserved", "specs", "programs", "access", "damage", "calls",
+    "receipts",
+];
 pub const LEASE_KEY: &str = "cluster/leader";
 
 /// Names a record. Commits take them in this order, so none refers to one that is not there yet.
@@ -67,6 +74,7 @@ pub enum Key {
     DataKeys,
     /// Before whatever the calls on this page have changed.
     Calls(u32),
+    Receipt(u32),
     Tokens,
     Secrets,
     NextId,
@@ -86,6 +94,7 @@ impl Key {
         match self {
             Self::DataKeys => "cluster/keys".into(),
             Self::Calls(page) => format!("calls/{page}"),
+            Self::Receipt(slot) => format!("receipts/{slot}"),
             Self::Tokens => "cluster/tokens".into(),
             Self::Secrets => "cluster/secrets".into(),
             Self::NextId => "cluster/next-id".into(),
@@ -106,6 +115,7 @@ impl Key {
         let key = match path.split_once('/')? {
             ("cluster", "keys") => Self::DataKeys,
             ("calls", page) => Self::Calls(page.parse().ok()?),
+            ("receipts", slot) => Self::Receipt(slot.parse().ok()?),
             ("cluster", "tokens") => Self::Tokens,
             ("cluster", "secrets") => Self::Secrets,
             ("cluster", "next-id") => Self::NextId,
@@ -212,7 +222,6 @@ pub struct Settings {
     /// read, by its own monotonic clock. So time may be lost at a change of leader, but is never gained.
     #[serde(default)]
     pub clock_ms: u64,
-    /// A leader of 0.4.0 drops this, and then counts those times as it always did.
     #[serde(default)]
     pub breaks: Breaks,
     /// From level 3 on.
@@ -331,8 +340,7 @@ pub struct ProgramRecord {
     /// It says nothing of the present incarnation, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unused_since_ms: Option<u64>,
-    /// The epoch for which `migrate` woke it from a long sleep, and the date. A leader of 0.4.0 drops this,
-    /// and may then move it as it always did.
+    /// The epoch for which `migrate` woke it from a long sleep, and the date.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migrated_asleep: Option<(Epoch, u64)>,
 }
@@ -383,6 +391,7 @@ mod tests {
         check_json::<Secrets>("secrets");
         check_json::<Vec<crate::view::Token>>("tokens");
         check_json::<Vec<crate::view::AuditEntry>>("calls");
+        check_json::<Receipt>("receipt");
         check_json::<Settings>("settings");
         check_json::<BootRecord>("boot");
         check_json::<App>("app");
@@ -403,7 +412,7 @@ mod tests {
         .into();
         let secrets = Secrets { values, ..Secrets::default() };
         let vault = Vault::new(b"one");
-        let stored = encrypt(FormatLevel::V1, &secrets, &vault, [7; 12]);
+        let stored = at_level(FormatLevel::V1, encrypt(&secrets, &vault, [7; 12]));
 
         assert!(!stored.windows(7).any(|window| window == b"hunter2"));
         assert_eq!(decrypt::<Secrets>(&stored, &vault).as_ref(), Ok(&secrets));
@@ -414,7 +423,7 @@ mod tests {
         #[test]
         fn changed_or_shortened_secrets_are_refused(at in 0..60usize, flip in 1..=u8::MAX) {
             let vault = Vault::new(b"one");
-            let stored = encrypt(FormatLevel::V1, &Secrets::default(), &vault, [7; 12]);
+            let stored = at_level(FormatLevel::V1, encrypt(&Secrets::default(), &vault, [7; 12]));
             let mut stored = stored.to_vec();
             let at = at % stored.len();
             prop_assert!(decrypt::<Secrets>(&stored[..at], &vault).is_err());

@@ -17,30 +17,26 @@ use serde::de::DeserializeOwned;
 use super::compression::{compress, decompress};
 use crate::Vault;
 
-pub fn encode(level: FormatLevel, record: &impl Serialize) -> Bytes {
-    with_level(level, &to_json(record))
+pub fn encode(record: &impl Serialize) -> Bytes {
+    with_level(&to_json(record))
 }
 
-pub fn encrypt(
-    level: FormatLevel,
-    record: &impl Serialize,
-    vault: &Vault,
-    nonce: [u8; 12],
-) -> Bytes {
-    with_level(level, &vault.encrypt(nonce, to_json(record).into()))
+pub fn encrypt(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
+    with_level(&vault.encrypt(nonce, to_json(record).into()))
 }
 
-pub fn encode_compactly(level: FormatLevel, record: &impl Serialize) -> Bytes {
-    with_level(level, &compress(&to_json(record)))
+pub fn encode_compactly(record: &impl Serialize) -> Bytes {
+    with_level(&compress(&to_json(record)))
 }
 
-pub fn encrypt_compactly(
-    level: FormatLevel,
-    record: &impl Serialize,
-    vault: &Vault,
-    nonce: [u8; 12],
-) -> Bytes {
-    with_level(level, &vault.encrypt(nonce, compress(&to_json(record))))
+pub fn encrypt_compactly(record: &impl Serialize, vault: &Vault, nonce: [u8; 12]) -> Bytes {
+    with_level(&vault.encrypt(nonce, compress(&to_json(record))))
+}
+
+/// The same value, as if `level` had written it.
+#[cfg(test)]
+pub fn at_level(level: FormatLevel, value: Bytes) -> Bytes {
+    [format!("v{level} ").as_bytes(), split_level(&value).expect("it is sound").1].concat().into()
 }
 
 pub fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, String> {
@@ -74,8 +70,8 @@ pub fn to_json(value: &impl Serialize) -> Bytes {
     serde_json::to_vec(value).expect("it is plain data").into()
 }
 
-fn with_level(level: FormatLevel, body: &[u8]) -> Bytes {
-    [format!("v{level} ").as_bytes(), body].concat().into()
+fn with_level(body: &[u8]) -> Bytes {
+    [format!("v{} ", FormatLevel::CURRENT).as_bytes(), body].concat().into()
 }
 
 fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {

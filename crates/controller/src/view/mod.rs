@@ -115,15 +115,24 @@ impl StatusView {
     }
 }
 
-/// Where the cluster stands in an upgrade.
+/// The cluster's format level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormatView {
     /// The level at which it writes.
     pub level: FormatLevel,
-    /// The highest that any of its nodes reads.
+    /// The same, since all its nodes are of one level.
     pub newest: FormatLevel,
-    /// The nodes that cannot read that one, up or down.
+    /// Empty, for the same reason.
     pub held_back_by: Vec<String>,
+}
+
+impl FormatView {
+    /// That of any cluster which this build leads.
+    pub const CURRENT: Self = Self {
+        level: FormatLevel::CURRENT,
+        newest: FormatLevel::CURRENT,
+        held_back_by: Vec::new(),
+    };
 }
 
 /// A deployed app.

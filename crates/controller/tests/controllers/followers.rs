@@ -12,7 +12,7 @@ use driftwood_protocol::control::{Down, Secret};
 use driftwood_protocol::timeouts::{
     FOLLOWER_PING_EVERY, LEASE_EXPIRES_AFTER, LEASE_POLL_EVERY, SILENT_LEASE_EXPIRES_AFTER,
 };
-use driftwood_protocol::{FormatLevel, FormatRange, Term};
+use driftwood_protocol::{FormatLevel, Term};
 use tokio::time::{Instant, sleep};
 
 use crate::fakes::{Fault, FaultyMetadata};
@@ -99,8 +99,7 @@ async fn a_leader_that_says_nothing_is_replaced_sooner_than_one_that_is_only_stu
         let mut port = rig.network.listen("c0:1").await.unwrap();
         let follower = rig.controller("c1", "").await;
         let socket = port.accept().await.unwrap();
-        let (_inbound, mut outbound) =
-            handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await.unwrap();
+        let (_inbound, mut outbound) = handshake(socket, Encoding::Json).await.unwrap();
         outbound.push(&Down::<u64>::Cluster(CLUSTER));
         for _ in 0..50 {
             sleep(FOLLOWER_PING_EVERY).await;

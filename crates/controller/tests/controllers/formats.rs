@@ -6,9 +6,12 @@ use bytes::Bytes;
 use driftwood_controller::view::{Drain, NodeState, ProgramState, Start};
 use driftwood_controller::{App, Command, Handle};
 use driftwood_metadata::{Expect, Metadata, Op, Versioned};
-use driftwood_net::UplinkEvent;
+use driftwood_net::{Network, UplinkEvent};
 use driftwood_protocol::control::Secret;
-use driftwood_protocol::{Boot, Epoch, FormatLevel, FormatRange, ModuleHash, ProgramId, fixtures};
+use driftwood_protocol::timeouts::{LEASE_CONFIRM_EVERY, LEASE_POLL_EVERY, LEASE_RENEW_EVERY};
+use driftwood_protocol::{Boot, Epoch, FormatLevel, ModuleHash, ProgramId, fixtures};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::sleep;
 
 use crate::rig::{CLUSTER, Rig, until};
 
@@ -126,41 +129,58 @@ async fn older_and_newer_metadata_is_refused_and_left_as_it_was_even_without_a_l
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_controller_takes_over_from_a_leader_of_level_1_only_if_that_has_stopped() {
+async fn a_controller_takes_over_from_an_older_leader_only_if_that_has_stopped() {
     const KEY: &str = "cluster/leader";
-    let lease = r#"v1 {"term":1,"holder":{"name":"old","control_address":"old:1","api_url":""},"nonce":7,"serial":9}"#;
-    let rig = Rig::new();
-    put(&rig, KEY, lease).await;
-    let renew = async {
-        loop {
-            let expect = Some(rig.metadata.get(KEY).await.unwrap().unwrap().version).into();
-            let put = Op::Put { key: KEY.into(), value: lease.into(), expect };
-            rig.metadata.commit(vec![put]).await.unwrap();
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-    };
-    let refusal = tokio::select! {
-        ended = rig.bind("c0", "").await.0.run(CLUSTER) => ended.unwrap_err().to_string(),
-        () = renew => unreachable!(),
-    };
-    assert!(refusal.contains("old leads at format level 1"), "{refusal}");
-    assert_eq!(contents(&rig).await[KEY].value, lease);
+    let holder = r#"{"name":"old","control_address":"old:1","api_url":""}"#;
+    for (level, period) in [(1, LEASE_RENEW_EVERY), (3, LEASE_CONFIRM_EVERY)] {
+        let lease = format!(r#"v{level} {{"term":1,"holder":{holder},"nonce":7,"serial":9}}"#);
+        let rig = Rig::new();
+        put(&rig, KEY, lease.clone()).await;
+        let renew = async {
+            loop {
+                let expect = Some(rig.metadata.get(KEY).await.unwrap().unwrap().version).into();
+                let put = Op::Put { key: KEY.into(), value: lease.clone().into(), expect };
+                rig.metadata.commit(vec![put]).await.unwrap();
+                sleep(period).await;
+            }
+        };
+        // An older node exits once any controller has named a newer level.
+        let call_as_an_old_node = async {
+            loop {
+                let mut socket = rig.network.connect("c0:1").await.unwrap();
+                assert!(socket.reader.read_u8().await.is_err(), "it was greeted");
+                sleep(LEASE_POLL_EVERY).await;
+            }
+        };
+        let controller = rig.bind("c0", "").await.0;
+        let refusal = tokio::select! {
+            biased;
+            () = renew => unreachable!(),
+            ended = controller.run(CLUSTER) => ended.unwrap_err().to_string(),
+            () = call_as_an_old_node => unreachable!(),
+        };
+        assert!(refusal.contains(&format!("leads at format level {level}")), "{refusal}");
+        let stored = contents(&rig).await;
+        assert!(stored.len() == 1 && stored[KEY].value == lease);
 
-    let handle = &rig.controller("c1", "").await.handle;
-    until("it leads", async || handle.status().await.is_ok()).await;
-    assert_eq!(handle.status().await.unwrap().format.unwrap().level, FormatLevel::CURRENT);
-    assert!(contents(&rig).await[KEY].value.starts_with(b"v4 "));
+        let handle = &rig.controller("c1", "").await.handle;
+        until("it leads", async || handle.status().await.is_ok()).await;
+        let raised = format!("v{} ", FormatLevel::CURRENT);
+        assert!(contents(&rig).await[KEY].value.starts_with(raised.as_bytes()));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_cannot_read_the_clusters_level_is_told_so_and_does_not_join() {
-    let rig = Rig::new();
-    let controller = rig.controller("c0", "").await;
+async fn a_node_that_meets_a_controller_of_another_level_says_nothing_and_gives_up() {
     for level in [FormatLevel::CURRENT.0 - 1, FormatLevel::CURRENT.0 + 1] {
-        let (_reports, mut events, _uplink) =
-            rig.uplink(CLUSTER, 1, FormatRange::only(FormatLevel(level)));
-        let Some(UplinkEvent::Refused(why)) = events.recv().await else { panic!("it was let in") };
-        assert_eq!(why.level, FormatLevel::CURRENT);
+        let rig = Rig::new();
+        let mut controller = rig.network.listen("c0:1").await.unwrap();
+        let (_reports, mut events, _uplink) = rig.uplink(CLUSTER, 1);
+        let (mut socket, mut said) = (controller.accept().await.unwrap(), Vec::new());
+        socket.writer.write_all(&[&b"DRFT"[..], &[level; 2]].concat()).await.unwrap();
+        let Some(UplinkEvent::Refused(why)) = events.recv().await else { panic!("it went on") };
+        assert_eq!(why.level.0, level);
+        socket.reader.read_to_end(&mut said).await.unwrap();
+        assert_eq!(said, [&b"DRFT"[..], &[FormatLevel::CURRENT.0; 2]].concat());
     }
-    assert_eq!(controller.handle.nodes().await.unwrap().len(), 1);
 }

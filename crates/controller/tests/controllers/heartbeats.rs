@@ -29,7 +29,7 @@ async fn a_heartbeat_reaches_the_leader_on_its_control_port_whatever_else_is_sen
     let _log = rig.journal.create(boot).await.unwrap();
     let socket = network.connect(&address).await.unwrap();
     let sender = network.datagram_sender(&socket.peer.unwrap().to_string()).unwrap();
-    let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, formats).await.unwrap();
+    let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await.unwrap();
     let hello = Hello {
         cluster: Some(CLUSTER),
         name: "e0".into(),

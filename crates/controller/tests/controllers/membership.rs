@@ -19,7 +19,7 @@ async fn a_node_of_another_cluster_is_neither_admitted_nor_told_anything() {
     let rig = Rig::new();
     let controller = rig.controller("c0", "").await;
     let _log = rig.journal.create(Boot(1)).await.unwrap();
-    let (_reports, mut events, _uplink) = rig.uplink(ClusterId(2), 1, FormatRange::SUPPORTED);
+    let (_reports, mut events, _uplink) = rig.uplink(ClusterId(2), 1);
     let event = timeout(LONG, events.recv()).await;
     assert!(event.is_err(), "{event:?}");
     assert_eq!(controller.handle.nodes().await.unwrap().len(), 1);
@@ -29,7 +29,7 @@ async fn a_node_of_another_cluster_is_neither_admitted_nor_told_anything() {
 async fn an_executor_is_admitted_only_once_its_log_is_found() {
     let rig = Rig::new();
     let handle = &rig.controller("c0", "").await.handle;
-    let (_reports, mut events, _uplink) = rig.uplink(CLUSTER, 1, FormatRange::SUPPORTED);
+    let (_reports, mut events, _uplink) = rig.uplink(CLUSTER, 1);
     assert!(matches!(events.recv().await, Some(UplinkEvent::Connected)));
     // It is told nothing but to begin again, with a new log.
     let event = timeout(LONG, events.recv()).await;
@@ -49,7 +49,7 @@ async fn join_as_anchor(rig: &Rig, texts: [&str; 4]) -> Option<(Inbound, Outboun
         (texts.map(String::from), FormatRange::SUPPORTED);
     let (boot, role) = (Boot(rand::random()), Role::Anchor { link_address, url });
     let socket = rig.network.connect("c0:1").await.ok()?;
-    let (mut inbound, mut outbound) = handshake(socket, Encoding::Json, formats).await.ok()?;
+    let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await.ok()?;
     outbound
         .send(&Greeting::Node(Hello {
             cluster: None,

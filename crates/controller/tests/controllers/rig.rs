@@ -113,7 +113,6 @@ impl Rig {
         &self,
         cluster: ClusterId,
         boot: u64,
-        formats: FormatRange,
     ) -> (mpsc::UnboundedSender<Report>, mpsc::Receiver<UplinkEvent<Order>>, JoinSet<()>) {
         let name = format!("e{boot}");
         let uplink = Uplink {
@@ -128,7 +127,7 @@ impl Rig {
                 name,
                 boot: Boot(boot),
                 role: Role::Executor,
-                formats,
+                formats: FormatRange::SUPPORTED,
             },
             log_progress: Some(Box::new(Default::default)),
         };
@@ -142,7 +141,7 @@ impl Rig {
 
     /// Starts the executor `e{boot}`.
     pub fn executor(&self, boot: u64) -> JoinHandle<()> {
-        let (reports, mut orders, uplink) = self.uplink(CLUSTER, boot, FormatRange::SUPPORTED);
+        let (reports, mut orders, uplink) = self.uplink(CLUSTER, boot);
         let journal = self.journal.clone();
         tokio::spawn(async move {
             let (_uplink, _log) = (uplink, journal.create(Boot(boot)).await);

@@ -264,7 +264,7 @@ impl Locked {
     }
 
     /// Nodes refuse metadata that they cannot read, but by then the stores have been started on it.
-    /// cluster.json does not record `raise-format`, so only the nodes can detect a raised level.
+    /// cluster.json does not record an upgrade, so only the nodes can detect a raised level.
     fn check_format(&self, cluster: &ClusterFile) -> anyhow::Result<()> {
         let cannot = format!("cannot start the cluster in {}", self.dir.display());
         match cluster.made_at_format {

@@ -11,7 +11,7 @@ use driftwood_net::{Encoding, Inbound, Network, Outbound, Tcp, handshake};
 use driftwood_protocol::control::{AnchorSettings, Binding, BoundSecret, Secret, UrlKey};
 use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::timeouts::KEEPALIVE;
-use driftwood_protocol::{Boot, Epoch, FormatRange, ProgramId, Spec, StreamId};
+use driftwood_protocol::{Boot, Epoch, ProgramId, Spec, StreamId};
 use driftwood_runtime::{Input, Program};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -78,8 +78,7 @@ impl OwnAnchor {
         // It refuses every link until it has adopted its settings.
         tokio::task::yield_now().await;
 
-        let (inbound, mut outbound) =
-            handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
+        let (inbound, mut outbound) = handshake(socket, Encoding::Compact).await?;
         outbound.push(&ToAnchor::Hello { executor, anchor: boot });
         let mut keepalive = interval(KEEPALIVE);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);

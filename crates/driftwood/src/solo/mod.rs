@@ -146,10 +146,6 @@ impl World for ThisMachine {
     fn entropy(&self, out: &mut [u8]) {
         rand::fill(out);
     }
-
-    fn format_level(&self) -> driftwood_protocol::FormatLevel {
-        driftwood_protocol::FormatLevel::CURRENT
-    }
 }
 
 /// Read only when the program asks, so that one which never does leaves the input to its shell.

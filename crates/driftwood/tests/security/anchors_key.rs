@@ -36,8 +36,7 @@ impl Thief {
     /// `None` if the leader hangs up.
     async fn greet(&self, greeting: Greeting) -> Option<(Inbound, Outbound)> {
         let socket = self.network.connect(&self.leader).await.ok()?;
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await.ok()?;
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await.ok()?;
         outbound.send(&greeting).await.ok()?;
         inbound.recv::<Down<AnchorOrder>>().await.ok().map(|_| (inbound, outbound))
     }

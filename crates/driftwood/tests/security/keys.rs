@@ -38,12 +38,12 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let as_executor = hello(control::Role::Executor);
     let as_anchor =
         hello(control::Role::Anchor { link_address: "localhost:1".into(), url: "ws://h:2".into() });
-    let as_controller = &Greeting::Follower(id, "spy".into(), "http://spy".into(), formats);
+    let as_controller = &Greeting::Follower(id, "spy".into(), "http://spy".into());
     let is_accepted = async |key: &Credentials, greeting: &Greeting| {
         let mut is_accepted = false;
         for controller in file.with_role(Role::Controller) {
             let socket = MutualTls(key.clone()).connect(&controller.address(1)).await?;
-            let greeted = handshake(socket, Encoding::Json, formats).await;
+            let greeted = handshake(socket, Encoding::Json).await;
             let Ok((mut inbound, mut outbound)) = greeted else { continue };
             _ = outbound.send(greeting).await;
             is_accepted |= inbound.recv::<Value>().await.is_ok();
@@ -54,7 +54,7 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
     let may_send_drafts = async |key: &Credentials| {
         let standby = file.with_role(Role::Executor).next().context("no executor")?.address(0);
         let socket = MutualTls(key.clone()).connect(&standby).await?;
-        let greeted = handshake(socket, Encoding::Compact, formats).await;
+        let greeted = handshake(socket, Encoding::Compact).await;
         let Ok((mut inbound, _outbound)) = greeted else { return Ok(false) };
         anyhow::Ok(inbound.recv::<ClusterId>().await.is_ok())
     };
@@ -73,12 +73,8 @@ fn an_anchors_key_opens_no_store_and_no_key_passes_for_another_role() -> Result<
         assert_stores_refuse(&file, &anchor).await?;
 
         let link = file.with_role(Role::Anchor).next().context("no anchor")?.address(1);
-        let (mut inbound, mut outbound) = handshake(
-            MutualTls(anchor.clone()).connect(&link).await?,
-            Encoding::Compact,
-            FormatRange::SUPPORTED,
-        )
-        .await?;
+        let (mut inbound, mut outbound) =
+            handshake(MutualTls(anchor.clone()).connect(&link).await?, Encoding::Compact).await?;
         _ = outbound.send(&ToAnchor::Hello { executor: Boot(1), anchor: Boot(2) }).await;
         assert!(inbound.recv::<()>().await.is_err());
         Ok(())

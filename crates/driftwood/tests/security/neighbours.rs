@@ -48,8 +48,7 @@ fn get(address: &str, path: &str) -> Result<String> {
 /// The key behind every URL, if the controller gives it to one who says that it is an anchor.
 async fn pose_as_anchor(network: &dyn Network, controller: &str) -> Option<Secret> {
     let socket = network.connect(controller).await.ok()?;
-    let (mut inbound, mut outbound) =
-        handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await.ok()?;
+    let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await.ok()?;
     let role = control::Role::Anchor { link_address: "127.0.0.1:1".into(), url: "ws://x".into() };
     let hello = Hello {
         cluster: None,

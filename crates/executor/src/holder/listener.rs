@@ -10,7 +10,7 @@ use driftwood_net::pre_auth::PreAuthQueue;
 use driftwood_net::{Encoding, Inbound, Listener, Outbound, Socket, handshake, within};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::feed::{Call, Has, Offer, ToOwner, ToStandby};
-use driftwood_protocol::{ClusterId, FormatRange, ProgramId};
+use driftwood_protocol::{ClusterId, ProgramId};
 use driftwood_tls::Role;
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use tokio::sync::{Mutex, mpsc};
@@ -41,8 +41,7 @@ impl Calls {
     pub fn new(listener: Box<dyn Listener>, cluster: ClusterId) -> Self {
         let greet = move |socket: Socket| async move {
             socket.roles.contains(Role::Executor).then_some(())?;
-            let (mut inbound, mut outbound) =
-                handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await.ok()?;
+            let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await.ok()?;
             outbound.send(&cluster).await.ok()?;
             Some((inbound.recv().await.ok()?, inbound, outbound))
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake, within};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::feed::{Call, Has, Offer, ToOwner, ToStandby};
-use driftwood_protocol::{ClusterId, FormatRange, ProgramId};
+use driftwood_protocol::{ClusterId, ProgramId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
@@ -199,8 +199,7 @@ pub async fn dial(
     call: Call,
 ) -> io::Result<(Inbound, Outbound)> {
     let socket = network.connect_to(driftwood_tls::Role::Executor, address).await?;
-    let (mut inbound, mut outbound) =
-        handshake(socket, Encoding::Compact, FormatRange::SUPPORTED).await?;
+    let (mut inbound, mut outbound) = handshake(socket, Encoding::Compact).await?;
     let theirs: ClusterId = inbound.recv().await?;
     if theirs != ours {
         tracing::warn!("the standby at {address} belongs to cluster {theirs}, and not to {ours}");

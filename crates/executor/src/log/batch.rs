@@ -105,16 +105,11 @@ impl Default for Encoder {
 }
 
 impl Encoder {
-    pub fn encode(
-        &mut self,
-        Batch { body, .. }: &mut Batch,
-        uptime: Duration,
-        level: FormatLevel,
-    ) -> Bytes {
+    pub fn encode(&mut self, Batch { body, .. }: &mut Batch, uptime: Duration) -> Bytes {
         let uptime_ns = u64::try_from(uptime.as_nanos()).unwrap_or(u64::MAX);
         body[..UPTIME_BYTES].copy_from_slice(&uptime_ns.to_le_bytes());
         let frame = self.0.compress(body).expect("zstd compresses anything");
-        envelope::wrap(level, &frame).into()
+        envelope::wrap(FormatLevel::CURRENT, &frame).into()
     }
 }
 
@@ -169,7 +164,7 @@ mod tests {
         chunks
             .iter()
             .for_each(|chunk| batch.push(chunk.incarnation, chunk.sequence, &chunk.records));
-        Encoder::default().encode(&mut batch, UPTIME, FormatLevel::CURRENT).into()
+        Encoder::default().encode(&mut batch, UPTIME).into()
     }
 
     #[test]

@@ -432,7 +432,7 @@ mod tests {
             let mut noise = vec![0; noise_bytes];
             rand::fill(&mut noise[..]);
             batch.push(incarnation(3), sequence, &noise);
-            writer.append(encoder.encode(&mut batch, Duration::ZERO, Default::default()));
+            writer.append(encoder.encode(&mut batch, Duration::ZERO));
         }
         while writer.committed().await.unwrap() < Position(END) {}
         journal

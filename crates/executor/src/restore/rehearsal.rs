@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_worker::{Activity, Command, Event, FailureKind};
 use tokio::time::timeout;
 
@@ -31,10 +30,8 @@ pub(super) enum Verdict {
 pub(super) async fn rehearse(
     replica: &mut Replica,
     time_left: Duration,
-    level: FormatLevel,
     patience: Duration,
 ) -> Result<Verdict, RestoreError> {
-    replica.send(Command::FormatLevel(level));
     replica.send(Command::Rehearse(time_left + MARGIN));
     let (mut waited, mut cpu, mut first_cpu) = (Duration::ZERO, Duration::ZERO, None);
     let watch = async {

@@ -107,9 +107,7 @@ impl Candidate {
 
 impl Trial {
     fn begin(replica: Replica, inheritance: Inheritance, clock: Arc<Clock>) -> Self {
-        let level = clock.format_level();
         let mut trial = Self { replica, clock, chunks: Vec::new(), timer: None };
-        trial.worker().send(Command::FormatLevel(level));
         trial.worker().send(Command::Try(inheritance));
         trial
     }

@@ -70,7 +70,7 @@ async fn a_layer_of_another_level_is_refused_and_left_as_it_is() {
     }
 
     // The layer is of this level, and only its encryption is of the next.
-    cache.store().keys().set(&Keys::ring_for_tests(), OTHER_LEVELS[1]);
+    cache.store().keys().set_as_level(&Keys::ring_for_tests(), OTHER_LEVELS[1]);
     cache.store().put(&key, sound.clone()).await.unwrap();
     assert_refused(&mut rig, "layer", OTHER_LEVELS[1]).await;
 

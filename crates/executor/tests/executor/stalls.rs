@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Store;
 use driftwood_encryption::Keys;
+use driftwood_protocol::Layer;
 use driftwood_protocol::control::{Order, Report, Secret, Status};
 use driftwood_protocol::timeouts::{STALL_MAX, STALLED_AFTER};
-use driftwood_protocol::{FormatLevel, Layer};
 use driftwood_runtime::{Engine, Files, prepare};
 use driftwood_worker::{Launcher, Processes};
 use tokio::time::timeout;
@@ -59,7 +59,7 @@ async fn a_restore_that_waits_for_its_fallback_goes_on_once_the_latest_checkpoin
     let (keys, mut ring) = (Keys::for_tests(), Keys::ring_for_tests());
     ring.current = ring.current.next();
     ring.keys.insert(ring.current, Secret("second".into()));
-    keys.set(&ring, FormatLevel::CURRENT);
+    keys.set(&ring);
     let writer = Store::new(rig.objects.clone(), keys);
     writer.put(&unavailable.key(PROGRAM), sound.clone()).await.unwrap();
     history.fallback.insert(history.latest.clone()).checkpoint.layers = vec![unavailable];

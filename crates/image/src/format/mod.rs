@@ -32,13 +32,13 @@ const MAGIC: [u8; 4] = *b"DWIL";
 pub(crate) const PREAMBLE_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 12;
 
-pub(crate) fn preamble(level: FormatLevel) -> Vec<u8> {
-    [MAGIC, u32::from(level.version()).to_le_bytes()].concat()
+pub(crate) fn preamble() -> Vec<u8> {
+    [MAGIC, u32::from(FormatLevel::CURRENT.version()).to_le_bytes()].concat()
 }
 
-pub(crate) fn trailer(level: FormatLevel, index: &[u8]) -> Vec<u8> {
+pub(crate) fn trailer(index: &[u8]) -> Vec<u8> {
     let length = crate::writer::narrow::<u32>(index.len()).to_le_bytes();
-    [&length[..], &checksum(level.version(), index).to_le_bytes()].concat()
+    [&length[..], &checksum(FormatLevel::CURRENT.version(), index).to_le_bytes()].concat()
 }
 
 /// Reads and verifies the index, and nothing else.
@@ -59,16 +59,15 @@ pub(crate) fn read(source: Source) -> Result<Layer, Corrupt> {
     if checksum(version, &index) != trailer.get_u64_le() {
         return Err(Corrupt::Index);
     }
-    let level = FormatLevel::of_version(version)?;
     let space = Space(PREAMBLE_BYTES..index_start);
-    let (parts, state) = match level {
+    let (parts, state) = match FormatLevel::of_version(version)? {
         FormatLevel::V1 => v1::read_index(&index, space)?,
         _ => v2::read_index(&index, space)?,
     };
     if state.bytes > MAX_STATE_BYTES {
         return Err(Corrupt::Malformed("its state is too large"));
     }
-    Ok(Layer { level, parts: parts.into(), state, source })
+    Ok(Layer { parts: parts.into(), state, source })
 }
 
 fn checksum(version: u8, index: &[u8]) -> u64 {

@@ -110,9 +110,14 @@ fn layers_written_at_level_1_still_load() {
 fn a_layer_from_a_newer_build_is_not_called_damaged() {
     let next = FormatLevel(FormatLevel::CURRENT.0 + 1);
     let mut memory = Memory::start(&module_data(DATA_PAGES), Mode::Portable);
-    let newer = memory.capture(b"state").at_level(next).encode();
+    let mut newer = memory.capture(b"state").encode().to_vec();
+    newer[4] = next.version();
+    let (body, trailer) = newer.split_last_chunk_mut::<12>().unwrap();
+    let index_bytes = u32::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
+    let checksum = xxh3_64_with_seed(&body[body.len() - index_bytes..], next.0.into());
+    trailer[4..].copy_from_slice(&checksum.to_le_bytes());
     let expected = Corrupt::Unsupported(next.check().unwrap_err());
-    assert_eq!(Image::open(vec![newer]).err(), Some(expected));
+    assert_eq!(Image::open(vec![newer.into()]).err(), Some(expected));
 }
 
 /// Changes a layer's index and puts its checksum right, as only an attacker or a bug could.

@@ -110,7 +110,6 @@ impl Driver {
 
     fn adopt(&mut self, Spare { index, writer }: Spare) {
         self.ledgers.insert(index, writer);
-        self.pipeline.format_level = *self.journal.format_level.borrow();
         self.pipeline.handle_spare(index, Instant::now());
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftwood_protocol::{FormatLevel, Position};
+use driftwood_protocol::Position;
 use tokio::time::Instant;
 
 use crate::chain::Segment;
@@ -69,8 +69,6 @@ impl Run {
 }
 
 pub struct Pipeline {
-    /// What the headers of new ledgers are written at.
-    pub format_level: FormatLevel,
     rolling: Rolling,
     committed: Position,
     /// Every entry from `committed` on, kept in case it has to be sent again.
@@ -86,7 +84,6 @@ impl Pipeline {
     /// A pipeline that expects its first spare without asking.
     pub fn new(rolling: Rolling) -> Self {
         Self {
-            format_level: FormatLevel::CURRENT,
             rolling,
             committed: Position(0),
             pending: VecDeque::new(),
@@ -180,7 +177,7 @@ impl Pipeline {
             since,
             needs_rollover: false,
         });
-        let header = format::encode_header(self.format_level, start);
+        let header = format::encode_header(start);
         self.actions.push_back(Action::Append(index, header));
         unsent.into_iter().for_each(|entry| self.send(entry));
     }

@@ -30,7 +30,6 @@ use crate::{Boot, EgressRule, FormatLevel, Offset};
 pub const WINDOW_BYTES: usize = 1 << 20;
 
 /// The window for a resuming user's output once its program is ending. It covers all that a host keeps.
-/// Anchors take so much from format level 3 on.
 pub const LAST_WINDOW_BYTES: usize = 5 << 20;
 
 /// The most data in one frame, so that a large prompt does not hold up other streams' tokens.

@@ -2,7 +2,7 @@
 //!
 //! It makes no more records, so what anchors say stays in its inbox, and is only looked at there.
 
-use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
+use driftwood_protocol::{Boot, Frame, StreamId};
 
 use super::Program;
 use crate::Input;
@@ -15,13 +15,12 @@ impl Program {
             if !recorder.is_covered() {
                 return None;
             }
-            let has_last_window = recorder.format_level() >= FormatLevel::V3;
             let streams = &mut recorder.state.host.net.streams;
             let of_request = recorder.inbox.iter().rev().find_map(|input| {
                 let Input::Frame(id, Frame::Ack(upto)) = input else { return None };
                 Some((*id, streams.poll_rest_of_request(*id, *upto)?))
             });
-            of_request.or_else(|| has_last_window.then(|| streams.poll_last_output())?)
+            of_request.or_else(|| streams.poll_last_output())
         })
     }
 

@@ -118,6 +118,6 @@ impl Program {
         let mut recorder = self.recorder.lock();
         let files = recorder.state.host.fs.pages().map_or(Ok(None), Pages::capture)?;
         let heap = self.guest.capture(|guest| checkpoint::encode(&self.owner, guest, &recorder))?;
-        Ok(Some(files.into_iter().fold(heap, Snapshot::and).at_level(recorder.format_level())))
+        Ok(Some(files.into_iter().fold(heap, Snapshot::and)))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Failure;
-use driftwood_protocol::{Boot, FormatLevel, Frame, StreamId};
+use driftwood_protocol::{Boot, Frame, StreamId};
 
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
 use crate::checkpoint::Idle;
@@ -24,20 +24,6 @@ pub(super) const WALL_JUMP_NS: u64 = 1_000_000;
 impl Recorder {
     pub fn is_live(&self) -> bool {
         matches!(self.mode, Mode::Live(_))
-    }
-
-    /// The level to write a checkpoint at. During replay there is no `World` to give the cluster's
-    /// level.
-    pub fn format_level(&self) -> FormatLevel {
-        match &self.mode {
-            Mode::Live(live) => live.world.format_level(),
-            Mode::Replay { .. } if self.state.host.fs.keeps_details() => FormatLevel::V3,
-            Mode::Replay { .. } if self.state.host.net.has_refusals() => FormatLevel::V3,
-            Mode::Replay { .. } if self.state.host.net.streams.are_outgoing_apart() => {
-                FormatLevel::V3
-            }
-            Mode::Replay { .. } => FormatLevel::CURRENT,
-        }
     }
 
     pub fn go_live(&mut self, world: Arc<dyn World>, stopped_at: Option<Duration>) {
@@ -72,7 +58,7 @@ impl Recorder {
         self.set_outgoing_apart();
         self.state.host.net.streams.handle_going_live();
         if let Some(rules) = self.state.host.new_egress() {
-            if self.state.calls > 0 && self.format_level() >= FormatLevel::V3 {
+            if self.state.calls > 0 {
                 self.admit_own(Record::LastAttempts(&rules));
             }
             self.admit_own(Record::Egress(&rules));
@@ -83,19 +69,17 @@ impl Recorder {
         }
     }
 
-    /// Does nothing until the cluster is at level 3.
     pub fn keep_file_details(&mut self) {
         let lacks = self.state.host.fs.paged().is_some_and(|files| !files.keeps_details());
-        if lacks && self.format_level() >= FormatLevel::V3 {
+        if lacks {
             self.admit_own(Record::FileDetails);
         }
     }
 
-    /// Likewise. It goes with other records, since a raise of the level must wake nobody.
+    /// It goes with other records, so that it wakes nobody.
     fn set_outgoing_apart(&mut self) {
         if !self.state.host.net.streams.are_outgoing_apart()
             && matches!(&self.mode, Mode::Live(live) if live.writer.len() > 0)
-            && self.format_level() >= FormatLevel::V3
         {
             self.admit_own(Record::OutgoingApart);
         }
@@ -138,20 +122,16 @@ impl Recorder {
                 continue;
             }
             for cancel in self.state.host.net.streams.cancels_lost_by(&input) {
-                if self.format_level() >= FormatLevel::V3 {
-                    self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
-                }
+                self.admit_own(Record::Network(Arrival::ResendCancel(cancel)));
             }
-            if self.state.host.net.streams.has_names_to_condense()
-                && self.format_level() >= FormatLevel::V3
-            {
+            if self.state.host.net.streams.has_names_to_condense() {
                 self.admit_own(Record::Network(Arrival::CondenseNames));
             }
             let streams = &self.state.host.net.streams;
             let record = match &input {
-                Input::Frame(id, frame) => streams
-                    .deduplicate(*id, frame, || self.format_level())
-                    .map(|new| new.map(Record::Network)),
+                Input::Frame(id, frame) => {
+                    streams.deduplicate(*id, frame).map(|new| new.map(Record::Network))
+                }
                 Input::Route(route) => Ok(streams.deduplicate_route(*route).map(Record::Network)),
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))
@@ -163,8 +143,7 @@ impl Recorder {
                     continue;
                 }
                 Input::AnchorInDoubt(anchor) => {
-                    let level = self.format_level();
-                    while let Some(moved) = self.state.host.net.withdraw_answer(*anchor, level) {
+                    while let Some(moved) = self.state.host.net.withdraw_answer(*anchor) {
                         self.admit_own(Record::Network(moved));
                     }
                     continue;
@@ -189,7 +168,6 @@ impl Recorder {
             let admitted =
                 record.and_then(|record| record.map_or(Ok(()), |record| self.admit(record)));
             if let (Some(claim), Input::Frame(id, _)) = (claim, &input)
-                && self.format_level() >= FormatLevel::V3
                 && let Some(next) = self.state.host.net.streams.follow_claim(*id, claim)
             {
                 self.admit_own(Record::Network(next));
@@ -251,9 +229,7 @@ impl Recorder {
         };
         for (id, _) in Vec::from_iter(lost_streams.extract_if(.., is_due)) {
             let reset = Frame::Reset(Failure::Unknown);
-            if let Ok(Some(arrival)) =
-                self.state.host.net.streams.deduplicate(id, &reset, || self.format_level())
-            {
+            if let Ok(Some(arrival)) = self.state.host.net.streams.deduplicate(id, &reset) {
                 self.admit_own(Record::Network(arrival));
             }
         }
@@ -266,9 +242,7 @@ impl Recorder {
         }
         if let Hold::Released { refused } = hold {
             for key in refused {
-                if let Some(content) = self.state.host.net.content_of_held(key)
-                    && self.format_level() >= FormatLevel::V3
-                {
+                if let Some(content) = self.state.host.net.content_of_held(key) {
                     self.admit_own(Record::Network(Arrival::RefuseContent(content)));
                 }
             }
@@ -375,7 +349,6 @@ impl Recorder {
         let Mode::Live(live) = &mut self.mode else { return None };
         let State { host, calls, steps, boundary, .. } = &mut self.state;
         (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
-            live.writer.follow(live.world.format_level());
             live.writer
                 .finish(boundary, Summary { calls: *calls, steps: *steps, digest: host.digest() })
         })

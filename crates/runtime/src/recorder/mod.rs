@@ -181,7 +181,6 @@ impl Recorder {
     pub fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
-        live.writer.follow(live.world.format_level());
         live.writer.push(self.state.boundary, self.state.calls, record);
         live.unsynced |= self.strict;
         Ok(())

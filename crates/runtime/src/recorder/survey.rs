@@ -68,8 +68,6 @@ pub struct Juncture {
     pub chunks: u64,
     /// Set if it lies within the last of those.
     pub cut: Option<Cut>,
-    /// How many whole chunks lead to an earlier moment, since which no turn has begun and no user was answered.
-    pub whole_chunks: Option<u64>,
     /// The input.
     pub cause: Cause,
     /// The guest's clock.
@@ -362,8 +360,7 @@ impl Surveyor {
         let is_alone = turns_waiting == 0
             && !arrived.has_unread_turns
             && latest.is_none_or(|it| it.chunks <= arrived.chunks);
-        let whole_chunks = is_first.then_some(arrived.chunks);
-        let mut it = Juncture { whole_chunks, turns_waiting, ..arrived.before(Cause::Turn) };
+        let mut it = Juncture { turns_waiting, ..arrived.before(Cause::Turn) };
         if !(is_first && is_alone) {
             let (calls, stream, bytes) = (state.calls - 1, key.0, *offset as u64);
             it.cut = Some(Cut { calls, stream, bytes, spares_others: false, steps_max: 0 });
@@ -414,7 +411,6 @@ impl Start {
         Juncture {
             chunks,
             cut: None,
-            whole_chunks: Some(chunks),
             cause,
             clock,
             turns_waiting: 0,

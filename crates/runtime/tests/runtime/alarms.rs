@@ -135,7 +135,6 @@ fn a_day_must_match_both_fields_if_either_begins_with_a_star() {
         ("0 0 17 * TUE", "01-17", "03-02"),
     ] {
         let guest = &mut ScriptedGuest::new();
-        guest.world.set_format_level(driftwood_protocol::FormatLevel::V3);
         for day in [first, after_40_days] {
             set(guest, "a", &json!({"cron": cron, "path": "/"}).to_string());
             let at = format!("2027-{day}T00:00:00Z");

@@ -1,6 +1,5 @@
 //! HTTP requests as effects.
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_protocol::{EgressRule, Frame, Retry, Serial, Spec, StreamId};
 use driftwood_runtime::Input;
@@ -298,29 +297,24 @@ fn a_document_that_breaks_off_becomes_an_answer_that_forbids_retrying() {
 }
 
 #[test]
-fn a_document_whose_head_takes_two_frames_is_held_back_from_level_3_on() {
+fn a_document_whose_head_takes_two_frames_is_held_back() {
     let begun =
         format!("HTTP/1.1 200 OK\r\nA: {}\r\nContent-Length: 2\r\n\r\no", "a".repeat(40_000));
-    for level in [FormatLevel::V2, FormatLevel::V3] {
-        under_every_disruption(|guest| {
-            guest.world.set_format_level(level);
-            let fd = guest.connect("model:80").unwrap();
-            guest.write(fd, SDK_CALL).unwrap();
-            guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
-            assert_eq!(guest.read(fd).is_ok(), level == FormatLevel::V2);
-            if level == FormatLevel::V3 {
-                guest.lose_anchor(ANCHOR);
-                assert_error(guest.read(fd), "424");
-            }
-        });
-    }
+
+    under_every_disruption(|guest| {
+        let fd = guest.connect("model:80").unwrap();
+        guest.write(fd, SDK_CALL).unwrap();
+        guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());
+        assert!(guest.read(fd).is_err());
+        guest.lose_anchor(ANCHOR);
+        assert_error(guest.read(fd), "424");
+    });
 }
 
 #[test]
 fn a_stream_whose_head_takes_two_frames_is_not_held_back() {
     let begun = chunked(&format!("text/event-stream\r\nA: {}", "a".repeat(40_000)));
     under_every_disruption(|guest| {
-        guest.world.set_format_level(FormatLevel::V3);
         let fd = guest.connect("model:80").unwrap();
         guest.write(fd, SDK_CALL).unwrap();
         guest.peer(egress(ANCHOR, 1)).sender.write(begun.as_bytes());

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use driftwood_protocol::Spec;
 use driftwood_protocol::copy::{Change, FORGOTTEN, Found, MODE_COOKIE, Piece, Request, Work};
-use driftwood_protocol::{FormatLevel, Spec};
 use driftwood_runtime::{Fault, Program, edits_between};
 
 use crate::rig::{DISRUPTIONS, spec};
@@ -70,7 +70,7 @@ fn a_deleted_file_lives_on_while_it_is_open() {
 }
 
 #[test]
-fn permissions_and_times_of_change_begin_at_level_3_and_the_journal_before_it_replays() {
+fn files_have_permissions_and_times_of_change() {
     under_every_disruption(|guest| {
         let fd = open(guest, "tmp/a", CREATE, WRITE).unwrap();
         let try_all = |guest: &mut ScriptedGuest| {
@@ -81,8 +81,6 @@ fn permissions_and_times_of_change_begin_at_level_3_and_the_journal_before_it_re
             let stat = guest.call("fd_filestat_get", &[fd, DATA], b"").unwrap();
             (found, is_set, stat.word(DATA + 16) >> 16, stat.word(DATA + 56) == 7)
         };
-        assert_eq!(try_all(guest), (vec![Found::Directory(Vec::new(), None)], false, 0, true));
-        guest.world.set_format_level(FormatLevel::V3);
         guest.crash(Duration::ZERO);
         assert_eq!(try_all(guest), (vec![Found::Mode(0o755)], true, 0o100_750, false));
 

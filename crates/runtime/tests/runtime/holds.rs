@@ -1,6 +1,5 @@
 //! Programs whose effects and outgoing connections wait for their release.
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::permit::Hold;
 use driftwood_runtime::Input;
 
@@ -114,12 +113,9 @@ fn what_was_waiting_in_a_backup_keeps_its_key_and_is_in_doubt() {
 }
 
 #[test]
-fn a_refused_request_stays_refused_after_the_release_from_level_3_on() {
-    for (level, is_between_tries) in
-        [(FormatLevel::V2, false), (FormatLevel::V3, false), (FormatLevel::V3, true)]
-    {
+fn a_refused_request_stays_refused_after_the_release() {
+    for is_between_tries in [false, true] {
         let scenario = |guest: &mut ScriptedGuest| {
-            guest.world.set_format_level(level);
             set_hold(guest, Hold::Held);
             let first = post(guest, "model:80", "/pay", "");
             let refused = vec![guest.program.streams()[0].key.clone().unwrap()];
@@ -128,12 +124,10 @@ fn a_refused_request_stays_refused_after_the_release_from_level_3_on() {
             }
             set_hold(guest, Hold::Released { refused });
             let again = post(guest, "model:80", "/pay", "X-Trace: 2\r\n");
-            assert_eq!(guest.peers.is_empty(), level == FormatLevel::V3);
-            if level == FormatLevel::V3 {
-                assert!(guest.read(again).unwrap().starts_with("HTTP/1.1 403"));
-                post(guest, "model:80", "/pay?another", "");
-                assert_eq!(guest.peers.len(), 1);
-            }
+            assert!(guest.peers.is_empty());
+            assert!(guest.read(again).unwrap().starts_with("HTTP/1.1 403"));
+            post(guest, "model:80", "/pay?another", "");
+            assert_eq!(guest.peers.len(), 1);
         };
         match is_between_tries {
             true => scenario(&mut ScriptedGuest::new()),

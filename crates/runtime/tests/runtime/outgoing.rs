@@ -1,9 +1,9 @@
-//! The room and the anchors of the streams that a program opens, before and after the level is raised.
+//! The room and the anchors of the streams that a program opens.
 
 use std::time::Duration;
 
 use driftwood_protocol::stream::Failure;
-use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame};
+use driftwood_protocol::{Boot, EgressRule, Frame};
 use driftwood_runtime::Input;
 
 use crate::alarms::{NINE, rings, set};
@@ -32,9 +32,6 @@ fn users_cannot_take_the_streams_that_an_alarms_handler_needs() {
         guest.connect_user();
         guest.get("sock_accept", &[listener, 0], b"").unwrap();
     }
-    assert_eq!(notify(guest, "model:80"), None, "journals of level 2 must replay as they ran");
-
-    guest.world.set_format_level(FormatLevel::V3);
     guest.world.advance(Duration::from_mins(61));
     assert_eq!(rings(guest), ["a"]);
     assert_eq!(notify(guest, "model:80"), Some(ANCHOR));
@@ -59,10 +56,6 @@ fn calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait() {
             notify(guest, address).unwrap()
         };
         assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
-        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), OTHER_ANCHOR);
-
-        guest.world.set_format_level(FormatLevel::V3);
-        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
         assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), ANCHOR);
         assert_eq!(notify_by(guest, OTHER_ANCHOR, "model:80"), OTHER_ANCHOR);
 
@@ -81,7 +74,6 @@ fn calls_to_children_follow_the_user_while_all_have_been_answered() {
         let mut spec = spec();
         spec.egress.push(EgressRule::new("http://kid.app.driftwood".parse().unwrap()));
         let guest = &mut ScriptedGuest::with(spec, disruption);
-        guest.world.set_format_level(FormatLevel::V3);
         notify(guest, "model:80");
         for route in [ANCHOR, OTHER_ANCHOR, ANCHOR] {
             guest.program.deliver(Input::Route(Some(route)));

@@ -262,7 +262,7 @@ fn what_is_too_long_or_too_old_to_keep_is_in_doubt_and_is_not_run_again() {
         guest.close(fd);
         guest.peer(stream).read();
     }
-    for call in [(1, 1), (1, 2), (600, 2)] {
+    for call in [(1, 2), (600, 2)] {
         assert_error(repeat(guest, call), "424");
     }
     assert_eq!(repeat(guest, (599, 2)), Ok(ANSWER.into()));
@@ -304,7 +304,6 @@ fn new_code_is_not_given_a_call_that_the_old_code_has_had() {
 #[test]
 fn a_call_that_many_have_overtaken_is_delivered_unless_a_later_attempt_was() {
     let guest = &mut ScriptedGuest::new();
-    guest.world.set_format_level(FormatLevel::V3);
     for call in [(1, 2)].into_iter().chain((3..600).map(|number| (number, 1))) {
         let stream = attempt(guest, ANCHOR, call, REQUEST);
         let fd = accept(guest).unwrap();

@@ -34,9 +34,9 @@ fn each_message_that_the_guest_reads_is_a_turn_and_a_fork_between_two_can_be_rep
     guest.peer(user).sender.write(b"\x81\x01c");
     guest.run_until_idle();
 
-    let [handshake, first, second] = turns(guest)[..] else { panic!("{:?}", turns(guest)) };
-    assert!(handshake.whole_chunks.is_some() && first.whole_chunks.is_some());
-    assert!(matches!(second.cut, Some(Cut { bytes: 5, .. })) && second.whole_chunks.is_none());
+    let [handshake, _, second] = turns(guest)[..] else { panic!("{:?}", turns(guest)) };
+    assert!(handshake.cut.is_none());
+    assert!(matches!(second.cut, Some(Cut { bytes: 5, .. })));
 
     let fork = || {
         let mut program = Program::new(&guest.code, &guest.spec).unwrap();

@@ -3,7 +3,7 @@
 use driftwood_protocol::answer_pieces::{FollowUp, Piece};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{FormatLevel, Frame, Resume, StreamId};
+use driftwood_protocol::{Frame, Resume, StreamId};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, REQUEST, answer, effect};
@@ -128,24 +128,19 @@ fn an_answer_that_the_guest_closes_is_cancelled() {
 }
 
 #[test]
-fn a_cancellation_that_its_anchor_never_took_goes_through_another_from_level_3_on() {
+fn a_cancellation_that_its_anchor_never_took_goes_through_another() {
     let refusal = || Input::Frame(egress(ANCHOR, 2), Frame::Reset(Failure::AnchorLost));
-    for level in [FormatLevel::V2, FormatLevel::V3] {
-        for loss in [refusal(), Input::AnchorLost(ANCHOR)] {
-            let guest = &mut ScriptedGuest::new();
-            guest.world.set_format_level(level);
-            let fd = begin(guest);
-            guest.close(fd);
-            guest.program.deliver(loss);
-            guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-            guest.run_until_idle();
-            let again = egress(OTHER_ANCHOR, 1);
-            assert_eq!(guest.peers.contains_key(&again), level == FormatLevel::V3);
-            if level == FormatLevel::V3 {
-                let cancel = FollowUp::Cancel { id: "r".into(), cursor: Some("1".into()) };
-                assert_eq!(follow_up(guest, again), Some(cancel));
-            }
-        }
+
+    for loss in [refusal(), Input::AnchorLost(ANCHOR)] {
+        let guest = &mut ScriptedGuest::new();
+        let fd = begin(guest);
+        guest.close(fd);
+        guest.program.deliver(loss);
+        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
+        guest.run_until_idle();
+        let again = egress(OTHER_ANCHOR, 1);
+        let cancel = FollowUp::Cancel { id: "r".into(), cursor: Some("1".into()) };
+        assert_eq!(follow_up(guest, again), Some(cancel));
     }
 }
 
@@ -181,7 +176,6 @@ fn a_fork_neither_takes_up_nor_cancels_its_parents_answer() {
 
 /// Begins an answer as [`begin`] does, and has it leave its anchor, which is only in doubt.
 fn begin_and_move(guest: &mut ScriptedGuest) -> u64 {
-    guest.world.set_format_level(FormatLevel::V3);
     let fd = begin(guest);
     guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
     guest.program.deliver(Input::AnchorInDoubt(ANCHOR));

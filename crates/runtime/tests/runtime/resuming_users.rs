@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
-use driftwood_protocol::{FormatLevel, Frame, StreamId};
+use driftwood_protocol::{Frame, StreamId};
 use driftwood_runtime::{Input, Step};
 
 use crate::rig::ANCHOR;
@@ -105,22 +105,18 @@ fn no_connection_of_the_original_is_taken_up_at_a_program_from_a_backup() {
 }
 
 #[test]
-fn a_program_that_is_ending_sends_all_that_a_user_is_owed_once_anchors_take_that() {
-    for (level, expected) in [(FormatLevel::V2, 0), (FormatLevel::V3, 2 << 20)] {
-        let (mut guest, _) = blocked_on_a_slow_reader();
-        guest.world.set_format_level(level);
-        let bytes = std::iter::from_fn(|| guest.program.poll_last_output()).map(|it| match it {
-            (_, Frame::Data { bytes, .. }) => bytes.len(),
-            _ => 0,
-        });
-        assert_eq!(bytes.sum::<usize>(), expected);
-    }
+fn a_program_that_is_ending_sends_all_that_a_user_is_owed() {
+    let (mut guest, _) = blocked_on_a_slow_reader();
+    let bytes = std::iter::from_fn(|| guest.program.poll_last_output()).map(|it| match it {
+        (_, Frame::Data { bytes, .. }) => bytes.len(),
+        _ => 0,
+    });
+    assert_eq!(bytes.sum::<usize>(), 2 << 20);
 }
 
 #[test]
 fn a_first_request_that_was_repeated_is_refused_however_late_it_comes() {
     let guest = &mut ScriptedGuest::new();
-    guest.world.set_format_level(FormatLevel::V3);
     let listener = guest.get("listen", &[], b"").unwrap();
     for number in 0..300u128 {
         let (name, attempt) = (number.to_le_bytes(), if number == 0 { 2 } else { 1 });
@@ -139,20 +135,16 @@ fn a_first_request_that_was_repeated_is_refused_however_late_it_comes() {
 }
 
 #[test]
-fn a_refusal_tells_an_anchor_of_level_3_that_no_connection_is_left_to_take_up() {
-    for (level, has_user) in
-        [(FormatLevel::V2, false), (FormatLevel::V3, true), (FormatLevel::V3, false)]
-    {
+fn a_refusal_tells_an_anchor_that_no_connection_is_left_to_take_up() {
+    for has_user in [true, false] {
         let guest = &mut ScriptedGuest::new();
-        guest.world.set_format_level(level);
         if has_user {
             answered(guest);
         }
         let claim = Claim { name: [1; 16], attempt: 2, ..Claim::default() };
         let user = guest.connect_as(ANCHOR, Opening::Resumable { claim, request: [][..].into() });
         guest.run_until_idle();
-        let is_told = level == FormatLevel::V3 && !has_user;
-        let refusal = if is_told { Frame::Release } else { Frame::Reset(Failure::Aborted) };
+        let refusal = if has_user { Frame::Reset(Failure::Aborted) } else { Frame::Release };
         assert_eq!(guest.peer(user).final_frame, Some(refusal));
     }
 }
@@ -175,7 +167,6 @@ fn a_goodbye_is_acknowledged_before_the_guest_has_read_up_to_it_and_the_input_th
 #[test]
 fn a_busy_program_tells_a_repeated_request_that_it_has_had_from_one_that_it_has_not() {
     let guest = &mut ScriptedGuest::new();
-    guest.world.set_format_level(driftwood_protocol::FormatLevel::V3);
     let listener = guest.get("listen", &[], b"").unwrap();
     let mut is_served = |name: u128, attempt| {
         let name = name.to_le_bytes();

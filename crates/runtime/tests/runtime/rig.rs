@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use driftwood_image::Image;
 use driftwood_protocol::egress::split_key;
 use driftwood_protocol::link::Seen;
 use driftwood_protocol::stream::{Opening, Receiver, Sender};
-use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Retry, Serial, Spec, StreamId};
+use driftwood_protocol::{Boot, EgressRule, Frame, Retry, Serial, Spec, StreamId};
 use driftwood_runtime::{Channel, Code, Fault, Input, Program, Sleeper, Step, World};
 
 pub const ANCHOR: Boot = Boot(0xa);
@@ -41,7 +41,6 @@ pub struct FakeWorld {
     uptime_ns: AtomicU64,
     /// The wall time at an uptime of zero.
     boot_wall_ns: AtomicU64,
-    format_level: AtomicU8,
 }
 
 impl FakeWorld {
@@ -49,8 +48,7 @@ impl FakeWorld {
     fn new(wall: Duration, tick: Duration) -> Arc<Self> {
         let uptime_ns = rand::random_range(0..1 << 50);
         let boot_wall_ns = (nanos(wall) - uptime_ns).into();
-        let format_level = FormatLevel::V2.0.into();
-        Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns, format_level })
+        Arc::new(Self { tick, uptime_ns: uptime_ns.into(), boot_wall_ns })
     }
 
     pub fn frozen() -> Arc<Self> {
@@ -67,10 +65,6 @@ impl FakeWorld {
 
     pub fn advance(&self, time: Duration) {
         self.uptime_ns.fetch_add(nanos(time), Relaxed);
-    }
-
-    pub fn set_format_level(&self, level: FormatLevel) {
-        self.format_level.store(level.0, Relaxed);
     }
 
     pub fn set_wall_forward(&self, time: Duration) {
@@ -93,10 +87,6 @@ impl World for FakeWorld {
 
     fn entropy(&self, out: &mut [u8]) {
         rand::fill(out);
-    }
-
-    fn format_level(&self) -> FormatLevel {
-        FormatLevel(self.format_level.load(Relaxed))
     }
 }
 
@@ -267,9 +257,7 @@ impl Rig {
         self.chunks[self.covered..].iter().for_each(|chunk| self.program.replay(chunk).unwrap());
         self.program.tap_console();
         self.reattach().unwrap();
-        let level = self.world.format_level();
         self.world = FakeWorld::new(wall + stall, self.world.tick);
-        self.world.set_format_level(level);
         self.program.go_live(self.world.clone(), Some(stopped_at));
     }
 

@@ -146,7 +146,8 @@ fn the_rest_of_a_burst_takes_no_stream_that_the_first_users_turns_need() {
     }
     let users = Vec::from_iter((0..200).map(|_| guest.connect_user()));
     guest.run_until_idle();
-    assert_eq!(users.iter().filter(|it| guest.peer(**it).final_frame.is_none()).count(), 128);
+    assert_eq!(users.iter().filter(|it| guest.peer(**it).final_frame.is_none()).count(), 200);
+    assert_eq!(guest.peers.len(), 200 + 128);
 }
 
 #[test]

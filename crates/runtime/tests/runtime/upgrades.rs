@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftwood_protocol::stream::{Claim, Opening};
 use driftwood_protocol::upgrade::{NotUpgraded, STATE_BYTES_MAX};
-use driftwood_protocol::{FileLimits, FormatLevel, Retry, Spec, StreamId};
+use driftwood_protocol::{FileLimits, Retry, Spec, StreamId};
 use driftwood_runtime::{CHUNK_BYTES_MAX, Handover, Input, Takeover};
 
 use crate::rig::{ANCHOR, DISRUPTIONS, OTHER_ANCHOR, egress, spec};
@@ -266,7 +266,6 @@ fn an_effect_gets_no_further_attempt_once_its_rule_has_other_terms() {
         guest.spec.egress.iter_mut().for_each(|rule| rule.retry = retry);
         guest.program = guest.replay_on(&guest.code).unwrap();
         let world = guest.world.clone();
-        world.set_format_level(FormatLevel::V3);
         guest.program.go_live(world, None);
         guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
         guest.lose_anchor(ANCHOR);
@@ -287,7 +286,6 @@ fn an_sdks_repeat_gets_no_attempt_under_its_old_key_once_the_rules_have_changed(
     let first = call(&mut guest, 0);
     guest.close(first);
     guest.spec.egress.iter_mut().for_each(|rule| rule.retry = Retry::Default);
-    guest.world.set_format_level(FormatLevel::V3);
     guest.crash(Duration::ZERO);
     let repeat = call(&mut guest, 1);
     assert!(guest.read(repeat).unwrap().starts_with("HTTP/1.1 424"));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use driftwood_anchor::{Anchor, Config, Handover, Listeners, Membership, Options, Trust};
 use driftwood_net::{Listener, Socket};
-use driftwood_protocol::{Boot, FormatLevel};
+use driftwood_protocol::Boot;
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -76,11 +76,11 @@ impl Cluster {
         old: Handover,
         make: impl Fn() -> Anchor,
     ) -> Anchor {
-        let (asked, level) = (self.on(host, |it| it.replace.clone()), FormatLevel::CURRENT);
+        let asked = self.on(host, |it| it.replace.clone());
         let (frozen, state) = loop {
             asked.notified().await;
             let frozen = old.freeze().await;
-            let state = frozen.state(level);
+            let state = frozen.state();
             sleep(chance::millis(0..if chance::one_in(10) { 500 } else { 20 })).await;
             if !chance::one_in(3) {
                 break (frozen, state);
@@ -93,7 +93,7 @@ impl Cluster {
         tally("anchors replaced");
         // Without TLS, no visitor takes any time to leave.
         let arrivals = anchor.handover().arrivals();
-        while let Some((state, socket)) = departures.next(level).await {
+        while let Some((state, socket)) = departures.next().await {
             tally("users sent on to a successor");
             arrivals.welcome(&state, socket).expect("it is of one build");
         }

@@ -41,7 +41,6 @@ pub struct Keys {
     secret: Option<Vec<u8>>,
     /// How many blocks this key has encrypted. TLS 1.2 cannot replace a key, so there a short
     /// record must not count as a full one.
-    #[serde(skip)]
     pub(super) sealed_blocks: u64,
     /// Made when it is first needed, so that taking over many idle connections is quick.
     #[serde(skip)]
@@ -63,12 +62,6 @@ impl Keys {
         };
         let (key, iv) = (key.as_ref().to_vec(), iv.as_ref().try_into().map_err(io::Error::other)?);
         Ok(Self { cipher, key, iv, sequence, secret, sealed_blocks: 0, expanded: None })
-    }
-
-    /// Where the count is not known, every record so far is taken for a full one.
-    pub fn set_sealed_blocks(&mut self, count: Option<u64>) {
-        let most = self.sequence.saturating_mul(AES_BLOCKS_MAX / AES_RECORDS_MAX);
-        self.sealed_blocks = count.unwrap_or(most).min(AES_BLOCKS_MAX);
     }
 
     pub fn is_tls_13(&self) -> bool {

@@ -56,16 +56,6 @@ pub struct Records {
 }
 
 impl Records {
-    /// How much the sending key has been used. That is not serialised with the rest, whose layout is fixed.
-    pub fn key_use(&self) -> u64 {
-        self.sending.sealed_blocks
-    }
-
-    /// Must follow deserialising, with the original's [`Self::key_use`] if that is known.
-    pub fn set_key_use(&mut self, count: Option<u64>) {
-        self.sending.set_sealed_blocks(count);
-    }
-
     pub(super) fn new(sending: Keys, receiving: Keys, is_client: bool, received: &[u8]) -> Self {
         let [partial_record, partial_message, unread, unsent] = Default::default();
         let mut records = Self {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{Incarnation, Order, Outcome, millis};
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::timeouts::INQUIRIES_SPAN;
-use driftwood_protocol::{Boot, FormatLevel, ProgramId};
+use driftwood_protocol::{Boot, ProgramId};
 
 use crate::cluster::Cluster;
 use crate::cluster::fleet::Unused;
@@ -64,9 +64,7 @@ impl Cluster {
     /// Must follow a program's `Assign`. Its new owner then offers it in time, however often it is moved.
     pub(in crate::cluster) fn pass_on_idle_time(&mut self, id: ProgramId, owner: Boot) {
         let Some(program) = self.fleet.program(id) else { return };
-        if let Some(since_ms) = program.record.unused_since_ms
-            && self.settings.format() >= FormatLevel::V3
-        {
+        if let Some(since_ms) = program.record.unused_since_ms {
             let idle_ms = millis(self.settings.clock(self.now)).saturating_sub(since_ms);
             self.order(owner, Order::WasIdle(program.incarnation(), idle_ms));
         }

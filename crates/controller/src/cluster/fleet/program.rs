@@ -360,8 +360,8 @@ impl Program {
     }
 
     /// **The rule for dropping a history:** but for `rm`, it goes only once the console has been read from the store.
-    pub fn handle_console_stored(&mut self, may_record: bool, clock: Duration) {
-        self.record.has_console = may_record;
+    pub fn handle_console_stored(&mut self, clock: Duration) {
+        self.record.has_console = true;
         if self.awaits_only_console(clock) {
             (self.record.stopping, self.record.history) = (false, History::default());
         }

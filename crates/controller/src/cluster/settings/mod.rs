@@ -1,4 +1,4 @@
-//! What holds for the cluster as a whole: its format level, its controllers, its drained nodes and its ports.
+//! What holds for the cluster as a whole: its controllers, its drained nodes and its ports.
 //!
 //! Whatever changes the record also marks it as unsaved.
 
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::control::millis;
-use driftwood_protocol::{FormatLevel, FormatRange, ProgramId};
+use driftwood_protocol::{FormatRange, ProgramId};
 
 use super::unsaved::Unsaved;
 use crate::backup::Catalog;
@@ -29,7 +29,6 @@ const THAW_AFTER: Duration = Duration::from_secs(10);
 
 pub struct ClusterSettings {
     record: Settings,
-    saved_format: FormatLevel,
     ports: BTreeMap<String, ports::Port>,
     /// When a node was last forgotten, unless its ports cannot be told from another's.
     node_forgotten_at: Option<Duration>,
@@ -42,12 +41,11 @@ pub struct ClusterSettings {
 }
 
 impl ClusterSettings {
-    pub fn new(record: Settings, saved_format: FormatLevel, now: Duration) -> Self {
+    pub fn new(record: Settings, now: Duration) -> Self {
         let ports = ports::load(&record, now);
         let backups_heard = record.backups.keys().map(|id| (id.clone(), now)).collect();
         Self {
             record,
-            saved_format,
             ports,
             node_forgotten_at: None,
             clock_set_at: now,
@@ -126,17 +124,8 @@ impl ClusterSettings {
         &self.record
     }
 
-    /// The level that the metadata store holds. Only this one is told to nodes.
-    pub fn format(&self) -> FormatLevel {
-        self.saved_format
-    }
-
-    /// Returns whether it has risen.
-    pub fn handle_format_saved(&mut self, level: FormatLevel) -> bool {
-        std::mem::replace(&mut self.saved_format, level) != level
-    }
-
-    pub fn handle_controller(&mut self, name: String, formats: FormatRange, unsaved: &mut Unsaved) {
+    pub fn handle_controller(&mut self, name: String, unsaved: &mut Unsaved) {
+        let formats = FormatRange::SUPPORTED;
         if self.record.controllers.insert(name, formats) != Some(formats) {
             unsaved.urgently(Key::Settings);
         }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::timeouts::{ANNOUNCE_PORTS_EVERY, TICK};
 
 use super::ClusterSettings;
@@ -87,8 +86,7 @@ impl ClusterSettings {
             let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:[]*".contains(&byte);
             port.len() <= PORT_BYTES_MAX && port.bytes().all(is_plain)
         };
-        // Below level 3 nobody gives a name, and the owners have yet to be learned.
-        let owner = node.map(tag_of).or((self.format() >= FormatLevel::V3).then_some(ANY_NODE));
+        let owner = node.map_or(ANY_NODE, tag_of);
         for port in ports.into_iter().filter(is_plain) {
             if self.ports.len() >= PORTS_MAX && !self.ports.contains_key(&port) {
                 let overdue = self.ports.iter().filter(|(_, it)| it.is_overdue(now));
@@ -98,7 +96,7 @@ impl ClusterSettings {
             }
             let port = self.ports.entry(port).or_default();
             port.hear(now);
-            port.owners.extend(owner);
+            port.owners.insert(owner);
             if port.owners.len() > OWNERS_MAX || port.owners.contains(&ANY_NODE) {
                 port.owners = [ANY_NODE].into();
             }
@@ -133,7 +131,7 @@ impl ClusterSettings {
     }
 
     fn save_ports(&mut self, now: Duration, unsaved: &mut Unsaved) -> bool {
-        let known = self.ports.values().filter(|_| self.format() >= FormatLevel::V3);
+        let known = self.ports.values();
         let uses = Vec::from_iter(
             known.map(|it| PortUse { owners: it.owners.clone(), silent_mins: it.silent_mins(now) }),
         );

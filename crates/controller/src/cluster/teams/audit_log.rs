@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::receipts::{Receipt, Receipts};
 use crate::cluster::unsaved::Unsaved;
-use crate::records::Key;
+use crate::records::{Key, Receipt};
 use crate::view::{AuditEntry, PAGE_MAX};
 
 /// The newest page is written again with each entry.
@@ -29,10 +28,9 @@ pub struct AuditLog {
     newest: BTreeMap<u32, (u64, u32)>,
     /// The entries that are not saved yet, with their pages. The next leader may give their serials to others.
     unsaved: BTreeMap<u64, u32>,
-    receipts: Receipts,
 }
 
-fn has_changes(page: u32) -> bool {
+pub fn has_changes(page: u32) -> bool {
     page / RING_PAGES <= Ring::Programs as u32
 }
 
@@ -46,23 +44,7 @@ impl AuditLog {
         let Some(last) = entries.last() else { return };
         let newest = self.newest.entry(page / RING_PAGES).or_default();
         *newest = (last.serial, page).max(*newest);
-        self.replace(page, entries);
-    }
-
-    fn replace(&mut self, page: u32, entries: Vec<AuditEntry>) {
-        let old = self.pages.insert(page, entries);
-        if !has_changes(page) {
-            return;
-        }
-        old.iter().flatten().for_each(|it| self.receipts.remove(it));
-        self.pages[&page].iter().for_each(|it| self.receipts.insert(it));
-        // Where a page is followed by an older one, the ring has overwritten what came before that.
-        for page in [turn(page, RING_PAGES - 1), page] {
-            let first = |page| Some(self.pages.get(&page)?.first()?.serial);
-            if let Some(next) = first(turn(page, 1)).filter(|next| Some(*next) < first(page)) {
-                self.receipts.forget_until(next.saturating_sub(1));
-            }
-        }
+        self.pages.insert(page, entries);
     }
 
     /// The page has been saved as it was when `serial` was the last of all.
@@ -79,21 +61,11 @@ impl AuditLog {
         self.unsaved.keys().next().map_or_else(|| self.last_serial(), |first| first - 1)
     }
 
-    pub fn receipts(&self) -> &Receipts {
-        &self.receipts
-    }
-
     pub fn record(&self, page: u32) -> Option<&Vec<AuditEntry>> {
         self.pages.get(&page)
     }
 
-    pub fn append(
-        &mut self,
-        ring: Ring,
-        mut entry: AuditEntry,
-        receipt: Receipt,
-        unsaved: &mut Unsaved,
-    ) {
+    pub fn append(&mut self, ring: Ring, mut entry: AuditEntry, unsaved: &mut Unsaved) {
         let first = ring as u32 * RING_PAGES;
         let mut page = self.newest.get(&(ring as u32)).map_or(first, |it| it.1);
         let latest = self.pages.get(&page).map_or(&[][..], Vec::as_slice);
@@ -110,31 +82,11 @@ impl AuditLog {
         tracing::info!(serial, token, call, subject, refusal, "audit");
         self.newest.insert(ring as u32, (entry.serial, page));
         self.unsaved.insert(entry.serial, page);
-        if has_changes(page) {
-            receipt.attach(&mut entry);
-            self.receipts.insert(&entry);
-        }
         match has_room {
             true => self.pages.entry(page).or_default().push(entry),
-            false => self.replace(page, vec![entry]),
+            false => _ = self.pages.insert(page, vec![entry]),
         }
         unsaved.urgently(Key::Calls(page));
-    }
-
-    /// Puts a program that a call has made only now into the receipt of its last try.
-    pub fn note_made(&mut self, call: u64, made: u64, unsaved: &mut Unsaved) {
-        let Some(&(_, newest)) = self.newest.get(&(Ring::Programs as u32)) else { return };
-        for page in (1..=RING_PAGES).rev().map(|by| turn(newest, by)) {
-            for entry in self.pages.get_mut(&page).into_iter().flatten().rev() {
-                let receipt = Receipt::of(entry).filter(|it| it.call == call);
-                if let Some(receipt) = receipt.filter(|_| entry.refusal.is_none()) {
-                    *entry = Receipt::detach(entry.clone());
-                    Receipt { made, ..receipt }.attach(entry);
-                    self.receipts.insert(entry);
-                    return unsaved.urgently(Key::Calls(page));
-                }
-            }
-        }
     }
 
     /// The first of the saved entries that follow this serial.
@@ -144,7 +96,7 @@ impl AuditLog {
         later.sort_by_key(|it| it.serial);
         let saved = self.saved_serial();
         let shown = later.into_iter().take_while(|it| it.serial <= saved).take(PAGE_MAX);
-        shown.cloned().map(Receipt::detach).collect()
+        shown.cloned().map(Receipt::strip_level_3).collect()
     }
 }
 
@@ -159,38 +111,21 @@ mod tests {
         AuditEntry { serial, at_ms: 0, token, token_name: None, call, subject: None, refusal: None }
     }
 
-    fn change(log: &mut AuditLog, ring: Ring, target: u64) {
+    fn change(log: &mut AuditLog, ring: Ring) {
         let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
-        log.append(ring, entry(0), Receipt { target, call: 1, ..Receipt::default() }, &mut unsaved);
+        log.append(ring, entry(0), &mut unsaved);
     }
 
     #[test]
     fn an_entry_is_shown_only_once_it_and_all_before_it_are_saved() {
         let mut log = AuditLog::default();
         for ring in [Ring::Cluster, Ring::Programs, Ring::Cluster, Ring::Cluster] {
-            change(&mut log, ring, 1);
+            change(&mut log, ring);
         }
         assert_eq!(log.page_after(0), []);
         log.handle_saved(0, 3);
         assert_eq!(log.page_after(0), [entry(1)]);
         log.handle_saved(RING_PAGES, 4);
         assert_eq!(log.page_after(0), [1, 2, 3].map(entry));
-    }
-
-    #[test]
-    fn a_change_that_was_overwritten_or_has_no_receipt_may_have_had_any_target() {
-        let (mut leader, mut follower) = (AuditLog::default(), AuditLog::default());
-        change(&mut leader, Ring::Cluster, 1);
-        assert_eq!([1, 2].map(|it| leader.receipts().last_try(it)), [1, 0]);
-        for _ in 0..PAGE_ENTRIES * RING_PAGES as usize {
-            change(&mut leader, Ring::Cluster, 2);
-        }
-        leader.pages.iter().for_each(|(page, it)| follower.handle_stored(*page, it.clone()));
-        for log in [&leader, &follower] {
-            assert_eq!(log.receipts().begun(1, 1), None);
-            assert_eq!(log.receipts().last_try(1), PAGE_ENTRIES as u64);
-        }
-        follower.handle_stored(RING_PAGES, vec![entry(20_000)]);
-        assert_eq!(follower.receipts().last_try(1), 20_000);
     }
 }

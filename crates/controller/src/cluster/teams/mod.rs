@@ -15,11 +15,11 @@ use driftwood_protocol::control::Secret;
 pub use self::audit_log::Ring;
 use self::once::Course;
 pub use self::once::digest;
-use self::receipts::Receipt;
 use super::copies::changes_a_path;
 use super::goals::Goal;
 use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
 use crate::api::without_tokens;
+use crate::records::Receipt;
 use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Start, Token};
 
 /// Enough for any route with the longest name, each byte of which may be encoded as three.
@@ -29,7 +29,17 @@ const CALL_BYTES_MAX: usize = 1_000;
 pub struct Teams {
     pub tokens: tokens::Tokens,
     pub audit_log: audit_log::AuditLog,
+    pub receipts: receipts::Receipts,
     turns: turns::Turns,
+}
+
+impl Teams {
+    pub fn handle_stored_calls(&mut self, page: u32, entries: Vec<AuditEntry>) {
+        if audit_log::has_changes(page) {
+            entries.iter().for_each(|it| self.receipts.inherit(it));
+        }
+        self.audit_log.handle_stored(page, entries);
+    }
 }
 
 /// Who has made a call to the API.
@@ -98,41 +108,42 @@ impl Cluster {
         mut command: Command,
     ) -> Result<Goal, Refusal> {
         if let Command::Record(Some(denial)) = &command {
-            self.record_call(Ring::Denials, caller, Some(denial), Receipt::default());
+            self.record_call(Ring::Denials, caller, Some(denial));
             return Ok(Goal::Confirmed);
         }
         self.check_token(caller)?;
         if let Command::Record(None) = command {
-            self.record_call(Ring::Readings, caller, None, Receipt::default());
+            self.record_call(Ring::Readings, caller, None);
             return Ok(Goal::Confirmed);
         }
         self.check_scope(&caller.grant, &mut command)?;
         caller.id.inspect(|id| command.name_request(*id));
         let ring = caller.ring.filter(|_| command.is_recorded());
         let receipt = self.receipt_for(caller, &command);
-        let goal = match self.course_of(caller, &command)? {
+        let goal_if_gone = match self.course_of(caller, &command)? {
             Course::Join(goal) => return Ok(goal),
-            Course::Begin => self.begin_as(&caller.grant, request, command),
-            Course::Redo(goal) => match self.begin_as(&caller.grant, request, command) {
-                Err(gone) if gone.kind == RefusalKind::NotFound => return Ok(goal),
-                other => other,
-            },
+            Course::Begin => None,
+            Course::Redo(goal) => Some(goal),
         };
+        let (goal, changed) = self.changed_by(|it| it.begin_as(&caller.grant, request, command));
+        let is_gone = goal.as_ref().is_err_and(|it| it.kind == RefusalKind::NotFound);
+        if let Some(goal) = goal_if_gone.filter(|_| is_gone) {
+            return Ok(goal);
+        }
         let has_yet_to_begin = goal.as_ref().is_err_and(Refusal::is_awaiting_executor);
         if let Some(ring) = ring.filter(|_| !has_yet_to_begin) {
-            let made = goal.as_ref().map_or(0, |goal| self.made_for(goal));
-            self.record_call(ring, caller, goal.as_ref().err(), Receipt { made, ..receipt });
+            self.record_call(ring, caller, goal.as_ref().err());
+            if let Some(receipt) = receipt {
+                let serial = self.teams.audit_log.last_serial();
+                let made = goal.as_ref().map_or(0, |goal| self.made_for(goal));
+                let receipt = Receipt { serial, made, was_refused: goal.is_err(), ..receipt };
+                self.teams.receipts.add(ring, receipt, changed, &mut self.unsaved);
+            }
         }
         goal
     }
 
-    fn record_call(
-        &mut self,
-        ring: Ring,
-        caller: &Caller,
-        refusal: Option<&Refusal>,
-        receipt: Receipt,
-    ) {
+    fn record_call(&mut self, ring: Ring, caller: &Caller, refusal: Option<&Refusal>) {
         let call = without_tokens(&caller.call, &caller.cluster_token);
         let clipped = |text: &str| format!("{:.300}", without_tokens(text, &caller.cluster_token));
         let entry = AuditEntry {
@@ -144,7 +155,7 @@ impl Cluster {
             subject: caller.subject.get().filter(|_| ring != Ring::Readings).map(|it| clipped(it)),
             refusal: refusal.map(|it| clipped(&it.error)),
         };
-        self.teams.audit_log.append(ring, entry, receipt, &mut self.unsaved);
+        self.teams.audit_log.append(ring, entry, &mut self.unsaved);
     }
 
     /// A token's grant never changes, but the token may end at any time during a call.

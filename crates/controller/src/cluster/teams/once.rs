@@ -6,17 +6,17 @@
 //! - A try whose stamp is older than the last try at its target does nothing. Its caller, if it still waits,
 //!   sends another with the new stamp. So a try that was given up cannot undo what came after it.
 //! - A try whose command has a [receipt](super::receipts) waits for the same goal. It acts only to make up
-//!   for a change that was lost with a leader, whose receipt may have been saved a commit earlier.
+//!   for what was lost with a leader, since a command may take several commits.
 
 use driftwood_protocol::{KeyId, ProgramId};
 use sha2::{Digest, Sha256};
 
 use super::Caller;
-use super::receipts::{Begun, Receipt};
+use super::receipts::Begun;
 use crate::cluster::copies::changes_a_path;
 use crate::cluster::goals::Goal;
 use crate::cluster::{BackupStep, Cluster, Command, RestoreStep};
-use crate::records::Key;
+use crate::records::{Key, Receipt};
 use crate::view::RefusalKind::Conflict;
 use crate::view::{Fork, ProgramView, Refusal, Start};
 
@@ -50,7 +50,6 @@ impl Command {
             Self::Drain(node, _) | Self::Undrain(node) => digest(&["drain", node]),
             Self::Cordon(node) | Self::Uncordon(node) => digest(&["cordon", node]),
             Self::Forget(node) => digest(&["node", node]),
-            Self::RaiseFormat => digest(&["format"]),
             Self::RotateKey | Self::RetireKeys => digest(&["keys"]),
             Self::ClaimStore => digest(&["custody"]),
             Self::Backup(BackupStep::Begin(id) | BackupStep::End(id)) => digest(&["backup", id]),
@@ -97,9 +96,9 @@ impl Cluster {
         command: &Command,
     ) -> Result<Course, Refusal> {
         let Some(target) = command.target() else { return Ok(Course::Begin) };
-        let log = &self.teams.audit_log;
-        let current = log.receipts().last_try(target)..=log.saved_serial();
-        let begun = caller.id.and_then(|id| log.receipts().begun(target, id));
+        let (log, receipts) = (&self.teams.audit_log, &self.teams.receipts);
+        let current = receipts.last_try(target)..=log.saved_serial();
+        let begun = caller.id.and_then(|id| receipts.begun(target, id));
         let is_current = caller.stamp.is_none_or(|it| current.contains(&it));
         // No further try would fare better.
         if let (false, None, Command::On(id, command)) = (is_current, begun, command) {
@@ -179,11 +178,11 @@ impl Cluster {
         })
     }
 
-    /// It lacks [what was made](Self::made_for).
-    pub(super) fn receipt_for(&self, caller: &Caller, command: &Command) -> Receipt {
+    /// What is known of it before the command begins. There is none if a repeat is harmless.
+    pub(super) fn receipt_for(&self, caller: &Caller, command: &Command) -> Option<Receipt> {
         let program = command.inner().program().and_then(|name| self.fleet.names().get(name));
-        let (target, call) = (command.target().unwrap_or(0), caller.id.unwrap_or(0));
-        Receipt { target, call, program: program.map_or(0, |id| id.0), made: 0 }
+        let (target, call) = (command.target()?, caller.id.unwrap_or(0));
+        Some(Receipt { target, call, program: program.map_or(0, |id| id.0), ..Receipt::default() })
     }
 
     pub(super) fn made_for(&self, goal: &Goal) -> u64 {

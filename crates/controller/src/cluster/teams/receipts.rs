@@ -1,45 +1,19 @@
-//! What the audit log knows of each change, so that no leader makes it twice.
+//! The latest [`Receipt`]s, which take turns in a fixed set of records.
 //!
-//! A receipt is stored at the end of its entry's `call`, as ` #TARGET-CALL-PROGRAM-MADE` in hex. Every format level
-//! that has the log keeps that text, so receipts protect a cluster before its level is raised.
+//! A receipt is saved in the commit that has the first of its command's changes. So a leader that dies leaves
+//! both or neither.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::Ring;
+use crate::cluster::unsaved::Unsaved;
+use crate::records::{Key, Receipt};
 use crate::view::AuditEntry;
 
-/// No call has this in it, since a space ends a path.
-const SEPARATOR: &str = " #";
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Receipt {
-    /// A digest of what the command changes. Commands that could undo each other have the same.
-    pub target: u64,
-    /// A digest of the caller's id for the command, or 0.
-    pub call: u64,
-    /// The id of the program that had the name which the command gave, or 0.
-    pub program: u64,
-    /// The number by which a repeat knows what the command made or removed, if it needs one.
-    pub made: u64,
-}
-
-impl Receipt {
-    pub fn attach(self, entry: &mut AuditEntry) {
-        let Self { target, call, program, made } = self;
-        entry.call += &format!("{SEPARATOR}{target:x}-{call:x}-{program:x}-{made:x}");
-    }
-
-    /// The entry as operators see it.
-    pub fn detach(mut entry: AuditEntry) -> AuditEntry {
-        entry.call.truncate(entry.call.rfind(SEPARATOR).unwrap_or(entry.call.len()));
-        entry
-    }
-
-    pub fn of(entry: &AuditEntry) -> Option<Self> {
-        let mut parts = entry.call.rsplit_once(SEPARATOR)?.1.split('-');
-        let mut next = || u64::from_str_radix(parts.next()?, 16).ok();
-        Some(Self { target: next()?, call: next()?, program: next()?, made: next()? })
-    }
-}
+/// Each [`Ring`] has its own, so that a flood of one kind of command pushes out no other.
+const RING_SLOTS: u32 = 16_384;
+/// With more, a record could outgrow a commit. Further receipts are saved no later than it.
+const PER_RECORD_MAX: usize = 256;
 
 /// A command that an earlier try has begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,40 +24,118 @@ pub struct Begun {
     pub is_superseded: bool,
 }
 
-/// An index of the receipts in the audit log, which bounds it.
 #[derive(Default)]
 pub struct Receipts {
-    /// By target and serial. A try that was refused has none.
-    by_target: BTreeMap<(u64, u64), Option<Receipt>>,
-    /// Up to this serial, any target may have been changed.
-    unknown_until: u64,
+    slots: BTreeMap<u32, Receipt>,
+    /// Each ring's last serial, and the slot that has it.
+    newest: BTreeMap<u32, (u64, u32)>,
+    /// Those in `slots`, and those of level 3, by target and serial.
+    by_target: BTreeMap<(u64, u64), Receipt>,
+    forgotten_until: u64,
+    /// The last change in the audit log as it was read. It counts while that has only earlier levels' changes,
+    /// some of which have no receipt.
+    last_inherited: u64,
+    /// The slots that wait for each changed record to be saved.
+    waiting: BTreeMap<Key, BTreeSet<u32>>,
 }
 
 impl Receipts {
-    pub fn insert(&mut self, entry: &AuditEntry) {
-        let Some(receipt) = Receipt::of(entry) else { return self.forget_until(entry.serial) };
-        let key = (receipt.target, entry.serial);
-        self.by_target.insert(key, entry.refusal.is_none().then_some(receipt));
+    pub fn handle_stored(&mut self, slot: u32, receipt: Option<Receipt>) {
+        if let Some(old) = self.slots.remove(&slot) {
+            self.by_target.remove(&(old.target, old.serial));
+        }
+        let Some(receipt) = receipt else { return };
+        self.slots.insert(slot, receipt);
+        self.by_target.insert((receipt.target, receipt.serial), receipt);
+        self.forgotten_until = self.forgotten_until.max(receipt.forgotten_until);
+        let newest = self.newest.entry(slot / RING_SLOTS).or_default();
+        *newest = (receipt.serial, slot).max(*newest);
     }
 
-    pub fn remove(&mut self, entry: &AuditEntry) {
-        if let Some(receipt) = Receipt::of(entry) {
-            self.by_target.remove(&(receipt.target, entry.serial));
+    /// Takes in a stored entry about a change.
+    pub fn inherit(&mut self, entry: &AuditEntry) {
+        self.last_inherited = self.last_inherited.max(entry.serial);
+        self.by_target.extend(Receipt::of_level_3(entry).map(|it| ((it.target, it.serial), it)));
+    }
+
+    /// `changed` has the records that the try has changed so far.
+    pub fn add(
+        &mut self,
+        ring: Ring,
+        receipt: Receipt,
+        changed: BTreeSet<Key>,
+        unsaved: &mut Unsaved,
+    ) {
+        let last = self.newest.get(&(ring as u32));
+        let slot = ring as u32 * RING_SLOTS + last.map_or(0, |(_, it)| (it + 1) % RING_SLOTS);
+        let displaced = self.slots.get(&slot).map_or(0, |it| it.serial);
+        let forgotten_until = self.unknown_until().max(displaced);
+        self.save(slot, Receipt { forgotten_until, ..receipt }, changed, unsaved);
+    }
+
+    /// Puts a program that a call has made only now into the receipt of its last try.
+    pub fn note_made(
+        &mut self,
+        call: u64,
+        made: u64,
+        changed: BTreeSet<Key>,
+        unsaved: &mut Unsaved,
+    ) {
+        let tries = self.slots.iter().filter(|(_, it)| it.call == call && !it.was_refused);
+        if let Some((&slot, &receipt)) = tries.max_by_key(|(_, it)| it.serial) {
+            self.save(slot, Receipt { made, ..receipt }, changed, unsaved);
         }
     }
 
-    pub fn forget_until(&mut self, serial: u64) {
-        self.unknown_until = self.unknown_until.max(serial);
+    fn save(
+        &mut self,
+        slot: u32,
+        receipt: Receipt,
+        mut changed: BTreeSet<Key>,
+        unsaved: &mut Unsaved,
+    ) {
+        self.handle_stored(slot, Some(receipt));
+        // An id that was set aside is no change that anybody could see.
+        changed.remove(&Key::NextId);
+        let is_crowded = |key| self.waiting.get(key).is_some_and(|it| it.len() >= PER_RECORD_MAX);
+        let key = Key::Receipt(slot);
+        if changed.is_empty() || changed.iter().any(is_crowded) || unsaved.contains(&key) {
+            self.stop_waiting(&[slot].into());
+            return unsaved.urgently(key);
+        }
+        for key in changed {
+            self.waiting.entry(key).or_default().insert(slot);
+        }
+    }
+
+    pub fn record(&self, slot: u32) -> Option<&Receipt> {
+        self.slots.get(&slot)
+    }
+
+    /// The slots that must be in the commit that next has `key`.
+    pub fn waiting_for(&self, key: &Key) -> BTreeSet<u32> {
+        self.waiting.get(key).cloned().unwrap_or_default()
+    }
+
+    /// These need wait no longer.
+    pub fn stop_waiting(&mut self, slots: &BTreeSet<u32>) {
+        if !slots.is_empty() {
+            self.waiting.retain(|_, waiting| {
+                waiting.retain(|it| !slots.contains(it));
+                !waiting.is_empty()
+            });
+        }
     }
 
     /// No try at this target has been taken after this serial.
     pub fn last_try(&self, target: u64) -> u64 {
-        self.of(target).next_back().map_or(0, |(serial, _)| serial).max(self.unknown_until)
+        self.of(target).next_back().map_or(0, |it| it.serial).max(self.unknown_until())
     }
 
     pub fn begun(&self, target: u64, call: u64) -> Option<Begun> {
-        let mut since = self.of(target).filter_map(|(_, it)| it).skip_while(|it| it.call != call);
-        let Receipt { program, made, .. } = since.next()?;
+        let mut since =
+            self.of(target).filter(|it| !it.was_refused).skip_while(|it| it.call != call);
+        let &Receipt { program, made, .. } = since.next()?;
         let first = Begun { program, made, is_superseded: false };
         Some(since.fold(first, |begun, later| match later.call == call {
             true => Begun { made: later.made.max(begun.made), ..begun },
@@ -91,7 +143,61 @@ impl Receipts {
         }))
     }
 
-    fn of(&self, target: u64) -> impl DoubleEndedIterator<Item = (u64, Option<Receipt>)> {
-        self.by_target.range((target, 0)..=(target, u64::MAX)).map(|(key, it)| (key.1, *it))
+    /// Up to this serial, any target may have been changed.
+    fn unknown_until(&self) -> u64 {
+        if self.slots.is_empty() { self.last_inherited } else { self.forgotten_until }
+    }
+
+    fn of(&self, target: u64) -> impl DoubleEndedIterator<Item = &Receipt> {
+        self.by_target.range((target, 0)..=(target, u64::MAX)).map(|(_, it)| it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn add(receipts: &mut Receipts, serial: u64, target: u64) {
+        let mut unsaved = Unsaved::new(Default::default(), Duration::ZERO);
+        let receipt = Receipt { serial, target, call: 1, ..Receipt::default() };
+        receipts.add(Ring::Cluster, receipt, BTreeSet::new(), &mut unsaved);
+    }
+
+    fn entry(serial: u64, call: &str) -> AuditEntry {
+        let (token, call) = ("cluster".into(), call.into());
+        AuditEntry { serial, at_ms: 0, token, token_name: None, call, subject: None, refusal: None }
+    }
+
+    #[test]
+    fn a_change_whose_receipt_was_overwritten_may_have_had_any_target() {
+        let (mut leader, mut follower) = (Receipts::default(), Receipts::default());
+        add(&mut leader, 1, 1);
+        assert_eq!([1, 2].map(|it| leader.last_try(it)), [1, 0]);
+        (0..RING_SLOTS).for_each(|it| add(&mut leader, u64::from(it) + 2, 2));
+        leader.slots.iter().for_each(|(slot, it)| follower.handle_stored(*slot, Some(*it)));
+        for receipts in [&leader, &follower] {
+            assert_eq!(receipts.begun(1, 1), None);
+            assert_eq!([1, 3].map(|it| receipts.last_try(it)), [1, 1]);
+        }
+    }
+
+    #[test]
+    fn a_receipt_of_level_3_counts_and_a_change_of_level_2_may_have_had_any_target() {
+        let (of_level_3, shown) =
+            (entry(7, "DELETE /v1/programs/a #a-c-5-5"), entry(7, "DELETE /v1/programs/a"));
+        assert_eq!(Receipt::strip_level_3(of_level_3.clone()), shown);
+        let mut receipts = Receipts::default();
+        receipts.inherit(&of_level_3);
+        receipts.inherit(&entry(8, "PUT /v1/quotas/a"));
+        for serial in [9, 10] {
+            assert_eq!(
+                receipts.begun(0xa, 0xc),
+                Some(Begun { program: 5, made: 5, is_superseded: false })
+            );
+            assert_eq!(receipts.last_try(0xb), 8);
+            add(&mut receipts, serial, 1);
+        }
     }
 }

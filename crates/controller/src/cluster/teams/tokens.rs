@@ -52,7 +52,7 @@ impl Tokens {
         asked: TokenRequest,
         wall: &WallClock,
         now: Duration,
-        clock: Option<Duration>,
+        clock: Duration,
     ) -> Result<(), Refusal> {
         if self.0.iter().any(|it| it.id == id) {
             return Ok(());
@@ -71,7 +71,7 @@ impl Tokens {
         }
         let now_ms = wall.date_ms(now);
         let expires_at_ms = ttl_ms.map(|ms| now_ms.saturating_add(ms));
-        let runs_out_ms = clock.zip(ttl_ms).map(|(clock, ms)| millis(clock).saturating_add(ms));
+        let runs_out_ms = ttl_ms.map(|ms| millis(clock).saturating_add(ms));
         let is_old = |at_ms| wall.has_passed(EXPIRED_KEPT_FOR, at_ms, now);
         let mut all = self.0.clone();
         all.retain(|it| !it.expires_at_ms.is_some_and(is_old));

@@ -1,7 +1,7 @@
 //! The output of programs that have ended.
 
 use driftwood_protocol::control::{Order, Outcome};
-use driftwood_protocol::{FormatLevel, FormatRange, History, Offset, ProgramId};
+use driftwood_protocol::{History, Offset, ProgramId};
 
 use super::world::*;
 use crate::cluster::{Answer, Command, Job, Layers};
@@ -93,21 +93,6 @@ fn lost_output_is_rebuilt_if_the_program_has_failed_and_else_reported_until_it_i
     assert_eq!(Vec::from_iter(world.consoles.keys()), [&ProgramId(2)]);
     world.consoles = consoles;
     world.pass(secs(130));
-    assert!(!world.has_problem("output"));
-}
-
-#[test]
-fn an_executor_of_the_last_release_stores_a_long_sleepers_output() {
-    let mut world = World::with_programs(1, 1, 1);
-    world.put_away("p0", None);
-    world.formats = FormatRange::only(FormatLevel::V2);
-    world.kill(&["e0"]);
-    world.elect();
-    world.boot("e0", "r0");
-    world.pass(secs(5));
-    world.command(Command::Stop("p0".into())).unwrap();
-    world.pass(secs(20));
-    assert!(world.node("e0").received.iter().any(|it| matches!(it, Order::SaveConsole(_))));
     assert!(!world.has_problem("output"));
 }
 

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use driftwood_protocol::control::{Order, Report, Status};
-use driftwood_protocol::{Epoch, FormatRange, Position, Watermarks};
+use driftwood_protocol::{Epoch, Position, Watermarks};
 
 use super::world::*;
 use crate::cluster::{DisconnectReason, Input, TICK};
@@ -173,7 +173,7 @@ fn a_controller_that_hears_nobody_evicts_nobody_and_makes_way_for_another() {
     world.nodes.values_mut().for_each(|node| node.is_paused = true);
     world.pass(secs(60));
     assert!(!world.has_resigned, "there is no other");
-    world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+    world.input(Input::Follower("c0".into()));
     world.pass(TICK);
     assert!(world.has_resigned);
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::world::*;
 use crate::cluster::{Command, Input};
-use crate::records::{App, decode, encode};
+use crate::records::{App, at_level, decode, encode};
 use crate::view::Fork;
 
 /// `p` runs. Its app `a`, and the app `b`, may have children of both and send the secret `KEY`.
@@ -140,7 +140,7 @@ impl Family {
             record["request"] = format!("child of {}", of["parent"]).into();
         }
         change(&mut record);
-        *stored = encode(FormatLevel::V1, &record);
+        *stored = at_level(FormatLevel::V1, encode(&record));
     }
 }
 

@@ -7,7 +7,7 @@ use driftwood_protocol::control::{
     AnchorReport, Binding, ChildAction, ChildRequest, Secret, Status,
 };
 use driftwood_protocol::long_sleep::Resting;
-use driftwood_protocol::{FormatLevel, ModuleHash, Offset, Term};
+use driftwood_protocol::{ModuleHash, Offset, Term};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -86,7 +86,7 @@ fn read(following: &mut Following, commits: Range<usize>, world: &World) {
 }
 
 fn lead(following: Following, world: &World) -> Vec<String> {
-    derived(&mut following.follower.take_over(TERM, FormatLevel::CURRENT, Vec::new(), world.now))
+    derived(&mut following.follower.take_over(TERM, Vec::new(), world.now))
 }
 
 #[test]

@@ -1,5 +1,3 @@
-use driftwood_protocol::FormatRange;
-
 use super::world::*;
 use crate::cluster::Input;
 
@@ -25,7 +23,7 @@ fn leadership_is_confirmed_only_by_a_commit_that_began_after_the_question() {
 fn a_leader_reassures_no_follower_that_it_has_not_heard_or_while_it_cannot_commit() {
     let mut world = World::new(1, 1);
     let hear_and_ask = |world: &mut World| {
-        world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+        world.input(Input::Follower("c0".into()));
         world.cluster.may_reassure("c0")
     };
     assert!(hear_and_ask(&mut world));
@@ -41,18 +39,17 @@ fn a_leader_reassures_no_follower_that_it_has_not_heard_or_while_it_cannot_commi
 fn an_executor_that_could_not_follow_the_next_leader_is_a_problem() {
     let mut world = World::new(2, 2);
     for (given, reached, is_up, is_problem) in [
-        (2, Some(1), true, false),
-        (2, Some(0), true, true),
-        (2, Some(0), false, false),
-        (1, Some(0), true, false),
-        (3, Some(1), true, false),
-        (2, None, true, false),
+        (2, 1, true, false),
+        (2, 0, true, true),
+        (2, 0, false, false),
+        (1, 0, true, false),
+        (3, 1, true, false),
     ] {
         let vitals = &mut world.node("e1").vitals;
         (vitals.controllers, vitals.followers) = (given, reached);
         for _ in 0..30 {
             if is_up {
-                world.input(Input::Follower("other".into(), FormatRange::SUPPORTED));
+                world.input(Input::Follower("other".into()));
             }
             world.pass(ms(500));
         }

@@ -12,7 +12,7 @@ const MIB: u64 = 1 << 20;
 
 fn join(world: &mut World, name: &str, rack: &str, machine: Machine) {
     let boot = driftwood_protocol::Boot(5_000 + world.nodes.len() as u64);
-    let mut node = Node::new(name, rack, boot, world.formats);
+    let mut node = Node::new(name, rack, boot);
     node.hello.machine = machine;
     world.nodes.insert(name.into(), node);
     world.connect(name);

@@ -1,4 +1,3 @@
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::{LIST_ITEMS_MAX, Order};
 
 use super::world::*;
@@ -14,7 +13,6 @@ fn any_number_of_modules_reaches_an_executor_in_pages_and_a_deploy_still_ends() 
     for index in 0..MANY {
         let Command::Deploy(app) = deployment(&index.to_string()) else { unreachable!() };
         let record = encrypt(
-            FormatLevel::CURRENT,
             &crate::records::Revisions::first(app, Some(world.cluster.now_ms())),
             &world.vault,
             [0; 12],

@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::{Order, Outcome, Recovery, Report, Status};
 use driftwood_protocol::holding::{Standbys, Supply};
 
@@ -263,7 +262,7 @@ fn a_failed_program_can_be_removed_though_its_saved_record_names_a_standby_that_
     // A leader does not always dismiss standbys in the commit that saves the failure.
     let stored = world.metadata.get_mut(&path).unwrap();
     let record = ProgramRecord { standbys: vec![standby], ..decode(stored).unwrap() };
-    *stored = encode(FormatLevel::CURRENT, &record);
+    *stored = encode(&record);
     world.elect();
     world.pass(secs(1));
     world.command(Command::Remove("p0".into())).unwrap();

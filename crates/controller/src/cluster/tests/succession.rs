@@ -1,5 +1,5 @@
+use driftwood_protocol::Epoch;
 use driftwood_protocol::control::{Order, Secret};
-use driftwood_protocol::{Epoch, FormatRange};
 
 use super::world::*;
 use crate::cluster::{Command, Input};
@@ -109,7 +109,7 @@ fn a_leader_without_metadata_keeps_its_nodes_while_it_hears_a_follower() {
     let mut world = World::with_programs(2, 2, 2);
     world.is_metadata_down = true;
     for _ in 0..100 {
-        world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+        world.input(Input::Follower("c0".into()));
         world.pass(ms(200));
     }
     assert!(!world.has_resigned && world.has_problem("metadata store has not answered"));
@@ -134,7 +134,7 @@ fn a_leader_that_is_cut_off_before_it_has_met_the_other_controller_resigns_all_t
 #[test]
 fn a_leader_that_cannot_seal_resigns_and_its_successor_takes_longer_to() {
     let mut world = World::with_programs(2, 2, 2);
-    world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+    world.input(Input::Follower("c0".into()));
     world.is_journal_down = true;
     world.kill(&["e0"]);
     world.pass(secs(6));
@@ -152,7 +152,7 @@ fn a_leader_that_cannot_seal_resigns_and_its_successor_takes_longer_to() {
 fn a_leader_that_no_executor_has_ever_reached_resigns_if_there_are_programs_to_run() {
     for programs in [0, 2] {
         let mut world = World::with_programs(2, 2, programs);
-        world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+        world.input(Input::Follower("c0".into()));
         world.node("e0").is_paused = true;
         world.node("e1").is_paused = true;
         world.elect();
@@ -164,7 +164,7 @@ fn a_leader_that_no_executor_has_ever_reached_resigns_if_there_are_programs_to_r
 #[test]
 fn a_leader_that_hears_anchors_but_no_executor_resigns() {
     let mut world = World::with_programs(2, 2, 2);
-    world.input(Input::Follower("c0".into(), FormatRange::SUPPORTED));
+    world.input(Input::Follower("c0".into()));
     world.node("e0").is_paused = true;
     world.node("e1").is_paused = true;
     world.pass(secs(6));

@@ -9,7 +9,7 @@ use driftwood_protocol::{FormatLevel, ProgramId, Spec};
 use super::world::*;
 use crate::cluster::fleet::Executor;
 use crate::cluster::{Heard, Input, TICK};
-use crate::records::{ProgramRecord, decode, decrypt, encode, encrypt};
+use crate::records::{ProgramRecord, at_level, decode, decrypt, encode, encrypt};
 use crate::view::ProgramState;
 
 /// Has the next leader hear every executor, and those that are paused last so long ago.
@@ -136,10 +136,10 @@ fn records_of_level_1_are_all_rewritten_though_leaders_die_half_way() {
     let mut specs = Vec::new();
     for (path, value) in &mut world.metadata {
         if path.starts_with("programs/") {
-            *value = encode(FormatLevel::V1, &decode::<ProgramRecord>(value).unwrap());
+            *value = at_level(FormatLevel::V1, encode(&decode::<ProgramRecord>(value).unwrap()));
         } else if path.starts_with("specs/") {
             let spec: Spec = decrypt(value, &world.vault).unwrap();
-            *value = encrypt(FormatLevel::V1, &spec, &world.vault, [0; 12]);
+            *value = at_level(FormatLevel::V1, encrypt(&spec, &world.vault, [0; 12]));
             specs.push((path.clone(), spec));
         }
     }

@@ -11,9 +11,7 @@ use driftwood_protocol::control::*;
 use driftwood_protocol::holding::Supply;
 use driftwood_protocol::inquiry::Fate;
 pub use driftwood_protocol::pressure::Shortage;
-use driftwood_protocol::{
-    Boot, Checkpoint, FormatLevel, FormatRange, Layer, ModuleHash, Position, ProgramId, Tag, Term,
-};
+use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, Position, ProgramId, Tag, Term};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -38,8 +36,6 @@ pub struct World {
     /// Those whose names begin with `a` are anchors.
     pub nodes: BTreeMap<String, Node>,
     pub metadata: BTreeMap<String, Bytes>,
-    /// What the nodes and leaders that start from now on can read.
-    pub formats: FormatRange,
     /// What the leaders that start from now on are given.
     pub vault: Vault,
     /// What the next census finds. Without one it fails.
@@ -84,14 +80,12 @@ pub struct World {
     ticks: u64,
 }
 
-fn leader(term: Term, formats: FormatRange, vault: &Vault) -> Leader {
+fn leader(term: Term, vault: &Vault) -> Leader {
     let (name, rng) = (format!("c{}", term.0 % 2), StdRng::seed_from_u64(term.0));
     Leader {
         api_url: format!("http://{name}"),
         name,
         term,
-        format: FormatLevel::CURRENT,
-        formats,
         policy: Policy::default(),
         store_pace: crate::StorePace::FREE,
         vault: vault.clone(),
@@ -111,21 +105,14 @@ impl World {
     /// The same without the app.
     pub fn unused(executors: usize, racks: usize) -> Self {
         let (now, vault) = (secs(1_000_000), Vault::new(b"key"));
-        let follow = |term| {
-            Following::new(
-                leader(Term(term), FormatRange::SUPPORTED, &vault),
-                &BTreeMap::new(),
-                now,
-            )
-        };
+        let follow = |term| Following::new(leader(Term(term), &vault), &BTreeMap::new(), now);
         let mut world = Self {
-            cluster: follow(1).follower.take_over(Term(1), FormatLevel::CURRENT, Vec::new(), now),
+            cluster: follow(1).follower.take_over(Term(1), Vec::new(), now),
             following: follow(2),
             heard: Vec::new(),
             now,
             nodes: BTreeMap::new(),
             metadata: BTreeMap::new(),
-            formats: FormatRange::SUPPORTED,
             vault,
             census: None,
             is_metadata_down: false,
@@ -188,7 +175,7 @@ impl World {
         if let Some(session) = self.nodes.get(name).and_then(|old| old.session) {
             self.session_names.remove(&session);
         }
-        self.nodes.insert(name.into(), Node::new(name, rack, boot, self.formats));
+        self.nodes.insert(name.into(), Node::new(name, rack, boot));
         self.connect(name);
     }
 
@@ -224,23 +211,27 @@ impl World {
 
     /// A controller that has just read the records, and would lead in `term`.
     pub fn follow(&self, term: Term) -> Following {
-        Following::new(leader(term, self.formats, &self.vault), &self.metadata, self.now)
+        Following::new(leader(term, &self.vault), &self.metadata, self.now)
+    }
+
+    /// While the metadata store is down, it takes just the commit in flight.
+    pub fn commit_once(&mut self) {
+        let writes = self.held_commit.take().expect("no commit is in flight");
+        self.apply(writes);
+        self.run_until_idle();
     }
 
     /// Replaces the leader. Its commit in flight is lost. Nodes that are awake find the new one.
     pub fn elect(&mut self) {
-        let (term, level) =
-            (self.cluster.leader.term.next(), FormatLevel::CURRENT.min(self.formats.newest));
+        let term = self.cluster.leader.term.next();
         let next = self.follow(term.next());
         let (warm, cold) =
             (std::mem::replace(&mut self.following, next), self.follow(term).follower);
         cold.check().unwrap();
-        let Leader { formats, vault, .. } = &self.cluster.leader;
-        let is_alike = (*formats, vault.fingerprint()) == (self.formats, self.vault.fingerprint());
-        self.cluster = cold.take_over(term, level, Vec::new(), self.now);
+        let is_alike = self.cluster.leader.vault.fingerprint() == self.vault.fingerprint();
+        self.cluster = cold.take_over(term, Vec::new(), self.now);
         if is_alike && warm.has_seen(&self.metadata) {
-            let mut warm =
-                warm.follower.take_over(term, level, std::mem::take(&mut self.heard), self.now);
+            let mut warm = warm.follower.take_over(term, std::mem::take(&mut self.heard), self.now);
             assert_eq!(derived(&mut warm), derived(&mut self.cluster));
             self.cluster = warm;
         }
@@ -386,9 +377,7 @@ impl World {
                     }
                     AnchorOrder::Child(_, answer) => self.node(&name).child_answer = Some(answer),
                     AnchorOrder::LookedUp(it) => self.node(&name).looked_up.push(it.found),
-                    AnchorOrder::Access(..)
-                    | AnchorOrder::CredentialsVersion(_)
-                    | AnchorOrder::Ticket(..) => {}
+                    AnchorOrder::Access(..) | AnchorOrder::Ticket(..) => {}
                     AnchorOrder::Evicted => self.node(&name).is_evicted = true,
                 }
             }
@@ -398,7 +387,7 @@ impl World {
             }
             Output::HangUp(session) => _ = self.session_names.remove(&session),
             Output::Reply(request, reply) => _ = self.replies.insert(request, reply),
-            Output::Commit(_, writes) => assert!(self.held_commit.replace(writes).is_none()),
+            Output::Commit(writes) => assert!(self.held_commit.replace(writes).is_none()),
             Output::Seal(log) => self.held_seals.push(log),
             Output::FindLog(..) => {}
             Output::Probe(boot, _) => {

@@ -90,7 +90,7 @@ pub enum Command {
         /// The controller, anchor or executor, which must be down
         node: String,
     },
-    /// Finish an upgrade: start writing the new version's formats. There is no rolling back after this
+    /// Print the cluster's format level, which the first leader of a new release raises by itself
     RaiseFormat,
     /// Finish a restore: say that the original cluster is gone for good, so that this one may delete from its store
     ClaimStore,

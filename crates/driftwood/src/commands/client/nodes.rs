@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{
-    self, FormatView, NodeRole, NodeView, Refusal, RefusalKind, StatusView,
-};
+use driftwood_controller::view::{self, NodeRole, NodeView, Refusal, RefusalKind, StatusView};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::commands::print::{self, emit, or_dash};
@@ -71,14 +69,6 @@ pub async fn raise_format(client: &Client) -> anyhow::Result<()> {
     emit(format!("the cluster is at format level {level}\n").as_bytes()).map(drop)
 }
 
-fn format_level(FormatView { level, newest, held_back_by }: &FormatView) -> String {
-    match &held_back_by[..] {
-        _ if newest <= level => format!("level {level}"),
-        [] => format!("level {level}; `driftwood raise-format` would raise it to {newest}"),
-        names => format!("level {level}; held back from {newest} by {}", names.join(", ")),
-    }
-}
-
 pub fn table(nodes: &[NodeView]) -> String {
     let row = |node: &NodeView| {
         let vitals = node.vitals.as_ref();
@@ -134,7 +124,7 @@ pub fn status(status: &StatusView) -> String {
         None => vec![("leader", "none".to_owned())],
         Some((leader, format)) => vec![
             ("leader", format!("{leader}, in term {}", status.term)),
-            ("format", format_level(format)),
+            ("format", format!("level {}", format.level)),
             ("executors", format!("{} up", status.executors_up)),
             ("anchors", format!("{} up", status.anchors_up)),
             ("programs", programs),

@@ -29,7 +29,7 @@ use anyhow::{Context, anyhow, bail};
 use driftwood_anchor::{Anchor, Frozen, Handover, OutsideTcp};
 use driftwood_net::Socket;
 use driftwood_protocol::timeouts::{HANDOVER_COPYING_MAX, HANDOVER_MAX};
-use driftwood_protocol::{Boot, FormatLevel, FormatRange};
+use driftwood_protocol::{Boot, FormatRange};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,7 @@ pub struct Ports {
 struct Offer {
     boot: Boot,
     identity: Identity,
+    /// This field and the request keep their form, so that any two builds can tell why they refuse.
     formats: FormatRange,
     sockets: usize,
 }
@@ -75,7 +76,7 @@ pub struct Incumbent {
 impl Incumbent {
     /// Returns once another process has taken everything over.
     pub async fn await_successor(self) {
-        let (mut channel, level, frozen) = loop {
+        let (mut channel, frozen) = loop {
             match self.receive_caller().await {
                 Ok(successor) => break successor,
                 Err(error) => tracing::warn!("not replaced, and going on: {error:#}"),
@@ -88,7 +89,7 @@ impl Incumbent {
         if let Err(error) = name_main_process(&channel) {
             tracing::error!(%error, "cannot tell systemd of the new process");
         }
-        while let Some((state, socket)) = departures.next(level).await {
+        while let Some((state, socket)) = departures.next().await {
             let sent = channel.send(Step::Visitor, &state, &[descriptor(&socket)]).await;
             if let Err(error) = sent {
                 return tracing::warn!(%error, "cannot send users on to the new process");
@@ -96,7 +97,7 @@ impl Incumbent {
         }
     }
 
-    async fn receive_caller(&self) -> anyhow::Result<(Channel, FormatLevel, Frozen)> {
+    async fn receive_caller(&self) -> anyhow::Result<(Channel, Frozen)> {
         let mut channel = Channel::new(self.ports.successors.accept().await?.0)?;
         let caller = channel.caller().and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         // One that hangs would hold on to our sockets.
@@ -105,10 +106,10 @@ impl Incumbent {
             anyhow!("the new process took too long, and was killed")
         };
         let offered = timeout(PREPARATION_MAX, self.offer(&mut channel)).await;
-        let level = offered.map_err(kill)?.context("the new process gave up")?;
+        offered.map_err(kill)?.context("the new process gave up")?;
 
         let (began, frozen) = (Instant::now(), self.handover.freeze().await);
-        let state = frozen.state(level);
+        let state = frozen.state();
         let transfer = async {
             let sockets = Vec::from_iter(frozen.sockets().map(descriptor));
             channel.send(Step::State, &state, &sockets).await?;
@@ -119,7 +120,7 @@ impl Incumbent {
             io::Result::Ok(())
         };
         let problem = match timeout(time_to_take_over(state.len()), transfer).await {
-            Ok(Ok(())) => return Ok((channel, level, frozen)),
+            Ok(Ok(())) => return Ok((channel, frozen)),
             Ok(Err(error)) => anyhow!(error).context("the new process gave up"),
             Err(elapsed) => kill(elapsed),
         };
@@ -127,8 +128,7 @@ impl Incumbent {
         Err(problem)
     }
 
-    /// Returns the newest level that both processes know.
-    async fn offer(&self, channel: &mut Channel) -> anyhow::Result<FormatLevel> {
+    async fn offer(&self, channel: &mut Channel) -> anyhow::Result<()> {
         let theirs: FormatRange = serde_json::from_slice(&channel.receive(Step::Request).await?.0)?;
         let Ports { users, links, metrics, successors } = &self.ports;
         let mut listeners = vec![successors.as_fd(), users.as_fd(), links.as_fd()];
@@ -141,7 +141,7 @@ impl Incumbent {
         };
         channel.send(Step::Offer, &serde_json::to_vec(&offer)?, &listeners).await?;
         channel.receive(Step::Freeze).await?;
-        Ok(theirs.check(FormatLevel::CURRENT.min(theirs.newest))?.check()?)
+        Ok(theirs.check_peer()?)
     }
 }
 
@@ -182,7 +182,7 @@ impl Predecessor {
     pub async fn call(dir: &Path) -> anyhow::Result<(Self, Ports)> {
         let (channel, offer, listeners) = request_offer(dir).await?;
         let offer: Offer = serde_json::from_slice(&offer)?;
-        offer.formats.check(FormatLevel::CURRENT.min(offer.formats.newest))?.check()?;
+        offer.formats.check_peer().context("cannot take over from the anchor that runs here")?;
 
         let mut listeners = listeners.into_iter();
         let [Some(successors), Some(users), Some(links), metrics] =

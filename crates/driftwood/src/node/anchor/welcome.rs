@@ -6,9 +6,9 @@
 use std::io::{self, ErrorKind};
 
 use driftwood_net::{Encoding, Network, handshake};
+use driftwood_protocol::ClusterId;
 use driftwood_protocol::control::{Down, Greeting};
 use driftwood_protocol::timeouts::{CONTROL_DIAL_TIMEOUT, CONTROL_REDIAL};
-use driftwood_protocol::{ClusterId, FormatRange};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
@@ -57,8 +57,7 @@ async fn call_all(
 async fn call(network: &dyn Network, address: &str, cluster: Option<ClusterId>) -> io::Result<()> {
     let call = async {
         let socket = network.connect_to(driftwood_tls::Role::Controller, address).await?;
-        let (mut inbound, mut outbound) =
-            handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await?;
+        let (mut inbound, mut outbound) = handshake(socket, Encoding::Json).await?;
         let Some(ours) = cluster else { return Ok(()) };
         // The one greeting that changes nothing.
         outbound.send(&Greeting::Ports(Vec::new())).await?;
@@ -88,6 +87,7 @@ mod tests {
 
     use driftwood_net::{Pipes, format_mismatch};
     use driftwood_protocol::FormatLevel;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 
@@ -96,10 +96,11 @@ mod tests {
         let mut listener = pipes.listen("127.0.0.1:0").await.unwrap();
         let address = format!("127.0.0.1:{}", listener.port());
         tokio::spawn(async move {
-            while let Ok(socket) = listener.accept().await {
+            while let Ok(mut socket) = listener.accept().await {
                 sleep(delay).await;
                 if let Some(level) = level {
-                    _ = handshake(socket, Encoding::Json, FormatRange::only(level)).await;
+                    _ = socket.writer.write_all(&[&b"DRFT"[..], &[level.0; 2]].concat()).await;
+                    _ = socket.reader.read_to_end(&mut Vec::new()).await;
                 }
             }
         });
@@ -108,7 +109,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_leaders_reason_is_given_whether_it_or_a_follower_answers_first() {
-        let too_new = Some(FormatLevel(FormatRange::SUPPORTED.newest.0 + 1));
+        let too_new = Some(FormatLevel(FormatLevel::CURRENT.0 + 1));
         let (soon, late) = (Duration::ZERO, Duration::from_millis(100));
         for (leaders_delay, followers_delay) in [(late, soon), (soon, late)] {
             let pipes = Pipes::default();
@@ -126,7 +127,7 @@ mod tests {
         let leader = [format!("127.0.0.1:{}", listener.port())];
         tokio::spawn(async move {
             while let Ok(socket) = listener.accept().await {
-                let greeted = handshake(socket, Encoding::Json, FormatRange::SUPPORTED).await;
+                let greeted = handshake(socket, Encoding::Json).await;
                 let (mut inbound, mut outbound) = greeted.unwrap();
                 inbound.recv::<Greeting>().await.unwrap();
                 outbound.send(&Down::<()>::Cluster(theirs)).await.unwrap();

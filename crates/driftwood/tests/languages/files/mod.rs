@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-use driftwood_protocol::{FormatLevel, Spec};
+use driftwood_protocol::Spec;
 use driftwood_runtime::{Code, Step};
 use rand::prelude::*;
 
@@ -68,7 +68,6 @@ fn run_as_program(code: &Code, script: &str) -> Result<String> {
     let mut spec = Spec { env, ..spec() };
     spec.file_limits.workspace_bytes = 64 << 20;
     let world = FakeWorld::running();
-    world.set_format_level(FormatLevel::CURRENT);
     let (mut rig, mut failovers) = (Rig::new(code, spec, world), 0);
     while !matches!(rig.run_until_idle(), Step::Exited(_)) {
         assert!(failovers % 2 == 1 || rig.checkpoint());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{FormatLevel, Frame, Offset};
+use driftwood_protocol::{Frame, Offset};
 use driftwood_runtime::{Input, Takeover};
 
 use crate::in_process::compile;
@@ -20,11 +20,10 @@ threading.Thread(target=check).start()
 ";
 
 #[test]
-fn connect_waits_through_a_failover_but_not_on_trial_or_at_level_2() -> Result<()> {
+fn connect_waits_through_a_failover_but_not_on_trial() -> Result<()> {
     let code = compile(&Project::bare("python", "main.py", SOURCE)?)?;
-    let start = |level, is_on_trial| {
+    let start = |is_on_trial| {
         let world = FakeWorld::running();
-        world.set_format_level(level);
         let mut rig = Rig::new(&code, spec(), world);
         if is_on_trial {
             Takeover::prepare(&mut rig.program);
@@ -32,10 +31,9 @@ fn connect_waits_through_a_failover_but_not_on_trial_or_at_level_2() -> Result<(
         rig.run_until_idle();
         rig
     };
-    assert_eq!(start(FormatLevel::V2, false).stdout, b"None\nNone\n");
-    assert_eq!(start(FormatLevel::V3, true).stdout, b"None\nNone\n");
+    assert_eq!(start(true).stdout, b"None\nNone\n");
 
-    let (mut rig, made) = (start(FormatLevel::V3, false), Frame::Ack(Offset(0)));
+    let (mut rig, made) = (start(false), Frame::Ack(Offset(0)));
     assert!(rig.sleeper().unwrap().is_news(egress(ANCHOR, 2), &made));
     assert!(rig.checkpoint());
     rig.crash(Duration::from_secs(1));

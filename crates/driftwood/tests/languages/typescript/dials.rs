@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use driftwood_protocol::stream::{Ending, Failure};
-use driftwood_protocol::{FormatLevel, Frame, Offset};
+use driftwood_protocol::{Frame, Offset};
 use driftwood_runtime::{Input, Takeover};
 
 use crate::closed_port;
@@ -49,7 +49,7 @@ fn connections_to_an_open_and_a_closed_port_go_as_in_node() -> Result<()> {
 }
 
 #[test]
-fn a_socket_waits_for_its_peer_through_a_failover_but_not_on_trial_or_at_level_2() -> Result<()> {
+fn a_socket_waits_for_its_peer_through_a_failover_but_not_on_trial() -> Result<()> {
     let source = "import net from 'node:net';
         for (const text of ['first', 'second']) {
           const socket = net.connect(6379, 'cache', () => console.log('connected'));
@@ -61,9 +61,8 @@ fn a_socket_waits_for_its_peer_through_a_failover_but_not_on_trial_or_at_level_2
         rig.world.advance(Duration::from_millis(2));
         rig.run_until_idle();
     };
-    let start = |level, is_on_trial| {
+    let start = |is_on_trial| {
         let world = FakeWorld::running();
-        world.set_format_level(level);
         let mut rig = Rig::new(&code, spec(), world);
         if is_on_trial {
             Takeover::prepare(&mut rig.program);
@@ -71,10 +70,9 @@ fn a_socket_waits_for_its_peer_through_a_failover_but_not_on_trial_or_at_level_2
         settle(&mut rig);
         rig
     };
-    assert_eq!(start(FormatLevel::V2, false).stdout, b"connected\nconnected\n");
-    assert_eq!(start(FormatLevel::V3, true).stdout, b"connected\nconnected\n");
+    assert_eq!(start(true).stdout, b"connected\nconnected\n");
 
-    let mut rig = start(FormatLevel::V3, false);
+    let mut rig = start(false);
     assert!(rig.checkpoint());
     rig.crash(Duration::from_secs(1));
     settle(&mut rig);

@@ -5,7 +5,7 @@ use driftwood_checkpoint::{Store, Trust};
 use driftwood_encryption::Keys;
 use driftwood_protocol::disk_room::Use;
 use driftwood_protocol::holding::Supply;
-use driftwood_protocol::{Epoch, FormatLevel, ProgramId};
+use driftwood_protocol::{Epoch, ProgramId};
 use rand::SeedableRng;
 use tokio::time::sleep;
 
@@ -46,7 +46,7 @@ async fn a_large_chain_that_an_earlier_boot_left_is_verified_as_soon_as_the_keys
     cluster.store = Store::new(cluster.objects.clone(), keys.clone());
     let a = cluster.node(disk).await;
     sleep(Duration::from_secs(1)).await;
-    keys.set(&Keys::ring_for_tests(), FormatLevel::V2);
+    keys.set(&Keys::ring_for_tests());
     sleep(Duration::from_secs(1)).await;
     let cache = &a.holders.layers.cache;
     assert_eq!(

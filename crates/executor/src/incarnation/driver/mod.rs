@@ -107,7 +107,7 @@ impl Driver {
             upgrades: Upgrades::new(id, ports.clone()),
             jobs: Jobs::new(ports.jobs.clone()),
             route: ports.log.forwarder.route(id),
-            incarnation: Incarnation::new(assignment, limits, anchors, ports.clock.format_level()),
+            incarnation: Incarnation::new(assignment, limits, anchors),
             id,
             spec,
             ports,

@@ -207,7 +207,7 @@ mod tests {
     use std::sync::Arc;
 
     use driftwood_protocol::control::Assignment;
-    use driftwood_protocol::{Boot, Epoch, FormatLevel, History};
+    use driftwood_protocol::{Boot, Epoch, History};
     use driftwood_worker::{Anchor, Event, LinkId};
 
     use super::*;
@@ -234,7 +234,7 @@ mod tests {
             let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
             let (limits, anchors) =
                 (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
-            let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+            let mut incarnation = Incarnation::new(assignment, limits, anchors);
             incarnation.handle_sought(Boot(1));
             let retires =
                 |action: &Action| matches!(action, Action::Send(.., ToAnchor::Retire(_), _));
@@ -262,7 +262,7 @@ mod tests {
         let (spec, permit, holders, limits, anchors) = Default::default();
         let witnesses = vec![Boot(1)];
         let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
-        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        let mut incarnation = Incarnation::new(assignment, limits, anchors);
         incarnation.handle_stop(Duration::ZERO);
         actions_after(&mut incarnation, Input::Restored(Box::new(Ok(Default::default()))));
         let actions = actions_after(&mut incarnation, Input::Event(Event::Agreed));
@@ -284,7 +284,7 @@ mod tests {
         };
         let anchor = Anchor { link: Some(LinkId(1)), ..Anchor::default() };
         let (limits, anchors) = (CheckpointLimits::default(), Arc::new([(Boot(1), anchor)].into()));
-        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        let mut incarnation = Incarnation::new(assignment, limits, anchors);
         incarnation.handle_sought(Boot(1));
         incarnation.end(Duration::ZERO, End::Released);
         let actions = actions_after(&mut incarnation, Input::Synced(Awaiting::End, Position(7)));

@@ -26,9 +26,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{self, Assignment, Memory, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::permit::Permit;
-use driftwood_protocol::{
-    Boot, ClockShift, FormatLevel, Frame, Layer, Position, Span, Spec, StreamId,
-};
+use driftwood_protocol::{Boot, ClockShift, Frame, Layer, Position, Span, Spec, StreamId};
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::attaching::Contacts;
@@ -116,7 +114,6 @@ pub struct Incarnation {
     /// Each anchor's first answer since the program last ran. An anchor drops a stream that the program
     /// cannot go on with, so later attempts would not hear what its peer had seen.
     first_seen: BTreeMap<Boot, Vec<Seen>>,
-    format_level: FormatLevel,
     around: Conditions,
     /// What the wall clock read at an uptime of zero, as it is set now.
     booted_at: Duration,
@@ -142,12 +139,7 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
-    pub fn new(
-        assignment: Assignment,
-        limits: CheckpointLimits,
-        anchors: Anchors,
-        level: FormatLevel,
-    ) -> Self {
+    pub fn new(assignment: Assignment, limits: CheckpointLimits, anchors: Anchors) -> Self {
         let id = assignment.incarnation();
         let unopened = Span { epoch: id.epoch, log: Boot::default(), from: Position(0), to: None };
         let span = assignment.history.latest.open_span().copied().unwrap_or(unopened);
@@ -165,7 +157,6 @@ impl Incarnation {
             anchors,
             contacts,
             first_seen: BTreeMap::new(),
-            format_level: level,
             around: Conditions::default(),
             booted_at: Duration::ZERO,
             span,
@@ -326,10 +317,6 @@ impl Incarnation {
             Mail::Sought(anchor) => self.handle_sought(anchor),
             Mail::Permit(permit) => self.handle_permit(permit),
             Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
-            Mail::FormatLevel(level) => {
-                self.format_level = level;
-                self.command(Command::FormatLevel(level));
-            }
             Mail::WallClockSet => self.handle_wall_clock_set(),
             Mail::Query(request, query) => self.ask(request, query),
             // The driver has taken it.

@@ -75,8 +75,8 @@ impl Incarnation {
 mod tests {
     use std::sync::Arc;
 
+    use driftwood_protocol::Epoch;
     use driftwood_protocol::control::Assignment;
-    use driftwood_protocol::{Epoch, FormatLevel};
     use driftwood_worker::{Anchor, LinkId};
 
     use super::*;
@@ -100,8 +100,7 @@ mod tests {
             permit,
         };
         let limits = CheckpointLimits::default();
-        let mut incarnation =
-            Incarnation::new(assignment, limits, anchors([1, 2]), FormatLevel::CURRENT);
+        let mut incarnation = Incarnation::new(assignment, limits, anchors([1, 2]));
         [1, 2].into_iter().for_each(|anchor| incarnation.handle_sought(Boot(anchor)));
         let mut is_reported_after = |mail| {
             incarnation.handle(Duration::ZERO, Input::Mail(mail));

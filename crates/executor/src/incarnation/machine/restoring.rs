@@ -76,7 +76,6 @@ impl Incarnation {
         let agreeing =
             Agreeing { origin, began_at: now, stopped_at, is_from_backup, has_drafts, recovery };
         self.state = State::Agreeing(Box::new(agreeing));
-        self.command(Command::FormatLevel(self.format_level));
         for (anchor, seen) in self.first_seen.clone() {
             self.command(Command::Check(anchor, seen));
         }
@@ -280,7 +279,7 @@ mod tests {
     use driftwood_protocol::control::Assignment;
     use driftwood_protocol::link::ToAnchor;
     use driftwood_protocol::stream::Opening;
-    use driftwood_protocol::{Boot, Epoch, FormatLevel, Frame, History, Serial, Spec, StreamId};
+    use driftwood_protocol::{Boot, Epoch, Frame, History, Serial, Spec, StreamId};
     use driftwood_runtime::{Engine, Files, Program, Step, module_hash, prepare};
     use driftwood_worker::{Anchor, Anchors, Event, LinkId, SystemWorld};
 
@@ -325,7 +324,6 @@ mod tests {
             },
             CheckpointLimits::default(),
             Arc::new([(ANCHOR, anchor)].into()),
-            FormatLevel::V1,
         );
         let restored = Restored { sleeper: Some(sleeper_with_a_user()), ..Restored::default() };
         incarnation.handle(Duration::ZERO, Input::Restored(Box::new(Ok(restored))));
@@ -342,7 +340,7 @@ mod tests {
         let (spec, permit, holders, witnesses) = Default::default();
         let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
         let (limits, anchors) = Default::default();
-        let mut incarnation = Incarnation::new(assignment, limits, anchors, FormatLevel::V1);
+        let mut incarnation = Incarnation::new(assignment, limits, anchors);
         let layer = super::Layer { epoch: Epoch(1), serial: 1, tag: Tag::NONE, bytes: 1 };
         let resume = Resume { chunks: 1, from: Default::default() };
         let (draft, sleeper) =
@@ -378,7 +376,6 @@ mod tests {
                 },
                 CheckpointLimits::default(),
                 Arc::new([(ANCHOR, anchor)].into()),
-                FormatLevel::V1,
             );
             let mut handle = |input| incarnation.handle(Duration::ZERO, input);
             handle(Input::Restored(Box::new(Ok(Restored::default()))));
@@ -400,7 +397,7 @@ mod tests {
         let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
         let linked = |it| (Boot(it), Anchor { link: Some(LinkId(it)), ..Anchor::default() });
         let anchors = Arc::new([1, 2, 3].map(linked).into());
-        Incarnation::new(assignment, CheckpointLimits::default(), anchors, FormatLevel::V1)
+        Incarnation::new(assignment, CheckpointLimits::default(), anchors)
     }
 
     #[test]

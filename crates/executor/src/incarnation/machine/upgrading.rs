@@ -283,8 +283,8 @@ fn has_room(pieces: &[Bytes]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_protocol::Epoch;
     use driftwood_protocol::control::Assignment;
-    use driftwood_protocol::{Epoch, FormatLevel};
     use driftwood_worker::Activity;
 
     use super::super::Live;
@@ -302,8 +302,7 @@ mod tests {
     fn waiting() -> Incarnation {
         let (holders, witnesses, spec, history, permit) = Default::default();
         let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
-        let mut it =
-            Incarnation::new(assignment, Default::default(), Default::default(), FormatLevel::V2);
+        let mut it = Incarnation::new(assignment, Default::default(), Default::default());
         let (cpu, recovery, linger, core_wait) = Default::default();
         it.state = State::Live(Live { activity: Activity::Busy, cpu, recovery, linger, core_wait });
         it.handle_mail(NOW, order("new"));

@@ -117,13 +117,7 @@ async fn a_broken_connections_chunks_go_as_soon_as_another_replaces_it() {
     pair.routes.set_standbys(id(0), &["a"]);
     let mut records = Vec::new();
     for _ in 0..2 {
-        let greet = |pipe| {
-            handshake(
-                Socket::new(pipe),
-                Encoding::Compact,
-                driftwood_protocol::FormatRange::SUPPORTED,
-            )
-        };
+        let greet = |pipe| handshake(Socket::new(pipe), Encoding::Compact);
         let (near, far) = tokio::io::duplex(1 << 20);
         let (mut owner, (inbound, outbound)) = tokio::try_join!(greet(near), greet(far)).unwrap();
         tokio::spawn(received.clone().serve(inbound, outbound));

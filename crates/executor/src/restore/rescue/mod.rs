@@ -18,14 +18,13 @@ use std::time::Duration;
 use driftwood_protocol::control::Assignment;
 use driftwood_protocol::fork::{Cut, EFFECTS_LISTED_MAX, Rescue, SentEffect};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{Checkpoint, FormatLevel, Lineage, Spec};
+use driftwood_protocol::{Checkpoint, Lineage, Spec};
 use driftwood_runtime::{Cause, Juncture, Survey, Written};
 use driftwood_worker::{Command, Event};
 
 use super::fork::Tail;
 use super::rehearsal::{Verdict, rehearse};
 use super::{Failed, Replica, RestoreError, Restorer};
-use crate::platform::Clock;
 
 /// How many of the latest sound moments after that turn are tried. Each costs up to three restores.
 const MOMENTS_TRIED_MAX: usize = 32;
@@ -85,7 +84,6 @@ struct Gap<'a> {
 
 struct Search<'a> {
     restorer: &'a Restorer,
-    level: FormatLevel,
     /// Oldest first.
     moments: Vec<Moment<'a>>,
     earliest: Option<Arc<Past<'a>>>,
@@ -108,14 +106,10 @@ struct Search<'a> {
 
 impl Restorer {
     /// Finds the last moment of a failed program from which a fork does not fail too.
-    pub async fn rescue(
-        &self,
-        parent: &Assignment,
-        clock: &Arc<Clock>,
-    ) -> Result<(Checkpoint, Rescue), String> {
+    pub async fn rescue(&self, parent: &Assignment) -> Result<(Checkpoint, Rescue), String> {
         let mut pauses = (0..RETRIES_MAX).map(|count| FIRST_PAUSE * (1 << count));
         loop {
-            match (self.search(parent, clock).await, pauses.next()) {
+            match (self.search(parent).await, pauses.next()) {
                 (Err(NoRescue::Interrupted(why)), Some(pause)) => {
                     tracing::warn!(why, "a rescue begins again");
                     tokio::time::sleep(pause).await;
@@ -128,9 +122,8 @@ impl Restorer {
     async fn search(
         &self,
         Assignment { spec, history, permit, .. }: &Assignment,
-        clock: &Arc<Clock>,
     ) -> Result<(Checkpoint, Rescue), NoRescue> {
-        let mut search = Search::new(self, clock.format_level());
+        let mut search = Search::new(self);
         search.was_paused = permit.hold == Hold::Paused;
         let mut turn = None;
         // The latest checkpoint may be from after the fatal input.
@@ -197,11 +190,10 @@ impl Restorer {
 }
 
 impl<'a> Search<'a> {
-    fn new(restorer: &'a Restorer, level: FormatLevel) -> Self {
+    fn new(restorer: &'a Restorer) -> Self {
         let (moments, failed_at, released_in, has_served_since_upgrade) = Default::default();
         Self {
             restorer,
-            level,
             moments,
             earliest: None,
             intake: (0, 0),
@@ -380,14 +372,7 @@ impl<'a> Search<'a> {
         let is_end = moment.at.cut.is_none()
             && moment.past.tail.last().is_none_or(|(.., last)| last.sequence < moment.at.chunks);
         let mut inputs_left_out = later_turns as u64 + u64::from(!is_end);
-        if self.level < FormatLevel::V3 {
-            let chunks = moment
-                .at
-                .whole_chunks
-                .filter(|_| moment.past.lineage.parent.is_none() && !is_paused);
-            let too_old = "its rescue cannot be recorded before `driftwood raise-format`";
-            (moment.at.chunks, moment.at.cut) = (chunks.ok_or(too_old)?, None);
-        } else if let Some(cut) = moment.at.cut.filter(|_| moment.at.turns_waiting > 0) {
+        if let Some(cut) = moment.at.cut.filter(|_| moment.at.turns_waiting > 0) {
             let mut with_others = moment.clone();
             with_others.at.cut = Some(Cut { spares_others: true, ..cut });
             let role = if is_paused { Role::PausedFork } else { Role::OfflineFork };
@@ -513,7 +498,7 @@ impl<'a> Search<'a> {
             }
         }
         let time_left = self.failed_at.saturating_sub(at.clock);
-        Ok((rehearse(&mut replica, time_left, self.level, patience).await?, replica))
+        Ok((rehearse(&mut replica, time_left, patience).await?, replica))
     }
 
     async fn replay(

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::FormatLevel;
 use driftwood_protocol::fork::Cut;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_runtime::{Cause, Juncture};
@@ -37,9 +36,6 @@ impl<'a> Search<'a> {
         index: usize,
         verdict: Verdict,
     ) -> Result<bool, NoRescue> {
-        if self.level < FormatLevel::V3 {
-            return Ok(false);
-        }
         let mut lacked = self.moments[index..].iter().map(|it| &it.at);
         if verdict == Verdict::FailsLater {
             return Ok(lacked.any(|it| it.reaches_user));
@@ -49,10 +45,9 @@ impl<'a> Search<'a> {
         Ok(lacks_later_turn && !self.is_doomed(index + 1).await?)
     }
 
-    /// Whether such a fork would fail too soon to be of use, while a pause is possible.
+    /// Whether such a fork would fail too soon to be of use.
     pub(super) fn is_short_lived(&self, index: usize, verdict: Verdict) -> bool {
-        self.level >= FormatLevel::V3
-            && verdict == Verdict::FailsLater
+        verdict == Verdict::FailsLater
             && self.failed_at < self.moments[index].at.clock + UPGRADE_TIME
     }
 

@@ -84,7 +84,7 @@ impl Net {
         Ok(socket)
     }
 
-    /// Has [`Self::dial_outcome`] wait for the anchor's word on a new socket. Only from level 3 on.
+    /// Has [`Self::dial_outcome`] wait for the anchor's word on a new socket.
     pub fn await_dial(&mut self, socket: SocketId) {
         if let Some(Socket::Stream(key)) = self.sockets.get(&socket) {
             self.streams.await_dial(*key);
@@ -288,10 +288,6 @@ impl Net {
         awaited.or_else(|| self.keys.given_up.iter().find(|it| it.0 == key).map(|it| it.1))
     }
 
-    pub fn has_refusals(&self) -> bool {
-        self.keys.repeats.has_refusals()
-    }
-
     /// The answers that could go on through another anchor than they come through.
     pub fn movable_answers(&self) -> impl Iterator<Item = (Boot, Key)> {
         self.sockets.values().filter_map(|socket| match socket {
@@ -302,13 +298,9 @@ impl Net {
 
     /// Takes one of those away from `anchor`. It keeps its stream there as a fallback, unless that could
     /// crowd users out.
-    pub fn withdraw_answer(
-        &mut self,
-        anchor: Boot,
-        level: FormatLevel,
-    ) -> Option<Arrival<'static>> {
+    pub fn withdraw_answer(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
         let (_, key) = self.movable_answers().find(|(at, _)| *at == anchor)?;
-        if level < FormatLevel::V3 || self.streams.is_half_full() {
+        if self.streams.is_half_full() {
             return self.streams.withdraw(key);
         }
         self.streams.has_route_around(anchor).then_some(Arrival::MoveAnswer(key))

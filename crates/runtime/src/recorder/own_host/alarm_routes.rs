@@ -49,7 +49,7 @@ impl Recorder {
                 (earlier.due_ms, earlier.cron.clone())
             }
             (None, Some(given), _) => {
-                let cron = to_stored(given, self.format_level()).map_err(bad_request)?;
+                let cron = to_stored(given).map_err(bad_request)?;
                 (next_time(&cron, self.wall_ms()).map_err(bad_request)?, Some(cron))
             }
             _ => return Err(bad_request("an alarm has either `at` or `cron`")),

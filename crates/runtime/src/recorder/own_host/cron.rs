@@ -2,19 +2,17 @@
 //!
 //! As in crontab, a day must match both day fields if either begins with `*`, and otherwise one is enough.
 //! croner takes one as enough for `*/2` too, and so do the schedules that 0.4.0 has stored. Those keep their
-//! meaning, because a new one is stored with croner's own mark for "both". That waits for level 3, since
-//! 0.4.0 would show the mark to the program.
+//! meaning, because a new one is stored with croner's own mark for "both".
 
 use chrono::DateTime;
 use croner::parser::CronParser;
-use driftwood_protocol::FormatLevel;
 
 const CRON_BYTES_MAX: usize = 400;
 /// It goes before the day of the week. The form feed is white space, and tells ours from an author's `+`.
 const BOTH_DAYS: &str = "\x0c+";
 
 /// The pattern to store for one that a program has given.
-pub(super) fn to_stored(given: &str, level: FormatLevel) -> Result<String, String> {
+pub(super) fn to_stored(given: &str) -> Result<String, String> {
     if given.len() > CRON_BYTES_MAX || !given.is_ascii() {
         return Err("`cron` has up to 400 characters of ASCII".into());
     }
@@ -24,7 +22,6 @@ pub(super) fn to_stored(given: &str, level: FormatLevel) -> Result<String, Strin
     if let [_, _, day, _, weekday] | [_, _, _, day, _, weekday, ..] =
         Vec::from_iter((0..given.len()).filter(begins_field))[..]
         && [day, weekday].iter().any(|&at| given[at..].starts_with("*/"))
-        && level >= FormatLevel::V3
         && !given[weekday..].starts_with('+')
     {
         stored.insert_str(weekday, BOTH_DAYS);

@@ -33,7 +33,6 @@ fn answer(rig: &mut Rig, effect: u64, text: &str) -> Step {
 /// What the stored program did before it was stored.
 pub fn play(fixture: &Fixture) -> (Rig, StreamId) {
     let mut rig = Rig::new(&fixture.code, spec(), FakeWorld::frozen());
-    rig.world.set_format_level(fixture.level);
     let user = rig.connect_user();
     rig.run_until_idle();
     assert!(rig.checkpoint());

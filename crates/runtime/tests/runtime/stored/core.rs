@@ -88,7 +88,6 @@ fn call_every_import(guest: &mut ScriptedGuest) {
 pub fn play(fixture: &Fixture) -> (ScriptedGuest, Open) {
     let mut scripted = ScriptedGuest::running(&fixture.code, spec(), Disruption::Nothing);
     let guest = &mut scripted;
-    guest.world.set_format_level(fixture.level);
     call_every_import(guest);
     guest.call("path_create_directory", &[3, DATA, 9], b"tmp/plans").unwrap();
     guest.call("path_symlink", &[DATA + 4, 7, 3, DATA + 11, 8], b"tmp/plans/atmp/link").unwrap();

@@ -33,8 +33,6 @@ pub fn level_1_guest() -> Code {
 struct Fixture {
     dir: PathBuf,
     code: Code,
-    /// That of a cluster which has it.
-    level: FormatLevel,
     is_writing: bool,
 }
 
@@ -58,8 +56,7 @@ impl Fixture {
             write(&dir.join("module.zst"), &module);
         }
         let artifact = ENGINE.compile(&read(&dir.join("module.zst"))).expect(ADVICE);
-        let level = level.max(FormatLevel::V2);
-        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, level, is_writing }
+        Self { code: ENGINE.load(&artifact).expect(ADVICE), dir, is_writing }
     }
 
     /// The stored history. `rig` has just played the scenario, and replaces it if fixtures are being written.

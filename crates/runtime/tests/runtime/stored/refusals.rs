@@ -64,18 +64,6 @@ fn a_module_of_another_level_is_not_compiled() {
     }
 }
 
-#[test]
-fn chunks_and_checkpoints_follow_the_clusters_level_as_it_rises() {
-    let mut guest = ScriptedGuest::new();
-    for level in [FormatLevel::CURRENT, NEWER] {
-        guest.world.set_format_level(level);
-        guest.call("sched_yield", &[], b"").unwrap();
-        assert_eq!(guest.chunks.last().unwrap()[0], level.version());
-        let layer = guest.program.checkpoint().unwrap().unwrap().encode();
-        assert_eq!(layer[4], level.version());
-    }
-}
-
 /// Restores `rig`'s checkpoint with one byte changed at a time, and has `exercise` use what loads.
 fn try_changed_states(rig: &mut Rig, exercise: impl Fn(&mut Program)) {
     let (sound, mut random) = (rig.image().state().to_vec(), StdRng::seed_from_u64(1));

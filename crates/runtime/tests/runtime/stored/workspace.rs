@@ -25,7 +25,6 @@ fn go_on(level: FormatLevel) {
     let fixture = Fixture::open(level, "workspace", &source, &scripted::files());
     let spec = Spec { file_limits: FileLimits::MAX, ..spec() };
     let guest = &mut ScriptedGuest::running(&fixture.code, spec, Disruption::Nothing);
-    guest.world.set_format_level(level);
     let notes = Vec::from_iter((0..200).map(|it| format!("workspace/notes/{it}")));
 
     guest.call("path_create_directory", &[3, DATA, 15], b"workspace/notes").unwrap();

@@ -107,7 +107,7 @@ impl Repeats {
         self.named.refuse(content);
     }
 
-    pub fn has_refusals(&self) -> bool {
+    fn has_refusals(&self) -> bool {
         self.named.refused().next().is_some()
     }
 

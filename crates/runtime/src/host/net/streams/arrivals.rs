@@ -1,7 +1,7 @@
 //! Frames from anchors: discarding duplicates, and applying the rest.
 
 use driftwood_protocol::stream::{Failure, Opening};
-use driftwood_protocol::{Boot, FormatLevel, Frame, Serial, StreamId};
+use driftwood_protocol::{Boot, Frame, Serial, StreamId};
 
 use super::parents_calls::KEY_BYTES_MAX;
 use super::{Arrival, InvalidArrival, Key, MAX_STREAMS, Streams};
@@ -17,7 +17,6 @@ impl Streams {
         &self,
         id: StreamId,
         frame: &'a Frame,
-        level: impl Fn() -> FormatLevel,
     ) -> Result<Option<Arrival<'a>>, InvalidArrival> {
         let Some(&key) = self.placed.get(&id) else {
             return Ok(match (frame, id.serial) {
@@ -29,9 +28,7 @@ impl Streams {
                         Opening::FromParent { ref key, attempt, interface }
                             if key.len() <= KEY_BYTES_MAX =>
                         {
-                            if self.parents_calls.is_overtaken(key, attempt)
-                                && level() >= FormatLevel::V3
-                            {
+                            if self.parents_calls.is_overtaken(key, attempt) {
                                 Arrival::OvertakenCall { anchor, serial, key }
                             } else {
                                 Arrival::FromParent { anchor, serial, key, attempt, interface }

@@ -28,7 +28,7 @@ impl Streams {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::{Boot, EgressRule, FormatLevel, Frame, Offset, Serial, StreamId};
+    use driftwood_protocol::{Boot, EgressRule, Frame, Offset, Serial, StreamId};
 
     use super::super::Arrival;
     use super::*;
@@ -44,7 +44,7 @@ mod tests {
         streams.close(key);
 
         let id = StreamId { anchor, serial: Serial::Egress(1) };
-        let receipt = streams.deduplicate(id, &Frame::Ack(Offset(1)), || FormatLevel::V3).unwrap();
+        let receipt = streams.deduplicate(id, &Frame::Ack(Offset(1))).unwrap();
         streams.apply(receipt.unwrap()).unwrap();
         assert!(streams.all.is_empty());
     }
