@@ -1,5 +1,5 @@
 .PHONY: alerts browser build check componentizers demo deps dist doc-tests expected-failures fixtures fresh-seeds go-guests jars
-.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue s3 soak sqlite-faults test test-build test-deps
+.PHONY: known-issues lint lint-scripts model mutants nextest nightly packages postgres python-extensions queue releases s3 soak sqlite-faults test test-build test-deps
 .DELETE_ON_ERROR:
 
 # $(call need,COMMAND,WHAT TO INSTALL)
@@ -45,7 +45,7 @@ test:
 # What is too slow for that, or differs from run to run.
 nightly:
 	$(together) test-build test-deps
-	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds model sqlite-faults soak mutants
+	$(MAKE) --keep-going alerts expected-failures known-issues fresh-seeds model releases sqlite-faults soak mutants
 
 together = $(MAKE) --no-print-directory --jobs --output-sync=target
 nextest = .deps/nextest/bin/cargo-nextest nextest run --workspace --locked \
@@ -138,6 +138,21 @@ fresh-seeds:
 # The whole model of attaching, of which `make test` checks a part.
 model:
 	$(nextest) --run-ignored only --filterset 'package(driftwood-anchor)'
+
+# This build takes over clusters of each earlier release's own binary. The first run builds those.
+RELEASES = a806958 74d2ac04 b7b7bdf6
+releases: deps nextest $(RELEASES:%=.deps/released/%/driftwood)
+	$(nextest) --test releases --run-ignored only
+
+# A binary finds its own release's servers in the .deps beside it.
+.deps/released/%/driftwood:
+	rm -rf $(@D)
+	mkdir -p $(@D)/source
+	git archive $* | tar --extract --directory $(@D)/source
+	$(MAKE) --directory $(@D)/source jars
+	cd $(@D)/source && cargo build --locked --target-dir target --bin driftwood
+	mv $(@D)/source/.deps $(@D)/source/target/debug/driftwood $(@D)
+	rm -r $(@D)/source
 
 sqlite-faults:
 	DRIFTWOOD_SQLITE_FAULTS=100 $(MAKE) queue ONLY=sqlite::
