@@ -63,7 +63,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Why BookKeeper](why-bookkeeper.md), [why ZooKeeper](why-zookeeper.md), and [which S3 server](choosing-an-s3-server.md)
 - [Metrics for servers that are not ours](watching-the-stores.md)
 - [What a green status means, and what a power cut needs](a-green-status.md)
-- [One format level for the cluster, and messages that do not grow with it](format-level.md)
+- [One format level for the cluster, and messages that do not grow with it](format-level.md)†, and [one version of each message](one-version-of-each-message.md)
 - [From format level 1 to level 2](from-level-1-to-level-2.md)
 - [Custody of the store](custody-of-the-store.md), and [no verdict of loss](no-verdict-of-loss.md)
 - [A log is a chain of short ledgers](log-chains.md)

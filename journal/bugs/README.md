@@ -8,6 +8,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [A closed pipe was a panic](a-closed-pipe-was-a-panic.md)
 - [A failover's timeline left out the leader's pause](a-failovers-timeline-left-out-the-leaders-pause.md)
 - [A JWT key with a short coordinate locked everybody out](a-jwt-key-with-a-short-coordinate-locked-everybody-out.md)
+- [A new controller would have deposed a quiet older leader](a-new-controller-would-have-deposed-a-quiet-older-leader.md)
 - [A retry with no copy left made users wait](a-retry-with-no-copy-left-users-waiting.md)
 - [A team saw other teams' programs in `nodes`](a-team-saw-other-teams-programs-in-nodes.md)
 - [The anchor changed what cookies and redirects mean](anchor-changed-what-cookies-and-redirects-mean.md)
