@@ -92,7 +92,7 @@ impl fmt::Display for FormatRange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is at format level {level}, and this version of Driftwood works only with {supported}\n\
-     help: {}; see docs/upgrading.md",
+     help: {}; see docs/operations/upgrading.md",
     if *.level > .supported.newest {
         "run a newer version"
     } else {

@@ -39,6 +39,11 @@ enum SessionState {
     Over,
 }
 
+/// What its build says of formats is no part of who a node is.
+fn is_same_node(known: &BootRecord, hello: &Hello) -> bool {
+    known.hello.clone().is_some_and(|known| Hello { formats: hello.formats, ..known } == *hello)
+}
+
 fn link_host(hello: &Hello) -> Option<&str> {
     let Role::Anchor { link_address, .. } = &hello.role else { return None };
     link_address.rsplit_once(':').map(|(host, _)| host)
@@ -247,7 +252,7 @@ impl Membership {
         let hello = &waiting.hello;
         let is_impostor = || waiting.is_certified && self.is_another_hosts_name(hello);
         match self.boots.get(&hello.boot) {
-            Some(known) if known.ended_at_ms.is_some() || known.hello.as_ref() != Some(hello) => {
+            Some(known) if known.ended_at_ms.is_some() || !is_same_node(known, hello) => {
                 Some(Admission::Reject)
             }
             Some(_) => Some(Admission::Known(hello.clone())),

@@ -104,7 +104,7 @@ async fn a_leader_that_says_nothing_is_replaced_sooner_than_one_that_is_only_stu
         for _ in 0..50 {
             sleep(FOLLOWER_PING_EVERY).await;
             outbound.push(&Down::<u64>::Leading(Term(1)));
-            outbound.send(&Down::Message(0)).await.unwrap();
+            outbound.send(&Down::Message(serde_json::json!({"Reassurance": 0}))).await.unwrap();
         }
 
         let reassured_at = Instant::now();

@@ -1,5 +1,7 @@
 //! A busy cluster of the last release takes the step to this build.
 
+use std::time::Instant;
+
 use anyhow::Result;
 use driftwood_lab::{Client, Cluster, Load, Range, Role, Workload, wait};
 use driftwood_protocol::FormatLevel;
@@ -28,9 +30,15 @@ fn resuming_users_lose_no_byte_in_the_step_and_the_two_releases_refuse_each_othe
         for anchor in &anchors {
             old.cli(&["drain", anchor, "--deadline", "5"])?;
         }
+        for anchor in &anchors {
+            cluster.terminate(anchor)?;
+            old.undrain(anchor)?;
+        }
+        let stopped_at = Instant::now();
         old.cli(&["down"])?;
         new.cli(&["up", "--detach"])?;
-        anchors.iter().try_for_each(|anchor| new.undrain(anchor))
+        println!("it was stopped for {:?}", stopped_at.elapsed());
+        Ok(())
     })?;
     load.wait_until_served()?;
     assert_eq!(new.cli(&["raise-format"])?, format!("the cluster is at format level {NEW}\n"));

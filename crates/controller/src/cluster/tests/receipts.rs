@@ -26,12 +26,12 @@ fn count(world: &World, directory: &str) -> usize {
 
 #[test]
 fn changes_that_take_several_commits_each_have_their_receipt_in_their_own() {
-    const CALLS: usize = 200;
+    const CALLS: usize = 60;
     let world = &mut World::with_programs(3, 3, 1);
     world.is_metadata_down = true;
     for call in 1..=CALLS {
         let value =
-            (0..1_000).map(|it| format!("{:x}", crate::cluster::digest(&[&it.to_string()])));
+            (0..6_000).map(|it| format!("{:x}", crate::cluster::digest(&[&it.to_string()])));
         let Command::Start(mut start) = start(&format!("new{call}")) else { unreachable!() };
         start.env.insert("FILLER".into(), value.collect());
         world.ask(by_call(call as u64, Command::Start(start)));

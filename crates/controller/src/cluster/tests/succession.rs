@@ -13,7 +13,10 @@ fn a_new_leader_changes_nothing_that_works() {
     let describe = |world: &World| {
         let warm: Vec<_> = world.nodes.values().map(|node| node.warm.clone()).collect();
         let standbys: Vec<_> = (0..12).map(|n| world.inspect(&format!("p{n}")).standby).collect();
-        (world.cluster.programs(), standbys, warm, world.nodes["a0"].settings.clone())
+        let mut settings = world.nodes["a0"].settings.clone();
+        // This names the leader's term.
+        settings.credentials_version = Default::default();
+        (world.cluster.programs(), standbys, warm, settings)
     };
     let before = describe(&world);
     world.elect();
