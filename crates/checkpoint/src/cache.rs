@@ -1,6 +1,7 @@
 //! Objects on local disk, each in an encrypted [file](crate::cache_file).
 //!
-//! New files are not synced, so after a power cut one may hold anything. Reading it tells.
+//! A new file is not synced until [something relies on it](Cache::sync), so after a power cut it may hold
+//! anything. Reading it tells.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -39,7 +40,7 @@ const SPARE_FILES_MAX: usize = 100_000;
 /// or wiped only makes the cache miss.
 ///
 /// Any copy may be the last good one, so none is evicted. A cache that is full, or whose disk nearly is,
-/// takes no more until some have been discarded with [`Cache::retain`]. For the same reason a copy is
+/// takes no more until some have been discarded with [`Cache::discard`]. For the same reason a copy is
 /// deleted as bad only on [proof](Corrupt::is_damage). One that cannot be read just now is a miss, and stays.
 #[derive(Clone)]
 pub struct Cache {
@@ -255,6 +256,11 @@ impl Cache {
         self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().sizes())
     }
 
+    /// Those that start with `prefix`.
+    pub fn keys_under(&self, prefix: &str) -> Vec<String> {
+        self.local.as_ref().map_or_else(Vec::new, |local| local.inventory.lock().keys_under(prefix))
+    }
+
     /// Whether any of those keys starts with `prefix`.
     pub fn has_any(&self, prefix: &str) -> bool {
         self.local.as_ref().is_some_and(|local| local.inventory.lock().has_any(prefix))
@@ -362,13 +368,29 @@ impl Cache {
         self.local.iter().for_each(|local| local.inventory.lock().distrust(prefix));
     }
 
-    /// Discards the copies whose keys start with `prefix`, except those to `keep`. Bytes already
+    /// Returns whether there is a copy of each of `keys` that would outlast a power cut.
+    pub async fn sync(&self, keys: &[String]) -> bool {
+        let Some(local) = &self.local else { return keys.is_empty() };
+        let Some(unsynced) = local.inventory.lock().begin_sync(keys) else { return false };
+        if unsynced.is_empty() {
+            return true;
+        }
+        let sync = move |local: &Local| {
+            local.disk.sync(&unsynced).is_ok() && local.inventory.lock().finish_sync(&unsynced)
+        };
+        local.run(sync).await
+    }
+
+    /// Discards copies, for a caller that has proof that they are not needed. Bytes already
     /// handed out stay valid, and the files stay until [`Cache::delete_discarded`].
-    pub fn retain(&self, prefix: &str, keep: impl Fn(&str) -> bool) {
+    pub fn discard(&self, keys: Vec<String>) {
         if let Some(local) = &self.local {
-            let unwanted = local.inventory.lock().retain(prefix, keep);
-            unwanted.iter().for_each(|key| _ = local.doubtful.lock().remove(key));
-            local.discarded.lock().extend(unwanted);
+            for key in &keys {
+                local.inventory.lock().remove(key);
+                local.doubtful.lock().remove(key);
+            }
+            local.disk.note_discarded(&keys);
+            local.discarded.lock().extend(keys);
         }
     }
 

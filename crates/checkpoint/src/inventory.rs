@@ -15,6 +15,15 @@ struct Entry {
     bytes: u64,
     /// Its file's stamp from when its bytes were verified.
     verified: Option<Stamp>,
+    durability: Durability,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Durability {
+    Unsynced,
+    /// A sync has begun since its file was last written.
+    Syncing,
+    Synced,
 }
 
 impl Inventory {
@@ -73,7 +82,10 @@ impl Inventory {
     pub fn insert(&mut self, key: &str, bytes: u64) {
         self.remove(key);
         self.used_bytes += bytes;
-        self.entries.insert(key.to_owned(), Entry { bytes, verified: None });
+        self.entries.insert(
+            key.to_owned(),
+            Entry { bytes, verified: None, durability: Durability::Unsynced },
+        );
     }
 
     pub fn remove(&mut self, key: &str) {
@@ -96,12 +108,30 @@ impl Inventory {
         self.under(prefix).for_each(|(_, entry)| entry.verified = None);
     }
 
-    /// Removes and returns the keys that start with `prefix` and are not to be kept.
-    pub fn retain(&mut self, prefix: &str, keep: impl Fn(&str) -> bool) -> Vec<String> {
-        let keys = self.under(prefix).map(|(key, _)| key);
-        let unwanted: Vec<String> = keys.filter(|key| !keep(key)).cloned().collect();
-        unwanted.iter().for_each(|key| self.remove(key));
-        unwanted
+    /// Returns those of `keys` that have yet to be synced, unless one is missing.
+    pub fn begin_sync(&mut self, keys: &[String]) -> Option<Vec<String>> {
+        let mut unsynced = Vec::new();
+        for key in keys {
+            let entry = self.entries.get_mut(key)?;
+            if entry.durability != Durability::Synced {
+                entry.durability = Durability::Syncing;
+                unsynced.push(key.clone());
+            }
+        }
+        Some(unsynced)
+    }
+
+    /// Returns false if one has been removed or written again meanwhile.
+    pub fn finish_sync(&mut self, keys: &[String]) -> bool {
+        keys.iter().all(|key| {
+            let entry = self.entries.get_mut(key);
+            let entry = entry.filter(|it| it.durability != Durability::Unsynced);
+            entry.map(|it| it.durability = Durability::Synced).is_some()
+        })
+    }
+
+    pub fn keys_under(&mut self, prefix: &str) -> Vec<String> {
+        self.under(prefix).map(|(key, _)| key.clone()).collect()
     }
 
     fn under(&mut self, prefix: &str) -> impl Iterator<Item = (&String, &mut Entry)> {

@@ -94,6 +94,10 @@ impl Disk for Scripted {
         fill(&mut io::sink()).map(|()| None)
     }
 
+    fn sync(&self, _: &[String]) -> io::Result<()> {
+        Ok(())
+    }
+
     fn exists(&self, _: &str) -> bool {
         true
     }

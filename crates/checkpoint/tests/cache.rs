@@ -191,8 +191,7 @@ async fn a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget
     }
     assert_eq!((cache.keys(), files(dir.path()).len()), (vec!["a".into(), "b".into()], 2));
 
-    cache.retain("a", |_| false);
-    cache.delete_discarded().await;
+    delete(&cache, "a").await;
     cache.insert("c", Bytes::from(vec![0; 400]), Trust::Unknown).await;
     let smaller = Cache::open(dir.path(), Store::memory(), 500);
     smaller.insert("d", OBJECT, Trust::Unknown).await;
@@ -200,7 +199,7 @@ async fn a_full_cache_takes_nothing_more_and_gives_up_nothing_even_if_its_budget
 }
 
 #[tokio::test]
-async fn retain_discards_only_under_its_prefix_and_spares_readers() {
+async fn a_discard_takes_only_what_it_names_and_spares_readers() {
     let dir = tempdir().unwrap();
     let cache = Cache::open(dir.path(), Store::memory(), 1000);
     let keys = ["p/1/new", "p/1/old", "p/17/old"];
@@ -208,8 +207,8 @@ async fn retain_discards_only_under_its_prefix_and_spares_readers() {
         cache.insert(key, OBJECT, Trust::Unknown).await;
     }
     let in_use = cache.get("p/1/old").await;
-    cache.retain("p/1/", |key| key == "p/1/new");
-    cache.delete_discarded().await;
+    assert_eq!(cache.keys_under("p/1/"), keys[..2]);
+    delete(&cache, "p/1/old").await;
     assert_eq!(keys.map(|key| cache.contains(key)), [true, false, true]);
     assert_eq!(files(dir.path()).len(), 2);
     assert_eq!(in_use, Ok(OBJECT));
@@ -242,8 +241,24 @@ async fn a_cache_with_no_budget_serves_and_discards_the_files_that_it_finds() {
     let cache = Cache::open(dir.path(), store, 0);
     assert!(!cache.keeps_copies() && !cache.has_spare_room());
     assert_eq!(cache.verify(KEY).await, Some(OBJECT));
-    cache.retain("programs/1/", |_| false);
-    cache.delete_discarded().await;
+    delete(&cache, KEY).await;
     cache.warm(KEY, is_sound).await.unwrap();
     assert!(files(dir.path()).is_empty());
+}
+
+#[tokio::test]
+async fn a_sync_vouches_only_for_files_that_are_there() {
+    let (dir, _, cache) = warmed().await;
+    assert!(cache.sync(&[KEY.into()]).await);
+    assert!(!cache.sync(&[KEY.into(), "other".into()]).await);
+
+    cache.insert(KEY, OBJECT, Trust::Unknown).await;
+    std::fs::remove_dir_all(dir.path()).unwrap();
+    assert!(!cache.sync(&[KEY.into()]).await, "it was written again, and is gone");
+}
+
+async fn delete(cache: &Cache, key: &str) {
+    #[expect(clippy::disallowed_methods, reason = "nothing here is a program's copy")]
+    cache.discard(vec![key.into()]);
+    cache.delete_discarded().await;
 }

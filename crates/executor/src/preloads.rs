@@ -1,6 +1,6 @@
 //! Keeps this executor's modules as the leader has listed them: loaded, or left to the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use driftwood_protocol::{ModuleHash, Page, Pages};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::holder::Spare;
 use crate::restore::Restorer;
 
 /// How often a module that failed to load is tried again, and one that is loaded is checked.
@@ -36,9 +37,8 @@ impl Preloads {
             Vec::from_iter(all.iter().filter(|it| it.1 == wanted).map(|it| it.0.clone()))
         });
         restorer.modules.retain(&loaded);
-        if restorer.layers.cache.store().has_custody() {
-            let keys = BTreeSet::from_iter(all.iter().map(|(hash, _)| hash.key()));
-            restorer.layers.cache.retain("modules/", |key| keys.contains(key));
+        if let Some(spare) = Spare::unlisted_modules(&restorer.layers, all.iter().map(|it| &it.0)) {
+            spare.delete();
         }
         self.loaded.retain(|hash, _| loaded.contains(hash));
         for hash in loaded {
@@ -71,17 +71,13 @@ async fn keep_loaded(restorer: Arc<Restorer>, hash: ModuleHash) {
 
 /// This disk's copy may be the last good one, so it goes only when its room is wanted, and the store's has been read.
 async fn leave_to_store(restorer: Arc<Restorer>, modules: Vec<ModuleHash>) {
-    let (cache, auditor) = (&restorer.layers.cache, &restorer.layers.auditor);
+    let cache = &restorer.layers.cache;
     loop {
         for hash in
             modules.iter().filter(|hash| cache.contains(&hash.key()) && !cache.has_spare_room())
         {
-            let object = Object::Module(hash.clone());
-            match auditor.read_stored(&object).await {
-                // It is about to be overwritten, which needs another copy.
-                Ok((key, _)) if cache.store().keys().is_old(key) => {}
-                Ok(_) => cache.retain(&hash.key(), |_| false),
-                Err(error) => auditor.report_if_damaged(&object, &error),
+            if let Some(spare) = Spare::stored_module(&restorer.layers, hash).await {
+                spare.delete();
             }
         }
         sleep(READ_AGAIN_AFTER).await;

@@ -61,10 +61,11 @@ impl Repairer {
 
     /// `random` tells its layers from those of another executor that is asked the same.
     pub async fn check(&self, check: Check, random: u64) -> Findings {
-        let Check { ticket, subject, objects, checkpoints, reads_own_copy } = check;
-        let (conditions, rewritten) = Default::default();
+        let Check { ticket, subject, objects, checkpoints, reads_own_copy, journal } = check;
+        let (conditions, rewritten, lacks_records, drafts) = Default::default();
+        let own_copy = OwnCopy::Unknown;
         let mut findings =
-            Findings { ticket, subject, conditions, rewritten, own_copy: OwnCopy::Unknown };
+            Findings { ticket, subject, conditions, rewritten, own_copy, lacks_records, drafts };
         let program = match &findings.subject {
             Subject::Program(program) => *program,
             Subject::Module(hash) => {
@@ -87,6 +88,15 @@ impl Repairer {
                 }
             }
         }
+        if readings.iter().any(|it| it.1 == Reading::Damaged) {
+            let is_sound = |it: &&Layer| {
+                let mut its = readings.iter().filter(|(of, _)| *of == Object::Layer(program, **it));
+                its.any(|it| Condition::from(it.1) == Condition::Sound)
+            };
+            let sound = checkpoints.first().into_iter().flatten().take_while(is_sound);
+            findings.drafts =
+                self.restorer.holders.drafts(program, &Vec::from_iter(sound.copied()));
+        }
         // To find damage and leave it says that this disk can be done without.
         for (object, reading) in
             readings.iter_mut().filter(|it| may_have_copy && it.1 == Reading::Damaged)
@@ -100,6 +110,9 @@ impl Repairer {
             let later_will_do = !readings.is_empty() || latest.is_none();
             let will_do = |top| Some(top) == latest || later_will_do && Some(top) > latest;
             findings.own_copy = self.restorer.holders.own_copy(program, will_do).await;
+        }
+        if let Some((program, lineage)) = journal {
+            findings.lacks_records = !self.restorer.can_read_records(program, &lineage).await;
         }
         findings.conditions.extend(readings.into_iter().map(|(object, it)| (object, it.into())));
         findings

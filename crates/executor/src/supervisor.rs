@@ -82,6 +82,7 @@ pub struct Supervisor {
     wall: WallClock,
     /// What a leader last said of long sleepers' clock, and when.
     sleep_time: Option<(SleepTime, Duration)>,
+    has_leader: bool,
     needs_seal: bool,
     next_extra_heap_at: Duration,
     drivers: Succession<ProgramId>,
@@ -120,6 +121,7 @@ impl Supervisor {
             forgotten: Forgotten::default(),
             wall: WallClock::default(),
             sleep_time: None,
+            has_leader: false,
             needs_seal: false,
             next_extra_heap_at: Duration::ZERO,
             drivers: Succession::new(),
@@ -181,7 +183,8 @@ impl Supervisor {
             Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::Forget(id) => self.forget(id),
-            Order::Hold(program, checkpoints) => self.holders.hold(program, checkpoints),
+            Order::Keep(id, list) => self.holders.keep(id, list),
+            Order::Hold(program, list) => self.holders.hold(program, list),
             Order::StandDown(program) => self.holders.stand_down(program),
             Order::Feed(program, standbys) => self.post(program, Mail::Feed(standbys)),
             Order::Discard(program) => self.holders.discard(program),
@@ -230,7 +233,8 @@ impl Supervisor {
         self.needs_seal
     }
 
-    pub fn set_has_leader(&self, has_leader: bool) {
+    pub fn set_has_leader(&mut self, has_leader: bool) {
+        self.has_leader = has_leader;
         self.ports.links.set_has_leader(has_leader);
         if !has_leader {
             self.preparations.keys().for_each(|&it| self.post(it, Mail::WithdrawUpgrade));
@@ -461,7 +465,6 @@ impl Supervisor {
 
     fn handle_saved(&mut self, id: Incarnation, history: History) {
         if self.slot(id).is_some() {
-            self.holders.own(id, &history);
             history.bases().for_each(|base| self.post(id.program, Mail::Base(base)));
         }
         self.roster.handle_saved(self.now(), id, history);
@@ -565,7 +568,15 @@ impl Supervisor {
     }
 
     fn report(&self, reports: impl IntoIterator<Item = Report>) {
-        reports.into_iter().for_each(|report| self.ports.outbox.report(report));
+        let reports = reports.into_iter().filter(|report| self.may_report(report));
+        reports.for_each(|report| self.ports.outbox.report(report));
+    }
+
+    /// A checkpoint that is reported stays until a leader answers. So none is reported to no leader, or they
+    /// would pile up. The roster repeats the newest.
+    fn may_report(&self, report: &Report) -> bool {
+        let Report::Checkpointed { incarnation, checkpoint, .. } = report else { return true };
+        self.has_leader && self.holders.keep_for_report(*incarnation, &checkpoint.layers)
     }
 
     fn now(&self) -> Duration {

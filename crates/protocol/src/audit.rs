@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layer, ModuleHash, ProgramId};
+use crate::holding::Moment;
+use crate::{Layer, Lineage, ModuleHash, ProgramId};
 
 /// Something in the store that cannot be made again. Machine code can, though slowly, so whoever
 /// audits a module also puts back its own kind of code.
@@ -38,6 +39,8 @@ pub struct Check {
     pub checkpoints: Vec<Vec<Layer>>,
     /// Whether to read its own copy of the latest too, because another copy is to be dropped.
     pub reads_own_copy: bool,
+    /// A program whose memory is to go, and its lineage. The records that a next owner would replay are read too.
+    pub journal: Option<(ProgramId, Box<Lineage>)>,
 }
 
 /// Orders the checks of one leader, and whatever it has heard between them.
@@ -58,6 +61,10 @@ pub struct Findings {
     pub rewritten: Vec<(Vec<Layer>, Layer)>,
     /// What it has itself.
     pub own_copy: OwnCopy,
+    /// Whether the check had a lineage whose records could not all be read.
+    pub lacks_records: bool,
+    /// If an object is damaged, the drafts that it could restore all the same.
+    pub drafts: Vec<Moment>,
 }
 
 /// The state of the store's copy of an object, as one executor has left it.
@@ -76,7 +83,7 @@ pub enum Condition {
 /// What an executor has of a program on its own disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OwnCopy {
-    /// The latest checkpoint, of which it has just read every byte. A later capture does as well if the
+    /// The latest checkpoint, of which it has just read every byte, in synced files. A later capture does as well if the
     /// check has objects, or names no checkpoint.
     Verified,
     /// Not that, and it has no room for it.

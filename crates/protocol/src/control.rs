@@ -20,8 +20,9 @@ use crate::credentials::{CredentialsVersion, EncryptedCredentials};
 use crate::errand::{Errand, ErrandDone};
 use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
-use crate::holding::{Holding, Standbys};
+use crate::holding::{Holding, Leftover, Standbys};
 use crate::inquiry::{Fate, Inquiry};
+use crate::keep::KeepList;
 use crate::long_sleep::{Disuse, ModuleUse, Resting, SleepTime};
 use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
@@ -222,10 +223,12 @@ pub enum Order {
     Stop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
-    /// Be a standby: take the chain that the program's owner sends. These are the layers of its stored
-    /// checkpoints, latest first, which are read from the store only while no owner is in touch.
+    /// What an owner is to keep. It follows each `Assign`, answers each `Checkpointed`, and precedes each `Saved`.
+    Keep(Incarnation, KeepList),
+    /// Be a standby: take the chain that the program's owner sends. While no owner is in touch, keep
+    /// these checkpoints, and read them from the store.
     /// It stays in force when the leader changes. Answered by `Holding`.
-    Hold(ProgramId, Vec<Vec<Layer>>),
+    Hold(ProgramId, KeepList),
     /// Be a standby no longer. What is on its disk stays until `Discard`.
     StandDown(ProgramId),
     /// Whom to feed the chain of one of its programs. It stays in force when the leader changes.
@@ -409,7 +412,7 @@ pub enum Report {
     Checked(Findings),
     /// Programs whose layers it has on disk, without being their owner or standby. Sent after
     /// `Sync`, and now and then. Answered by `Discard`.
-    Leftovers(Vec<ProgramId>),
+    Leftovers(Vec<Leftover>),
     /// Every module that is loaded. Sent when that changes.
     Modules(Page<ModuleHash>),
     /// A copy of this module's machine code was not loaded, for this reason. The executor goes on

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Incarnation;
 use crate::holding::Moment;
+use crate::keep::KeepList;
 use crate::{Layer, Position, ProgramId};
 
 /// What one executor has called another for.
@@ -64,11 +65,10 @@ pub struct Outline {
     pub tip: Option<Moment>,
     /// All up to this belongs on disk. Later drafts stay in memory.
     pub settled: Option<Moment>,
-    /// The tops of the checkpoints that are stored, or about to be. No merge goes across one.
-    pub keep: Vec<Moment>,
-    /// The tops for which no later checkpoint can stand in: that of the saved one, and those that forks may name.
-    #[serde(rename = "forked")]
-    pub required: Vec<Moment>,
+    /// The checkpoints to keep. No merge goes across one. Until a leader has listed them, no file goes.
+    pub keep: Option<KeepList>,
+    /// The top of the last upload to begin, which may be reported next.
+    pub storing: Option<Moment>,
     /// The stored checkpoint that the chain passes through, which stands in for parts that are missing.
     pub stored: Vec<Layer>,
     /// The size of the program's memory, which tells how much a merge could save.

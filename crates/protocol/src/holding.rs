@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Layer, Tag};
+use crate::{Epoch, Layer, Lineage, ProgramId, Tag};
 
 /// Names one capture of a program. Later captures are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +23,16 @@ impl Layer {
     /// The last capture that it holds.
     pub fn moment(&self) -> Moment {
         Moment { epoch: self.epoch, serial: self.serial, capturer: self.tag.capturer() }
+    }
+}
+
+impl Lineage {
+    /// Whether it passes through the capture `draft` after its checkpoint. The captures of an incarnation
+    /// that has no span in it are of a life that it does not know.
+    pub fn passes_through(&self, draft: Moment) -> bool {
+        let is_later = |top: &Layer| (draft.epoch, draft.serial) > (top.epoch, top.serial);
+        self.checkpoint.layers.last().is_none_or(is_later)
+            && self.spans.iter().any(|span| span.has_taken(draft))
     }
 }
 
@@ -48,8 +58,6 @@ pub struct Standbys {
     /// Where each standby listens, if it does. The first is sent every draft, and the others merged
     /// ones. A candidate or a move's destination may follow the standbys.
     pub addresses: Vec<Option<String>>,
-    /// The tops of older checkpoints that forks still name. Holders stay able to restore those.
-    pub forked: Vec<Moment>,
 }
 
 /// How far an executor can restore a program without the store.
@@ -62,6 +70,15 @@ pub struct Holding {
     /// The same for what is on its disk, all of which was verified when it was written. A report is
     /// also sent when this comes or goes, and when it changes while nobody supplies the chain.
     pub on_disk: Option<Moment>,
+}
+
+/// The files that an executor has of a program to which it has no duty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leftover {
+    /// Whose they are.
+    pub program: ProgramId,
+    /// Where the newest of its whole chains end. Files that lead nowhere by themselves make none.
+    pub ends: Vec<Moment>,
 }
 
 /// How a holder's chain grows.

@@ -13,6 +13,10 @@ pub enum Safeguard {
     OutputGate,
     /// A draft waits for the journal.
     DraftGate,
+    /// Holders keep each checkpoint that has been reported, until that is answered.
+    KeepingReports,
+    /// An executor syncs the files that replace another before it deletes that.
+    SyncBeforeDrop,
     /// A bookie refuses entries for a ledger that is fenced.
     LogFencing,
     /// An anchor lets no old epoch attach.

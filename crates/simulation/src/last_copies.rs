@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_controller::view::{Drain, Migrate, Upgrade};
 use driftwood_controller::{Command, Handle};
-use driftwood_executor::CheckpointLimits;
+use driftwood_executor::{CheckpointLimits, TailLimit};
 use driftwood_protocol::{History, ProgramId};
 
 use crate::faults::Fault;
@@ -35,23 +35,26 @@ pub enum Risk {
     LongSleep,
     /// It is a fork that has only drafts, and its executor dies. The store does not answer.
     FreshFork,
+    /// Its owner reports checkpoints that a paused leader saves much later, and stores many more meanwhile.
+    LateSave,
 }
 
 impl Risk {
     /// Every one.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Move,
         Self::Drain,
         Self::NewLimits,
         Self::FullDisk,
         Self::LongSleep,
         Self::FreshFork,
+        Self::LateSave,
     ];
 
     pub(crate) fn caches(self) -> Caches {
         match self {
             Self::Move | Self::Drain | Self::NewLimits => Caches::None,
-            Self::FullDisk | Self::LongSleep | Self::FreshFork => Caches::All,
+            Self::FullDisk | Self::LongSleep | Self::FreshFork | Self::LateSave => Caches::All,
         }
     }
 
@@ -61,6 +64,20 @@ impl Risk {
             Self::LongSleep => drawn,
             // A small sleeper is stored whole.
             Self::FullDisk => CheckpointLimits { sleep_after: Duration::from_millis(50), ..often },
+            // An owner hangs up on a silent leader after a second.
+            Self::LateSave => {
+                let limit = |usual| TailLimit {
+                    age: Duration::ZERO,
+                    gap: Duration::from_millis(50),
+                    ..usual
+                };
+                CheckpointLimits {
+                    draft: limit(drawn.draft),
+                    checkpoint: limit(drawn.checkpoint),
+                    sole_checkpoint: limit(drawn.sole_checkpoint),
+                    ..drawn
+                }
+            }
             _ => CheckpointLimits { sleep_after: Duration::from_hours(1), ..often },
         }
     }
@@ -87,6 +104,7 @@ pub async fn play(operator: &Operator, risk: Risk) -> Option<()> {
         }
         Risk::FullDisk => fill_disks(operator, program).await,
         Risk::LongSleep => spoil_long_sleeper(operator, program).await,
+        Risk::LateSave => save_late(operator, program).await,
         Risk::FreshFork => lose_forks_owner(operator, &name).await,
     }
 }
@@ -118,6 +136,29 @@ async fn fill_disks(operator: &Operator, program: ProgramId) -> Option<()> {
     }
     cluster.all(Host::Executor).into_iter().for_each(|it| cluster.cache_disk(it).fill(back_at));
     sleep(back_at - now()).await;
+    Some(())
+}
+
+/// The owner dies before it can report its newest checkpoint, and the store loses whatever a disk can replace.
+async fn save_late(operator: &Operator, program: ProgramId) -> Option<()> {
+    let cluster = &operator.cluster;
+    let (leader, _) = cluster.leaders().pop()?;
+    let top = |it: History| it.latest.checkpoint.layers.last().map(|it| it.key(program));
+    let (owner, heard) = (owner(operator, program)?, top(saved(operator, program)?));
+    let mut nemesis = Nemesis::new(cluster.clone());
+    for controller in cluster.all(Host::Controller).into_iter().filter(|it| *it != leader) {
+        nemesis.inject(Fault::Kill, controller, WAIT_MAX + Duration::from_secs(2));
+    }
+    nemesis.inject(Fault::Pause, leader, WAIT_MAX);
+    sleep(WAIT_MAX - Duration::from_millis(10)).await;
+    nemesis.inject(Fault::Kill, owner, chance::millis(1_000..8_000));
+    let newest = cluster.objects.keys(&program.prefix()).pop();
+    until(|| saved(operator, program).and_then(top) != heard).await?;
+    if saved(operator, program).and_then(top) < newest {
+        tally(REACHED);
+    }
+    cluster.empty_store();
+    sleep(Duration::from_secs(10)).await;
     Some(())
 }
 

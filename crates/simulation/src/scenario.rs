@@ -135,7 +135,7 @@ impl Scenario {
 
     fn tempo_ms(self) -> u64 {
         match self {
-            Self::RandomOf(_) => 20,
+            Self::RandomOf(_) | Self::LastCopy(Risk::LateSave) => 20,
             Self::Changes | Self::ChangesAmidDamage | Self::ChangesOfLimits => {
                 chance::pick(&[20, 50, 100])
             }

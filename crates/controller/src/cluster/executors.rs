@@ -7,7 +7,7 @@ use driftwood_protocol::control::{
     ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
-use driftwood_protocol::{Boot, Page};
+use driftwood_protocol::{Boot, Page, ProgramId};
 
 use super::door::Asker;
 use super::fleet::{Deferred, Departure, Executor, is_log_moving};
@@ -96,11 +96,8 @@ impl Cluster {
                 if self.fleet.is_current(boot, incarnation) =>
             {
                 let checkpoint = Some((checkpoint, from));
-                self.fleet.change(incarnation.program, |it| {
-                    it.deferred = Deferred { checkpoint, waited_after, ..Deferred::default() }
-                });
-                self.release_if_outrun(incarnation.program, boot);
-                self.advance_history(incarnation.program);
+                let deferred = Deferred { checkpoint, waited_after, ..Deferred::default() };
+                self.handle_checkpointed(boot, incarnation.program, deferred);
             }
             Report::Adopted(incarnation, shift) if self.fleet.is_current(boot, incarnation) => {
                 self.fleet.change(incarnation.program, |it| it.deferred.adoption = Some(shift));
@@ -181,6 +178,13 @@ impl Cluster {
         }
     }
 
+    fn handle_checkpointed(&mut self, owner: Boot, id: ProgramId, deferred: Deferred) {
+        self.fleet.change(id, |it| it.deferred = deferred);
+        self.release_if_outrun(id, owner);
+        self.advance_history(id);
+        self.tell_what_to_keep(id);
+    }
+
     fn handle_leaving(&mut self, boot: Boot) {
         if let Some(executor) = self.fleet.executor_mut(boot) {
             executor.departure = Departure::Leaving;
@@ -201,7 +205,11 @@ impl Cluster {
             let saved = program.saved.as_ref().filter(|it| it.owner() == Some(boot))?;
             Some(self.assignment(program, saved))
         });
-        Vec::from_iter(assignments).into_iter().for_each(|it| self.order(boot, Order::Assign(it)));
+        for assignment in Vec::from_iter(assignments) {
+            let id = assignment.spec.id;
+            self.order(boot, Order::Assign(assignment));
+            self.tell_what_to_keep(id);
+        }
     }
 
     pub(super) fn restate_some(&mut self) {

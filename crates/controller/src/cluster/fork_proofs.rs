@@ -20,8 +20,8 @@ impl Cluster {
     pub(super) fn locate_once_proved(&mut self, parent: Incarnation, question: u64) {
         let Some(program) = self.fleet.program(parent.program) else { return };
         let proof = self.fork_proofs.entry(parent).or_insert_with(|| ForkProof {
-            // It takes nothing from the parent, so it waits for no commit.
-            search: PendingRelease::new(program, &self.fleet, 0, self.now),
+            // It takes nothing from the parent, so it waits for no commit, and reads no journal.
+            search: PendingRelease::new(program, &self.fleet, 0, false, self.now),
             questions: Vec::new(),
         });
         proof.questions.push(question);

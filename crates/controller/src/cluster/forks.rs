@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use driftwood_protocol::{Layer, ProgramId};
+use driftwood_protocol::ProgramId;
 
-use super::fleet::{Fleet, Program};
 use crate::records::ProgramRecord;
 
 /// For each program, the forks whose histories name its layers.
@@ -31,13 +30,6 @@ impl Forks {
 
     pub fn of(&self, parent: ProgramId) -> impl Iterator<Item = &ProgramId> {
         self.0.get(&parent).into_iter().flatten()
-    }
-
-    /// The layers of `id` that its forks need, whether or not it still exists.
-    pub fn inherited_layers(&self, id: ProgramId, fleet: &Fleet) -> Option<BTreeSet<Layer>> {
-        let records = fleet.each(self.0.get(&id)?).flat_map(Program::records);
-        let parents = records.filter_map(|record| record.history.parent());
-        Some(parents.flat_map(|parent| &parent.checkpoint.layers).copied().collect())
     }
 
     /// The first program in `range` that has such forks. It may have been removed.

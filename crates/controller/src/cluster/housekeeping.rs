@@ -10,16 +10,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use driftwood_protocol::{Boot, Layer, ModuleHash, Position, ProgramId, Tag, Watermarks};
+use driftwood_protocol::{Boot, ModuleHash, Position, ProgramId, Tag, Watermarks};
 use rand::Rng;
 
-use super::Leader;
 use super::anchor_states::AnchorStates;
 use super::failed_deletions::FailedDeletions;
 use super::fleet::{Fleet, Program};
 use super::forks::Forks;
 use super::jobs::{Finding, Job, Layers};
 use super::membership::Membership;
+use super::{Leader, keep};
 use crate::custody::{Custody, Raise, SecondCluster, Step, Watch};
 use crate::records::{BootRecord, Pinned, ProgramRecord};
 
@@ -296,23 +296,16 @@ impl Housekeeping {
             let (_, id) = self.cleanups.pop_first()?;
             self.collecting.remove(&id);
             // It is cleaned up again whenever a fork has stopped naming its layers.
-            let inherited = facts.forks.inherited_layers(id, facts.fleet);
-            let program = match facts.fleet.program(id) {
-                None if inherited.is_none() => return Some(Job::Purge(id)),
-                None => continue,
-                Some(program) => program,
-            };
-            if program.has_ended() && !program.keeps_history() && inherited.is_none() {
-                return Some(Job::Collect(id, Layers::All));
-            }
-            if let Some(saved) = &program.saved {
-                let mut named: BTreeSet<_> = saved.history.layers().copied().collect();
-                // Newer ones are spared anyway, and naming one would condemn those in between.
-                let newest = named.last().copied();
-                let is_at_risk =
-                    |it: &Layer| newest.is_some_and(|newest| !it.is_newer_than(&newest));
-                named.extend(inherited.into_iter().flatten().filter(is_at_risk));
-                return Some(Job::Collect(id, Layers::Superseded(named)));
+            let list = keep::list(id, facts.fleet, facts.forks);
+            match facts.fleet.program(id) {
+                None if list.is_empty() => return Some(Job::Purge(id)),
+                Some(it) if it.has_ended() && list.is_empty() => {
+                    return Some(Job::Collect(id, Layers::All));
+                }
+                Some(it) if it.saved.is_some() => {
+                    return Some(Job::Collect(id, Layers::Superseded(list.layers_to_spare())));
+                }
+                _ => {}
             }
         }
     }
@@ -497,7 +490,9 @@ impl Housekeeping {
         for _ in 0..SCANNED_PER_TICK {
             let Some((id, stored)) = self.scanned.pop_first() else { return };
             let needs_cleanup = match facts.fleet.program(id) {
-                Some(it) => stored > it.record.history.layers().collect::<BTreeSet<_>>().len(),
+                Some(_) => {
+                    stored > keep::list(id, facts.fleet, facts.forks).layers_to_spare().len()
+                }
                 None => id < facts.fleet.next_id(),
             };
             if needs_cleanup {

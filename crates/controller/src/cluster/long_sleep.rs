@@ -75,7 +75,9 @@ impl Cluster {
             program.begin_long_sleep(long_sleep);
             program.note_idle_since(clock_ms);
         });
-        self.sleeper_copies.handle_held(&[id]);
+        if let Some(program) = self.fleet.program(id) {
+            self.sleeper_copies.handle_put_away(program, owner, &self.fleet, self.now);
+        }
         self.review_standbys(id);
     }
 
@@ -88,8 +90,8 @@ impl Cluster {
         }
         let begun =
             self.sleeper_copies.poll_begun(&self.fleet, &self.audit, self.elected_at, self.now);
-        for (host, id, layers) in begun {
-            self.order(host, Order::Hold(id, vec![layers]));
+        for (host, id) in begun {
+            self.tell_standby(id, host);
         }
     }
 }
@@ -131,6 +133,7 @@ impl Cluster {
             owner.arrivals.expect(bytes, self.now);
         }
         StopPoint::Waking.reach("");
+        self.sleeper_copies.handle_wake(id);
         let clock = self.sleep_clock();
         let is_awaited = self.policies.wakes.is_queued(id);
         self.fleet.change(id, |program| {

@@ -45,6 +45,7 @@ mod housekeeping;
 mod idle_modules;
 mod inquiries;
 mod jobs;
+mod keep;
 mod keys;
 mod last_output;
 mod long_sleep;

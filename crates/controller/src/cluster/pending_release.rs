@@ -4,7 +4,7 @@
 //!   a standby's files ─▶ the owner's files ─▶ the store, read by another executor ─▶ by the owner ─▶ refused
 //! ```
 //!
-//! Any one of them will do. The next is asked when the last has said no, or is slow. The leader asks, and not
+//! Any one of them will do. Unless a replica has replayed the journal, whoever is asked reads that too. The next is asked when the last has said no, or is slow. The leader asks, and not
 //! the owner, since an owner that must be left often cannot reach its own disk or the store.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,6 +27,9 @@ pub struct PendingRelease {
     pub epoch: Epoch,
     /// One that must land first, to show that the next owner could be saved.
     pub commit: u64,
+    pub reads_journal: bool,
+    /// Whether some executor could not read the journal.
+    lacks_records: bool,
     /// What the saved history began with when the search did.
     start: Start,
     unasked: VecDeque<(Boot, Place)>,
@@ -73,7 +76,13 @@ impl Start {
 }
 
 impl PendingRelease {
-    pub fn new(program: &Program, fleet: &Fleet, commit: u64, now: Duration) -> Self {
+    pub fn new(
+        program: &Program,
+        fleet: &Fleet,
+        commit: u64,
+        reads_journal: bool,
+        now: Duration,
+    ) -> Self {
         let start = Start::saved(program);
         let destination = program.replica.as_ref().map(|it| it.host);
         let standbys =
@@ -87,15 +96,18 @@ impl PendingRelease {
         };
         let mut unasked =
             VecDeque::from_iter(hosts.iter().filter(has_files).map(|it| (it.boot, Place::Files)));
+        unasked.retain(|_| !start.1.layers.is_empty());
         hosts.sort_by_key(|it| it.vitals.store_down);
         unasked.extend(hosts.iter().map(|it| (it.boot, Place::Store)));
         Self {
             epoch: program.record.epoch,
             commit,
+            reads_journal,
+            lacks_records: false,
             unasked,
             unanswered: BTreeMap::new(),
             // The journal has the whole life of a program that has no checkpoint.
-            proved_in: start.1.layers.is_empty().then_some(Place::Store),
+            proved_in: (start.1.layers.is_empty() && !reads_journal).then_some(Place::Store),
             ask_at: now,
             give_up_at: now + GIVE_UP_AFTER + start.time_to_read(GIVE_UP_BYTES_PER_S),
             start,
@@ -107,7 +119,9 @@ impl PendingRelease {
     }
 
     pub fn handle_findings(&mut self, findings: &Findings) {
+        self.lacks_records |= findings.lacks_records;
         let place = self.unanswered.remove(&findings.ticket).filter(|place| match place {
+            _ if findings.lacks_records => false,
             Place::Files => findings.own_copy == OwnCopy::Verified,
             Place::Store => findings.conditions.iter().all(|it| it.1 == Condition::Sound),
         });
@@ -126,8 +140,10 @@ impl PendingRelease {
             record.history.lineages().any(|it| Start::of(program.id(), it) == self.start)
         });
         if !is_named && Start::saved(program) != self.start {
-            *self =
-                Self { give_up_at: self.give_up_at, ..Self::new(program, fleet, self.commit, now) };
+            *self = Self {
+                give_up_at: self.give_up_at,
+                ..Self::new(program, fleet, self.commit, self.reads_journal, now)
+            };
             return self.poll(program, fleet, audit, now);
         }
         let is_damaged = audit.is_damaged(self.start.0, &self.start.1);
@@ -142,15 +158,25 @@ impl PendingRelease {
         } else if is_exhausted || now >= self.give_up_at {
             Step::Refuse(match () {
                 () if is_damaged => "its checkpoint is damaged, and is being replaced",
+                () if self.lacks_records => {
+                    "part of its journal cannot be read, until its next checkpoint replaces that"
+                }
                 () if !is_named => "the metadata store has not confirmed its checkpoint",
                 () => "no copy of its checkpoint can be read just now",
             })
         } else {
-            self.ask_next(program.id(), audit, now).unwrap_or(Step::Wait)
+            self.ask_next(program, fleet, audit, now).unwrap_or(Step::Wait)
         }
     }
 
-    fn ask_next(&mut self, id: ProgramId, audit: &mut Audit, now: Duration) -> Option<Step> {
+    fn ask_next(
+        &mut self,
+        program: &Program,
+        fleet: &Fleet,
+        audit: &mut Audit,
+        now: Duration,
+    ) -> Option<Step> {
+        let id = program.id();
         let is_due = self.proved_in.is_none() && now >= self.ask_at;
         let ((executor, place), ticket) =
             (self.unasked.pop_front_if(|_| is_due)?, audit.next_ticket());
@@ -166,6 +192,11 @@ impl PendingRelease {
             }
         };
         let (subject, reads_own_copy) = (Subject::Program(subject), place == Place::Files);
-        Some(Step::Ask(executor, Check { ticket, subject, objects, checkpoints, reads_own_copy }))
+        let journal =
+            self.reads_journal.then(|| (id, fleet.durable_history(program).latest.into()));
+        Some(Step::Ask(
+            executor,
+            Check { ticket, subject, objects, checkpoints, reads_own_copy, journal },
+        ))
     }
 }

@@ -195,6 +195,7 @@ impl Cluster {
             Kind::Recovering.of(self.slow_replays()),
             Kind::Program.of(self.full_programs()),
             Kind::StoreCopies.of(self.sleepers_without_cache()),
+            Kind::StoreCopies.of(self.sleepers_without_room()),
             Kind::Standby.of(self.sleeper_copies.problem(&self.fleet)),
         ];
         let unprotected = Names::from_iter(self.fleet.short_of_standbys().map(|it| &it.spec.name));
@@ -257,6 +258,23 @@ impl Cluster {
         Some(format!(
             "{ONLY_IN_STORE} {sleepers}, which damage there would lose: give {executors} a `--cache-gib`"
         ))
+    }
+
+    /// With no cache at all, the problem above says what to do.
+    fn sleepers_without_room(&self) -> Vec<String> {
+        let is_only_in_store = |program: &&Program| {
+            let mut standbys = self.fleet.standbys_of(program);
+            program.activity == Activity::Sleeping
+                && !standbys.any(|(it, _)| it.vitals.has_cache && program.has_copy_on(it.boot))
+        };
+        let owned = self.sleeper_copies.out_of_room(&self.fleet).filter(is_only_in_store);
+        let owned = Names::from_iter(owned.map(|it| &it.spec.name));
+        let has_any_cache = self.fleet.executors().values().any(|it| it.vitals.has_cache);
+        let long = self.sleeper_copies.unheld(&self.fleet);
+        let all = [owned.list(), long.list().filter(|_| has_any_cache)].into_iter().flatten();
+        let advice = "add executors, or raise their `--cache-gib`";
+        all.map(|it| format!("{ONLY_IN_STORE} {it}, which damage there would lose: {advice}"))
+            .collect()
     }
 
     fn full_programs(&self) -> Option<String> {

@@ -145,11 +145,8 @@ impl Cluster {
 
     /// The program as decided, with a history that ends at the last position known to be durable.
     pub(super) fn durable_past(&self, program: &Program) -> Assignment {
-        let mut past = self.assignment(program, &program.record);
-        if let Some(vitals) = self.fleet.owner_of(program).map(|it| &it.vitals) {
-            past.history.close(Position(0)..vitals.durable, vitals.watermarks);
-        }
-        past
+        let history = self.fleet.durable_history(program);
+        Assignment { history, ..self.assignment(program, &program.record) }
     }
 
     pub(super) fn handle_status(&mut self, owner: Boot, id: ProgramId, status: Status) {
@@ -349,8 +346,7 @@ impl Cluster {
     pub(super) fn save_history(&mut self, id: ProgramId, owner: Boot) {
         let Some(program) = self.fleet.program(id) else { return };
         if program.saved.as_ref().is_some_and(|saved| saved.history == program.record.history) {
-            let order = Order::Saved(program.incarnation(), program.record.history.clone());
-            self.order(owner, order);
+            self.tell_saved(id, owner);
         } else {
             self.unsaved.routinely(Key::Program(id));
         }

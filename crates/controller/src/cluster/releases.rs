@@ -15,13 +15,22 @@ use crate::view::Ending;
 impl Cluster {
     /// The first reason stands.
     pub(super) fn order_release(&mut self, id: ProgramId, why: Ending) {
+        self.release_once_proved(id, why, true);
+    }
+
+    /// The same for a program whose replica has replayed the journal, and so has proved that.
+    pub(super) fn order_release_to_replica(&mut self, id: ProgramId, why: Ending) {
+        self.release_once_proved(id, why, false);
+    }
+
+    fn release_once_proved(&mut self, id: ProgramId, why: Ending, reads_journal: bool) {
         let Some(program) = self.fleet.program(id).filter(|it| it.releasing.is_none()) else {
             return;
         };
         // One that must free its memory goes even if it has nowhere to go.
         let commit = program.shed_bytes.map_or_else(|| self.unsaved.confirm_leadership(), |_| 0);
         self.pending_releases
-            .insert(id, PendingRelease::new(program, &self.fleet, commit, self.now));
+            .insert(id, PendingRelease::new(program, &self.fleet, commit, reads_journal, self.now));
         self.fleet.change(id, |program| program.releasing = Some(why));
         self.advance_release(id);
     }
@@ -60,7 +69,13 @@ impl Cluster {
         let step = match program.activity {
             // The search begins afterwards, so that its proof is fresh.
             _ if !self.unsaved.has_committed(pending.commit) => {
-                pending = PendingRelease::new(program, &self.fleet, pending.commit, self.now);
+                pending = PendingRelease::new(
+                    program,
+                    &self.fleet,
+                    pending.commit,
+                    pending.reads_journal,
+                    self.now,
+                );
                 Step::Wait
             }
             // It has no memory to lose.

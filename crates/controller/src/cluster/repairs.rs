@@ -2,6 +2,7 @@
 
 use driftwood_protocol::audit::{Findings, Object, Subject};
 use driftwood_protocol::control::{Order, Outcome};
+use driftwood_protocol::holding::{Leftover, Moment};
 use driftwood_protocol::{Boot, Layer, Position, ProgramId};
 
 use super::audit::{Audit, Decision, Facts, Wait};
@@ -44,6 +45,7 @@ impl Cluster {
             Wait::Discard(executor)
                 if !self.has_duty(executor, id) && self.knows_all_that_is_named() =>
             {
+                self.sleeper_copies.handle_files(executor, id, &[], self.now);
                 self.order(executor, Order::Discard(id));
             }
             Wait::DropFallback(..) if self.fleet.program(id).is_some_and(Program::has_ended) => {
@@ -72,6 +74,7 @@ impl Cluster {
         self.run_audit(|audit, facts| audit.handle_findings(executor, findings, facts));
         self.handle_findings_for_release(findings);
         if let Subject::Program(id) = findings.subject {
+            self.try_on_holder(executor, id, &findings.drafts);
             self.take_back_hopeless_retry(id);
         }
         self.handle_findings_for_fork(findings);
@@ -147,12 +150,12 @@ impl Cluster {
         }
     }
 
-    pub(super) fn handle_leftovers(&mut self, executor: Boot, programs: Vec<ProgramId>) {
-        if self.fleet.executor(executor).is_some_and(|it| !it.is_retiring()) {
-            self.sleeper_copies.handle_held(&programs);
-        }
-        for id in programs {
-            self.try_fork_on_holder(executor, id);
+    pub(super) fn handle_leftovers(&mut self, executor: Boot, leftovers: Vec<Leftover>) {
+        for Leftover { program: id, ends } in leftovers {
+            if self.fleet.is_long_sleeper(id) {
+                self.sleeper_copies.handle_files(executor, id, &ends, self.now);
+            }
+            self.try_on_holder(executor, id, &ends);
             if !self.audit.is_waiting(id, Wait::Discard(executor)) {
                 self.discard_once_verified(executor, id);
             }
@@ -160,15 +163,13 @@ impl Cluster {
         self.run_audit(|audit, facts| audit.handle_inventory(executor, facts));
     }
 
-    /// A fork whose parent's layers are lost can still go on where its own drafts are.
-    fn try_fork_on_holder(&mut self, holder: Boot, id: ProgramId) {
-        let waits = |it: &&Program| {
-            it.is_fresh_fork()
-                && it.awaits_repair()
-                && it.next_try_at(&self.fleet.wall, self.now) <= self.now
+    /// A program whose checkpoint is lost, or a fork whose parent's is, can still go on where later `drafts` are.
+    fn try_on_holder(&mut self, holder: Boot, id: ProgramId, drafts: &[Moment]) {
+        let is_due = |it: &&Program| {
+            it.awaits_holder_of(drafts) && it.next_try_at(&self.fleet.wall, self.now) <= self.now
         };
-        let fork = self.fleet.programs().get(&id).filter(waits);
-        if fork.is_some_and(|it| self.place(&wakes::wish(it, Some(holder))).is_ok()) {
+        let waiting = self.fleet.programs().get(&id).filter(is_due);
+        if waiting.is_some_and(|it| self.place(&wakes::wish(it, Some(holder))).is_ok()) {
             self.begin_incarnation(id, holder);
         }
     }

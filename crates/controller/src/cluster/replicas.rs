@@ -72,7 +72,7 @@ impl Cluster {
             self.apply_deferred(id, owner);
         }
         match release {
-            Some(why) => self.order_release(id, why),
+            Some(why) => self.order_release_to_replica(id, why),
             None => self.begin_round(id, host),
         }
     }
@@ -85,7 +85,7 @@ impl Cluster {
                 self.fleet.change(id, |it| it.replica.as_mut()?.handle_checkpoint(self.now))
         {
             self.apply_deferred(id, owner);
-            self.order_release(id, why);
+            self.order_release_to_replica(id, why);
         }
     }
 

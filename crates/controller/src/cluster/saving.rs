@@ -231,7 +231,7 @@ impl Cluster {
                 self.pass_on_idle_time(id, owner);
                 self.events.handle_committed(self.fleet.program(id)?, self.now);
             } else if old.history != new.history {
-                self.order(owner, Order::Saved(incarnation, new.history.clone()));
+                self.tell_saved(id, owner);
             }
             if is_same_incarnation && old.hold != new.hold {
                 self.send_permit(id);

@@ -1,28 +1,30 @@
-//! Gets a copy onto some executor's disk of each long sleeper whose last holders have gone.
+//! Knows which sleepers are only in the store, and gets a copy of each long one onto some executor's disk.
 //!
 //! ```text
-//!   count the executors' `Leftovers` ─▶ walk the long sleepers ─▶ `Hold` for each that nobody has ─▶ `StandDown`
+//!   executors' `Leftovers` ─▶ walk the long sleepers ─▶ `Hold` for each that nobody has ─▶ `StandDown`
 //! ```
 //!
-//! The files then stay as a former holder's do, and mend the store's copy if that goes bad. Nothing here is
-//! saved or deletes anything, so a wrong count costs only a needless copy.
+//! A copy counts only if it ends in the saved checkpoint, on an executor that is to stay. The new files stay as a
+//! former holder's do, and mend the store's copy if that goes bad. Nothing here is saved or deletes anything, so a
+//! wrong count costs only a needless copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use driftwood_protocol::holding::Holding;
+use driftwood_protocol::holding::{Holding, Moment, Supply};
 use driftwood_protocol::timeouts::LEFTOVERS_EVERY;
 use driftwood_protocol::{Boot, Layer, ProgramId};
 
 use super::audit::Audit;
-use super::fleet::{Executor, Fitness, Fleet};
+use super::fleet::{Executor, Fitness, Fleet, Program};
 use super::names::Names;
 use super::policies::wakes::expected_bytes;
 
-/// Every executor reports twice meanwhile.
-const COUNT_TAKES: Duration =
+/// An executor names its files twice meanwhile.
+const CLAIM_LASTS: Duration =
     LEFTOVERS_EVERY.saturating_mul(2).saturating_add(Duration::from_secs(5));
+const BETWEEN_WALKS: Duration = Duration::from_secs(2);
 const PROGRAMS_PER_TICK: usize = 1_024;
 /// An executor is given no more while so much is on its way there.
 const COPIES_PER_HOST_MAX: usize = 16;
@@ -34,8 +36,11 @@ const PATIENCE_BYTES_PER_S: u64 = 2 << 20;
 const SETBACK_REMEMBERED_FOR: Duration = Duration::from_hours(1);
 
 pub struct SleeperCopies {
-    /// The programs of which some executor has said since the last walk that it has files.
-    held: BTreeSet<ProgramId>,
+    claims: BTreeMap<ProgramId, Claims>,
+    /// The long sleepers that nobody has, and that nobody has room for.
+    unheld: BTreeSet<ProgramId>,
+    /// The programs that their owners have no room for.
+    out_of_room: BTreeMap<ProgramId, Boot>,
     walk_at: Duration,
     cursor: Bound<ProgramId>,
     under_way: BTreeMap<ProgramId, Download>,
@@ -44,33 +49,93 @@ pub struct SleeperCopies {
     failed: BTreeMap<(ProgramId, Boot), Duration>,
 }
 
+/// What executors have said of their files of one long sleeper.
+#[derive(Default)]
+struct Claims {
+    /// The capture that it sleeps on, once that has been looked up, which means decoding the program.
+    top: Option<Moment>,
+    /// Who has a whole chain, where that ends, and until when that counts.
+    chains: Vec<(Boot, Moment, Duration)>,
+}
+
 struct Download {
     host: Boot,
-    layers: Vec<Layer>,
+    top: Option<Moment>,
     bytes: u64,
     overdue_at: Duration,
 }
 
+fn top_of(program: &Program) -> Option<Moment> {
+    program.record.history.latest.checkpoint.layers.last().map(Layer::moment)
+}
+
 impl SleeperCopies {
     pub fn new() -> Self {
-        let (held, under_way, full, failed) = Default::default();
-        Self { held, walk_at: Duration::ZERO, cursor: Bound::Unbounded, under_way, full, failed }
+        let (claims, unheld, out_of_room, under_way, full, failed) = Default::default();
+        let (walk_at, cursor) = (Duration::ZERO, Bound::Unbounded);
+        Self { claims, unheld, out_of_room, walk_at, cursor, under_way, full, failed }
     }
 
-    /// Some executor that is to stay has files of these.
-    pub fn handle_held(&mut self, programs: &[ProgramId]) {
-        self.held.extend(programs);
+    /// The program has just become a long sleeper. Its holders count until they have had time to name their files.
+    pub fn handle_put_away(
+        &mut self,
+        program: &Program,
+        owner: Boot,
+        fleet: &Fleet,
+        now: Duration,
+    ) {
+        let (id, top) = (program.id(), top_of(program));
+        let standbys =
+            program.record.standbys.iter().copied().filter(|it| program.has_copy_on(*it));
+        let owner = Some(owner).filter(|it| self.out_of_room.remove(&id) != Some(*it));
+        let has_cache = |it: &Boot| fleet.executor(*it).is_some_and(|it| it.vitals.has_cache);
+        let holders = standbys.chain(owner).filter(has_cache);
+        let chains = holders.filter_map(|host| Some((host, top?, now + CLAIM_LASTS))).collect();
+        self.claims.insert(id, Claims { top, chains });
+    }
+
+    pub fn handle_wake(&mut self, id: ProgramId) {
+        self.claims.remove(&id);
+        self.unheld.remove(&id);
+    }
+
+    /// All the whole chains that `host` has of a long sleeper end in these captures.
+    pub fn handle_files(&mut self, host: Boot, id: ProgramId, ends: &[Moment], now: Duration) {
+        let Claims { chains, .. } = self.claims.entry(id).or_default();
+        chains.retain(|it| it.0 != host);
+        chains.reserve_exact(ends.len());
+        chains.extend(ends.iter().map(|end| (host, *end, now + CLAIM_LASTS)));
+    }
+
+    pub fn handle_owners_supply(&mut self, owner: Boot, id: ProgramId, supply: Supply) {
+        match supply {
+            Supply::NoRoom => self.out_of_room.insert(id, owner),
+            _ => self.out_of_room.remove(&id),
+        };
+    }
+
+    /// The programs whose owners have a cache, and no room in it for them.
+    pub fn out_of_room<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = &'a Program> {
+        self.out_of_room.iter().filter_map(|(id, owner)| {
+            fleet.programs().get(id).filter(|it| it.record.owner() == Some(*owner))
+        })
     }
 
     /// Returns whether `host` is still getting its copy.
-    pub fn handle_holding(&mut self, host: Boot, id: ProgramId, holding: Holding) -> bool {
+    pub fn handle_holding(
+        &mut self,
+        host: Boot,
+        id: ProgramId,
+        holding: Holding,
+        now: Duration,
+    ) -> bool {
         let Some(download) = self.under_way.get(&id).filter(|it| it.host == host) else {
             return false;
         };
-        let is_done = holding.on_disk >= download.layers.last().map(Layer::moment);
+        let is_done = holding.on_disk == download.top;
         if is_done {
             self.under_way.remove(&id);
-            self.held.insert(id);
+            self.handle_files(host, id, holding.on_disk.as_slice(), now);
         }
         !is_done
     }
@@ -82,12 +147,10 @@ impl SleeperCopies {
         self.full.extend(fleet.executors().values().filter(is_full).map(|it| (it.boot, until)));
         self.full.retain(|_, until| now < *until);
         let abandoned = self.under_way.extract_if(.., |&id, download| {
-            let stored =
-                fleet.long_sleeper(id).map(|it| &it.record.history.latest.checkpoint.layers);
             let is_overdue = now >= download.overdue_at;
             self.failed.extend(is_overdue.then_some(((id, download.host), until)));
             is_overdue
-                || stored != Some(&download.layers)
+                || fleet.long_sleeper(id).map(top_of) != Some(download.top)
                 || fleet
                     .executor(download.host)
                     .is_none_or(|it| it.is_retiring() || it.vitals.store_down)
@@ -95,39 +158,58 @@ impl SleeperCopies {
         abandoned.map(|(id, download)| (download.host, id)).collect()
     }
 
-    /// The downloads to begin: who is to hold which checkpoint. Only a leader hears reports, from `elected_at` on.
+    /// The downloads to begin. Only a leader hears reports, from `elected_at` on.
     pub fn poll_begun(
         &mut self,
         fleet: &Fleet,
         audit: &Audit,
         elected_at: Duration,
         now: Duration,
-    ) -> Vec<(Boot, ProgramId, Vec<Layer>)> {
+    ) -> Vec<(Boot, ProgramId)> {
         let mut begun = Vec::new();
-        if now < self.walk_at.max(elected_at + COUNT_TAKES) {
+        if now < self.walk_at.max(elected_at + LEFTOVERS_EVERY) {
             return begun;
         }
         for _ in 0..PROGRAMS_PER_TICK {
-            let Some(id) = fleet.first_from(self.cursor) else {
-                self.begin_count(now);
+            let next = fleet.first_from(self.cursor);
+            // Those in between have been removed.
+            let passed = (self.cursor, next.map_or(Bound::Unbounded, Bound::Excluded));
+            self.claims.extract_if(passed, |_, _| true).for_each(drop);
+            self.unheld.extract_if(passed, |_| true).for_each(drop);
+            let Some(id) = next else {
+                self.end_walk(fleet, now);
                 break;
             };
-            if !self.held.contains(&id)
-                && !self.under_way.contains_key(&id)
-                && self.hosts(id, fleet).next().is_some()
+            if !fleet.is_long_sleeper(id) {
+                self.handle_wake(id);
+            } else if self.is_held(id, fleet, now) || self.under_way.contains_key(&id) {
+                self.unheld.remove(&id);
+            } else if self.hosts(id, fleet).next().is_some()
                 && let Some(program) = fleet.long_sleeper(id)
-                && let checkpoint = &program.record.history.latest.checkpoint
-                && !audit.is_damaged(id, checkpoint)
+                && !audit.is_damaged(id, &program.record.history.latest.checkpoint)
             {
                 let Some(host) = self.least_busy(self.hosts(id, fleet)) else { break };
-                let (layers, bytes) = (checkpoint.layers.clone(), expected_bytes(program));
+                let (top, bytes) = (top_of(program), expected_bytes(program));
                 let overdue_at = now + PATIENCE + Duration::from_secs(bytes / PATIENCE_BYTES_PER_S);
-                begun.push((host, id, layers.clone()));
-                self.under_way.insert(id, Download { host, layers, bytes, overdue_at });
+                begun.push((host, id));
+                self.under_way.insert(id, Download { host, top, bytes, overdue_at });
+                self.unheld.remove(&id);
+            } else {
+                self.unheld.insert(id);
             }
             self.cursor = Bound::Excluded(id);
         }
         begun
+    }
+
+    fn is_held(&mut self, id: ProgramId, fleet: &Fleet, now: Duration) -> bool {
+        let Some(Claims { top, chains }) = self.claims.get_mut(&id) else { return false };
+        *top = top.or_else(|| top_of(fleet.long_sleeper(id)?));
+        chains.retain(|&(host, end, until)| {
+            let is_up = fleet.executor(host).is_some_and(|it| it.eviction.is_none());
+            is_up && Some(end) == *top && now < until
+        });
+        chains.iter().any(|it| fleet.executor(it.0).is_some_and(|it| !it.is_retiring()))
     }
 
     pub fn problem(&self, fleet: &Fleet) -> Option<String> {
@@ -135,10 +217,18 @@ impl SleeperCopies {
             .programs_are("only in the checkpoint store, until an executor has downloaded a copy")
     }
 
-    fn begin_count(&mut self, now: Duration) {
-        (self.walk_at, self.cursor) = (now + COUNT_TAKES, Bound::Unbounded);
-        self.held.clear();
+    /// The long sleepers of which no copy is being made.
+    pub fn unheld<'a>(&'a self, fleet: &'a Fleet) -> Names<'a> {
+        Names::first_of(self.unheld.len(), fleet.each(&self.unheld).map(|it| it.spec.name.as_str()))
+    }
+
+    fn end_walk(&mut self, fleet: &Fleet, now: Duration) {
+        (self.walk_at, self.cursor) = (now + BETWEEN_WALKS, Bound::Unbounded);
         self.failed.retain(|_, until| now < *until);
+        let is_owner = |id, owner| {
+            fleet.programs().get(&id).is_some_and(|it| it.record.owner() == Some(owner))
+        };
+        self.out_of_room.retain(|id, owner| is_owner(*id, *owner));
     }
 
     fn hosts(&self, id: ProgramId, fleet: &Fleet) -> impl Iterator<Item = Boot> {

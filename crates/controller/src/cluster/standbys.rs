@@ -1,10 +1,8 @@
 //! Appoints and dismisses standbys, as their [policy](super::policies::standbys) proposes, and tells the holders.
 
-use std::collections::BTreeSet;
-
 use driftwood_protocol::control::Order;
 use driftwood_protocol::holding::{Holding, Standbys, Supply};
-use driftwood_protocol::{Boot, Layer, ProgramId};
+use driftwood_protocol::{Boot, ProgramId};
 
 use super::Cluster;
 use super::fleet::{Executor, Program, Readiness, Standby};
@@ -61,12 +59,14 @@ impl Cluster {
         let standby =
             self.fleet.program(id).and_then(|it| it.standbys().iter().find(|it| it.host == host));
         let Some(&Standby { is_fed: was_fed, .. }) = standby else {
-            if self.sleeper_copies.handle_holding(host, id, holding) {
+            if self.sleeper_copies.handle_holding(host, id, holding, self.now) {
                 return;
             }
             // An earlier leader may have appointed it, and not have saved that.
             let is_owner = executor.owned().contains(&id) || executor.assigned().contains(&id);
-            if !is_owner && self.unreadable.programs().all(|it| it != id) {
+            if is_owner {
+                self.sleeper_copies.handle_owners_supply(host, id, holding.supply);
+            } else if self.unreadable.programs().all(|it| it != id) {
                 self.order(host, Order::StandDown(id));
             }
             return;
@@ -145,8 +145,9 @@ impl Cluster {
         self.tell_owner(id);
     }
 
-    /// Tells it whom to feed.
+    /// Tells it what to keep, and whom to feed.
     pub(super) fn tell_owner(&mut self, id: ProgramId) {
+        self.tell_what_to_keep(id);
         let Some(program) = self.fleet.program(id) else { return };
         // A new leader must not end a feed only because it has yet to hear where the standby listens.
         let is_unheard =
@@ -156,16 +157,8 @@ impl Cluster {
         }
         let addresses =
             self.fleet.standbys_of(program).map(|(it, _)| it.vitals.address.clone()).collect();
-        let parents =
-            self.fleet.each(self.forks.of(id)).filter_map(|it| it.record.history.parent());
-        let forked = BTreeSet::from_iter(
-            parents.filter_map(|it| Some(it.checkpoint.layers.last()?.moment())),
-        );
         if let Some(owner) = program.record.owner() {
-            self.order(
-                owner,
-                Order::Feed(id, Standbys { addresses, forked: Vec::from_iter(forked) }),
-            );
+            self.order(owner, Order::Feed(id, Standbys { addresses }));
         }
     }
 
@@ -175,22 +168,10 @@ impl Cluster {
         standbys.iter().filter(|it| !it.is_fed).for_each(|it| self.tell_standby(id, it.host));
     }
 
-    /// Tells it which checkpoints to keep while no owner feeds it. It does not wait for the latest to be saved,
-    /// and so also names those that a next leader would start from.
+    /// Tells it what to keep while no owner feeds it.
     pub(super) fn tell_standby(&mut self, id: ProgramId, standby: Boot) {
-        let Some(program) = self.fleet.program(id) else { return };
-        let mut checkpoints = self.audit_facts().checkpoints(id);
-        for saved in program.records().map(|it| &it.history.latest.checkpoint.layers) {
-            // After an upgrade, the saved one is of the old code.
-            if program.has_layers()
-                && !saved.is_empty()
-                && !checkpoints
-                    .iter()
-                    .any(|it| it.last().map(Layer::moment) == saved.last().map(Layer::moment))
-            {
-                checkpoints.push(saved.clone());
-            }
+        if self.fleet.program(id).is_some() {
+            self.order(standby, Order::Hold(id, self.holders_list(id)));
         }
-        self.order(standby, Order::Hold(id, checkpoints));
     }
 }

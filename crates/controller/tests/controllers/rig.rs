@@ -167,7 +167,16 @@ fn answer(order: Order) -> Vec<Report> {
         Order::Check(Check { ticket, subject, objects, .. }) => {
             let conditions = objects.into_iter().map(|object| (object, Condition::Sound)).collect();
             let (rewritten, own_copy) = (Vec::new(), OwnCopy::Verified);
-            vec![Report::Checked(Findings { ticket, subject, conditions, rewritten, own_copy })]
+            let (lacks_records, drafts) = Default::default();
+            vec![Report::Checked(Findings {
+                ticket,
+                subject,
+                conditions,
+                rewritten,
+                own_copy,
+                lacks_records,
+                drafts,
+            })]
         }
         Order::Assign(it) => vec![running(it.incarnation())],
         Order::Modules(driftwood_protocol::Page { items, is_first, is_last }) => {

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A merge adds a part beside those that it was made of, which makes a shorter path. Only parts on no
-//! path that is needed are dropped, so the chain is whole at every moment.
+//! path that is needed are dropped, so the chain is whole at every moment. Files go only on [proof](super::spare).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -18,6 +18,7 @@ use std::time::Duration;
 use driftwood_protocol::Layer;
 use driftwood_protocol::feed::{Label, Outline};
 use driftwood_protocol::holding::{Moment, is_mostly_obsolete};
+use driftwood_protocol::keep::{KeepList, Kept, Reason};
 
 use super::part::{Part, Place, Point, total_bytes};
 
@@ -56,6 +57,13 @@ pub enum Job {
     Shrink(Vec<Part>),
 }
 
+/// A chain's files, by whether anything that is to be kept needs them.
+#[derive(Default)]
+pub struct Files {
+    pub needed: Vec<Label>,
+    pub unneeded: Vec<Label>,
+}
+
 /// The best way to each moment that can be restored.
 pub struct Paths(BTreeMap<Moment, (Cost, Part)>);
 
@@ -83,10 +91,21 @@ impl Paths {
         self.0.contains_key(&moment)
     }
 
-    /// The newest capture that `is_wanted`, among those that say where replay goes on.
-    pub fn newest(&self, is_wanted: impl Fn(&Point) -> bool) -> Option<Point> {
+    /// The captures that say where replay goes on, newest first.
+    pub fn points(&self) -> impl Iterator<Item = Point> {
         let labels = self.0.values().rev().map(|(_, part)| part.label);
-        labels.filter_map(|it| Some(Point { moment: it.top, resume: it.resume? })).find(is_wanted)
+        labels.filter_map(|it| Some(Point { moment: it.top, resume: it.resume? }))
+    }
+
+    /// The newest of those that `is_wanted`.
+    pub fn newest(&self, is_wanted: impl Fn(&Point) -> bool) -> Option<Point> {
+        self.points().find(is_wanted)
+    }
+
+    /// The captures on which no other builds, newest first.
+    pub fn ends(&self) -> impl Iterator<Item = Moment> {
+        let inner = BTreeSet::from_iter(self.0.values().filter_map(|(_, part)| part.label.after));
+        self.moments().rev().filter(move |it| !inner.contains(it))
     }
 
     /// Whether the chain that ends there needs nothing of the store.
@@ -185,29 +204,54 @@ impl Chain {
         self.unsettled_bytes(paths, self.outline.settled.max(self.stored_top()))
     }
 
-    /// Drops the parts that are not needed, and returns those that have files. Unless the outline `is_final`,
+    /// Drops from memory the parts that are not needed, and sorts the files. Unless the outline `is_final`,
     /// which it is once a chain that is whole has replaced them, the newest chains are needed too.
-    pub fn prune(&mut self, paths: &Paths, is_final: bool) -> Vec<Label> {
+    pub fn prune(&mut self, paths: &Paths, is_final: bool) -> Files {
         let newest = [Paths::is_here, Paths::is_on_disk]
             .map(|is_fit| paths.moments().rfind(|it| !is_final && is_fit(paths, *it)));
         let tops = newest.into_iter().chain([self.outline.tip, self.received]).flatten();
         let mut needed = BTreeSet::new();
         let pinned = self.pins.iter().filter_map(Weak::upgrade).map(|pin| *pin);
-        for top in tops.chain(self.outline.keep.iter().copied()).chain(pinned) {
+        for top in tops.chain(self.kept_tops()).chain(pinned) {
             _ = paths.back_from(top).all(|part| needed.insert(part.label.top));
         }
-        let is_needed = |part: &Part, needed: &mut BTreeSet<_>| {
+        let mut files = Files::default();
+        self.parts.retain(|part| {
             let is_best = paths.0.get(&part.label.top).is_some_and(|(_, best)| {
                 best.label == part.label && best.is_on_disk() == part.is_on_disk()
             });
-            is_best && needed.remove(&part.label.top)
-        };
-        let mut files = if is_final { std::mem::take(&mut self.set_aside) } else { Vec::new() };
-        let may_go = |part: &Part| !part.is_on_disk() || self.set_aside.is_empty();
-        let dropped = self.parts.extract_if(.., |it| !is_needed(it, &mut needed) && may_go(it));
-        files.extend(dropped.filter(Part::is_on_disk).map(|part| part.label));
+            let is_needed = is_best && needed.remove(&part.label.top);
+            if part.is_on_disk() {
+                if is_needed { &mut files.needed } else { &mut files.unneeded }.push(part.label);
+            }
+            is_needed || part.is_on_disk()
+        });
         self.parts.shrink_to(2 * self.parts.len());
+        if is_final {
+            files.unneeded.extend(&self.set_aside);
+        } else if !self.set_aside.is_empty() {
+            files.needed.append(&mut files.unneeded);
+        }
+        self.need_what_builds_on_the_store(paths, &mut files);
         files
+    }
+
+    /// Files that lead nowhere by themselves may still mend a checkpoint, together with its other layers.
+    fn need_what_builds_on_the_store(&self, paths: &Paths, files: &mut Files) {
+        for (kept, top) in self.kept().filter_map(|it| Some((it, it.top()?))) {
+            if !files.unneeded.is_empty() && !paths.is_here(top) {
+                let path = self.lasting_paths(&kept.layers).to(top).unwrap_or_default();
+                let is_on_it = |file: &mut Label| path.iter().any(|it| it.label == *file);
+                files.needed.extend(files.unneeded.extract_if(.., is_on_it));
+            }
+        }
+    }
+
+    /// Takes a leader's list.
+    pub fn handle_list(&mut self, leaders: KeepList) {
+        let list = self.outline.keep.get_or_insert_default();
+        list.replace_with(leaders);
+        self.outline.storing.take_if(|top| Some(*top) < list.newest());
     }
 
     /// Forgets all but its files.
@@ -238,15 +282,15 @@ impl Chain {
     }
 
     /// The next parts for a standby that has `moments`, which are to be sent as one. One that is being seeded
-    /// does without the checkpoints before the latest, which would make its chain much longer.
+    /// does without the fallback, which would make its chain much longer.
     pub fn run_after(&self, paths: &Paths, moments: &[Moment]) -> Option<Vec<Part>> {
         let path = paths.to(self.outline.tip?)?;
         let had = path.iter().rposition(|part| moments.contains(&part.label.top));
         let lacking = &path[had.map_or(0, |index| index + 1)..];
         let mut runs = lacking.chunk_by(|below, _| {
             let top = below.label.top;
-            (!self.is_kept(top) || Some(top) < self.stored_top())
-                && Some(top) != self.outline.settled
+            let ends = [self.stored_top(), self.outline.storing, self.outline.settled];
+            !ends.contains(&Some(top)) && self.required().all(|it| it.top() != Some(top))
         });
         let run = first_few(runs.next()?);
         // Merging a little into much would cost more than sending it.
@@ -278,10 +322,10 @@ impl Chain {
     /// The whole chain of a program that rests on its saved checkpoint, if the store's copy of that is far
     /// smaller. No later capture may come to have it compacted. An older checkpoint keeps its own parts.
     fn obsolete<'a>(&self, path: &'a [Part], room_bytes: u64) -> Option<&'a [Part]> {
-        let (Outline { required, stored, tip, .. }, top) = (&self.outline, self.stored_top()?);
+        let (Outline { stored, tip, .. }, top) = (&self.outline, self.stored_top()?);
         let is_at_rest = path.last()?.label.top == top
             && *tip == Some(top)
-            && (required.is_empty() || required.contains(&top));
+            && self.kept().any(|it| it.reason == Reason::Latest && it.top() == Some(top));
         let is_worth_it = path.len() > 1 && is_mostly_obsolete(total_bytes(path), stored);
         let fits = || stored.iter().map(|layer| layer.bytes).sum::<u64>() <= room_bytes;
         (is_at_rest && is_worth_it && path.iter().all(Part::is_on_disk) && fits()).then_some(path)
@@ -328,7 +372,20 @@ impl Chain {
     }
 
     fn is_kept(&self, moment: Moment) -> bool {
-        self.outline.keep.contains(&moment)
+        self.kept_tops().any(|top| top == moment)
+    }
+
+    /// Those of the list, and those that are on their way into it.
+    fn kept_tops(&self) -> impl Iterator<Item = Moment> {
+        self.kept().filter_map(Kept::top).chain(self.outline.storing).chain(self.stored_top())
+    }
+
+    pub fn kept(&self) -> impl Iterator<Item = &Kept> {
+        self.outline.keep.iter().flat_map(KeepList::iter)
+    }
+
+    pub fn required(&self) -> impl Iterator<Item = &Kept> {
+        self.outline.keep.iter().flat_map(KeepList::required)
     }
 
     pub fn stored_top(&self) -> Option<Moment> {

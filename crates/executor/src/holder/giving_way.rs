@@ -1,21 +1,20 @@
 //! Drops chains while their disk is so full that the store or the journal may be next.
 //!
-//! Any copy may be the last good one, so a chain goes only on [proof](super::proof) that the store has it, and
-//! has the saved checkpoint too. A newer one is of no use until the metadata store names it.
+//! Any copy may be the last good one, so a chain goes only on [proof](Spare::stored) that the store has
+//! all that is to be kept.
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::disk_room::Use;
-use driftwood_protocol::holding::Moment;
 use driftwood_protocol::timeouts::LEFTOVERS_EVERY;
-use driftwood_protocol::{Layer, ProgramId};
 use tokio::time::{Instant, sleep};
 
-use super::held::{Duty, Held, Standby, Supplier};
-use super::part::{self, total_bytes};
-use super::{Entry, Holders, REVIEW_EVERY, RelyOn};
+use super::held::Duty;
+use super::part::total_bytes;
+use super::{Entry, Holders, REVIEW_EVERY, Spare};
 
 /// Each try downloads the damaged layer again.
 const REPAIR_AWAITED_FOR: Duration = Duration::from_secs(20);
@@ -41,9 +40,6 @@ impl Holders {
             loop {
                 sleep(LEFTOVERS_EVERY).await;
                 self.report_leftovers();
-                for (program, entry) in &self.shared.book.lock().entries {
-                    self.drop_old_copies(*program, &entry.held.chain);
-                }
                 for program in self.least_needed_first(is_stale) {
                     self.give_way(program).await;
                 }
@@ -77,53 +73,21 @@ impl Holders {
         all.into_iter().map(|(program, _)| *program).collect()
     }
 
-    async fn give_way(&self, program: ProgramId) -> Option<()> {
-        let (stored, files) = self.look(program, |held| {
-            let stored = stand_ins(held)?;
-            let files = held.chain.parts().iter().filter(|part| part.is_on_disk());
-            let files =
-                files.map(|part| part.label).filter(|it| Some(it.top) <= held.chain.stored_top());
-            Some((stored, Vec::from_iter(files)))
-        })?;
-        let (cache, copies) = (&self.layers.cache, format!("{}layer-", program.prefix()));
-        if stored.iter().all(Vec::is_empty) || files.is_empty() && !cache.has_any(&copies) {
-            return None;
-        }
-        let mut proof = self.proof(program);
-        for layers in stored {
-            if let Err(error) = proof.cover_checkpoint(&layers, RelyOn::Store).await {
-                let from = error.is_damage().then(|| Instant::now() + REPAIR_AWAITED_FOR);
-                self.shared.book.lock().entries.get_mut(&program)?.gives_way_from = from;
-                return None;
+    async fn give_way(&self, program: ProgramId) {
+        match Spare::stored(self, program).await {
+            Ok(Some(spare)) => {
+                tracing::warn!(%program, "the disk is nearly full, so a copy that the store has is dropped");
+                spare.delete();
+            }
+            Ok(None) => {}
+            Err(error) => {
+                if let Some(entry) = self.shared.book.lock().entries.get_mut(&program) {
+                    entry.gives_way_from =
+                        error.is_damage().then(|| Instant::now() + REPAIR_AWAITED_FOR);
+                }
             }
         }
-        tracing::warn!(%program, "the disk is nearly full, so a copy that the store has is dropped");
-        cache.retain(&copies, |_| false);
-        for label in files {
-            let key = part::key(program, &label);
-            self.forget_file(program, &label);
-            cache.retain(&key, |other| other != key);
-        }
-        Some(())
     }
-}
-
-/// The checkpoints that the store must have before files go. Nothing if a file may be needed for one whose
-/// layers are not known here.
-fn stand_ins(Held { chain, duty, .. }: &Held) -> Option<Vec<Vec<Layer>>> {
-    let named = match duty {
-        Duty::Standby(Standby { source: Supplier::Store(named, _), .. }) => &named[..],
-        Duty::Owner(owner) => owner.saved.get(..1)?,
-        Duty::Standby(_) => &[],
-        // Its outline is no longer kept up, so the controller decides.
-        Duty::None => return None,
-    };
-    let all = Vec::from_iter(named.iter().chain([&chain.outline.stored]).cloned());
-    let is_covered = |top: &Moment| {
-        all.iter().flatten().any(|layer| layer.moment() == *top)
-            || !chain.parts().iter().any(|part| part.is_on_disk() && part.label.top <= *top)
-    };
-    chain.outline.required.iter().all(is_covered).then_some(all)
 }
 
 /// Whether its files take the room that its chain needs, and are no part of that chain any more.

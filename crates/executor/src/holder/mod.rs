@@ -8,8 +8,8 @@
 //!
 //! A draft joins a chain only once the records that led to it are durable, so it is a moment of the
 //! program's true past whatever becomes of its owner. No lineage names a holder's parts, and losing them
-//! costs time. But they may be the last good copy of a checkpoint. So a file goes only when it has been
-//! replaced, when the controller says to discard it, or when it [gives way](giving_way) on a full disk.
+//! costs time. But they may be the last good copy of a checkpoint. So every holder has the program's
+//! [list of what to keep](driftwood_protocol::keep), and a file goes only on [proof](spare) that the list can do without it.
 
 mod chain;
 mod feed;
@@ -23,6 +23,7 @@ mod peer;
 mod proof;
 mod reading;
 mod scrub;
+mod spare;
 mod upkeep;
 mod window;
 
@@ -36,21 +37,23 @@ use driftwood_net::watch;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::control::{Incarnation, LIST_ITEMS_MAX, Report};
 use driftwood_protocol::feed::ToOwner;
-use driftwood_protocol::holding::{Holding, Supply};
-use driftwood_protocol::{History, Layer, ProgramId};
+use driftwood_protocol::holding::{Holding, Leftover, Moment, Supply};
+use driftwood_protocol::keep::KeepList;
+use driftwood_protocol::{History, ProgramId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::chain::IN_MEMORY_BYTES_MAX;
 use self::chain::Job;
-use self::held::{Duty, Held, Owner, Room, Standby};
+use self::held::{Duty, Held, Owner, Room};
 pub use self::listener::Calls;
 pub use self::ownership::{Backlog, Ownership, Standing};
 pub use self::part::{Part, Place, Point};
 pub use self::peer::{Peers, dial};
 pub use self::proof::RelyOn;
 pub use self::reading::Opened;
+pub use self::spare::Spare;
 use crate::layers::Layers;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -63,6 +66,8 @@ const HUSH: Duration = Duration::from_millis(500);
 /// A restore from the store and the journal can make them wait this long.
 const HUSH_MAX: Duration = Duration::from_secs(4);
 const WRITES_MAX: usize = 4;
+/// So many of a former holder's chains are reported.
+const ENDS_MAX: usize = 2;
 
 /// One boot's. Clones share everything.
 #[derive(Clone)]
@@ -75,6 +80,7 @@ struct Shared {
     book: Mutex<Book>,
     has_reports: Notify,
     has_jobs: Notify,
+    has_unneeded_files: Notify,
     /// Each is held until its write has ended, so a disk that hangs keeps only so many in memory.
     writes: Arc<Semaphore>,
     /// Whether owners can call this executor.
@@ -88,6 +94,7 @@ struct Book {
     restless: BTreeSet<ProgramId>,
     reports: BTreeMap<ProgramId, Holding>,
     jobs: Vec<(ProgramId, Job)>,
+    with_unneeded_files: BTreeSet<ProgramId>,
     /// What standbys have in memory, or are being sent.
     standby_bytes: u64,
     /// How much of that is heaps that are on their way.
@@ -107,6 +114,8 @@ struct Entry {
     /// Its files failed to give way, and are not tried again before this.
     gives_way_from: Option<Instant>,
     is_out_of_room: bool,
+    /// What it reports as a [`Leftover`], until its chain changes.
+    ends: Option<Vec<Moment>>,
     /// Tells an owner's incarnation and its feeds of each change.
     watchers: Option<watch::Sender<Backlog>>,
 }
@@ -128,15 +137,23 @@ impl Holders {
         let mut book = Book::default();
         for (key, bytes) in layers.cache.sizes() {
             if let Some(Subject::Program(program)) = Subject::of_key(&key) {
-                let chain = &mut book.entries.entry(program).or_default().held.chain;
-                if let Some(label) = part::parse_key(&key, bytes) {
-                    chain.add(Part { label, place: Place::Disk });
+                let held = &mut book.entries.entry(program).or_default().held;
+                match part::parse_key(&key, bytes) {
+                    Some(label) => held.chain.add(Part { label, place: Place::Disk }),
+                    None => held.copies.extend(key.contains("/layer-").then_some(key)),
                 }
             }
         }
-        let (has_reports, has_jobs) = Default::default();
+        let (has_reports, has_jobs, has_unneeded_files) = Default::default();
         let writes = Arc::new(Semaphore::new(WRITES_MAX));
-        let shared = Shared { book: Mutex::new(book), has_reports, has_jobs, writes, listens };
+        let shared = Shared {
+            book: Mutex::new(book),
+            has_reports,
+            has_jobs,
+            has_unneeded_files,
+            writes,
+            listens,
+        };
         Self { layers, shared: Arc::new(shared) }
     }
 
@@ -156,18 +173,21 @@ impl Holders {
                 sleep(REPORT_GAP).await;
             }
         };
-        tokio::join!(review, report, self.run_jobs(), self.tend_disk(), self.scrub()).0
+        tokio::join!(
+            review,
+            report,
+            self.run_jobs(),
+            self.drop_replaced_files(),
+            self.tend_disk(),
+            self.scrub()
+        )
+        .0
     }
 
     /// Is the program's standby. See `Order::Hold`.
-    pub fn hold(&self, program: ProgramId, checkpoints: Vec<Vec<Layer>>) {
+    pub fn hold(&self, program: ProgramId, list: KeepList) {
         self.change(program, |entry| {
-            if let Duty::None = entry.held.duty {
-                entry.held.duty = Duty::Standby(Standby::new(Instant::now()));
-            }
-            if let Duty::Standby(standby) = &mut entry.held.duty {
-                standby.handle_order(Instant::now(), checkpoints, self.shared.listens);
-            }
+            entry.held.handle_hold(Instant::now(), list, self.shared.listens);
             entry.reported = None;
         });
     }
@@ -181,24 +201,15 @@ impl Holders {
         });
     }
 
-    /// Is the owner of a program for which the metadata store holds `history`.
+    /// Is the owner of a program that was assigned with `history`. What to keep is said next.
     pub fn own(&self, Incarnation { program, epoch }: Incarnation, history: &History) {
-        let own = history.lineages().filter(|it| it.parent.is_none());
-        let saved = Vec::from_iter(own.map(|it| it.checkpoint.layers.clone()));
-        self.change(program, |Entry { held, .. }| match &mut held.duty {
-            Duty::Owner(owner) if owner.epoch == epoch => owner.saved = saved,
-            duty => {
-                // Forks' checkpoints are among those that it has kept so far.
-                let forked = held.chain.outline.keep.clone();
-                held.chain.outline.stored.clone_from(&history.latest.checkpoint.layers);
-                *duty = Duty::Owner(Owner {
-                    epoch,
-                    is_restored: false,
-                    saved,
-                    forked,
-                    uploading: None,
-                    unreadable: Default::default(),
-                });
+        self.change(program, |Entry { held, .. }| {
+            if !matches!(&held.duty, Duty::Owner(owner) if owner.epoch == epoch) {
+                let outline = &mut held.chain.outline;
+                (outline.keep, outline.storing) = (None, None);
+                outline.stored.clone_from(&history.latest.checkpoint.layers);
+                let unreadable = Default::default();
+                held.duty = Duty::Owner(Owner { epoch, is_restored: false, unreadable });
             }
         });
     }
@@ -208,16 +219,10 @@ impl Holders {
         self.change(program, |entry| (entry.held.duty, entry.watchers) = (Duty::None, None));
     }
 
-    /// Whether it is the program's owner or standby.
-    pub fn has_duty(&self, program: ProgramId) -> bool {
-        self.look(program, |held| !matches!(held.duty, Duty::None))
-    }
-
     /// Deletes a program's files, unless it has come to need them again.
     pub fn discard(&self, program: ProgramId) {
-        if !self.has_duty(program) {
-            self.shared.book.lock().entries.remove(&program);
-            self.layers.cache.retain(&program.prefix(), |_| false);
+        if let Some(spare) = Spare::discarded(self, program) {
+            spare.delete();
         }
     }
 
@@ -257,9 +262,12 @@ impl Holders {
 
     /// The programs that it has files of and no duty to. It says so even if there are none.
     fn report_leftovers(&self) {
-        let book = self.shared.book.lock();
-        let idle = book.entries.iter().filter(|(_, entry)| matches!(entry.held.duty, Duty::None));
-        let programs = Vec::from_iter(idle.map(|(program, _)| *program));
+        let mut book = self.shared.book.lock();
+        let idle = book.entries.iter_mut().filter(|(_, it)| matches!(it.held.duty, Duty::None));
+        let programs = Vec::from_iter(idle.map(|(&program, entry)| {
+            let ends = || entry.held.chain.lasting_paths(&[]).ends().take(ENDS_MAX).collect();
+            Leftover { program, ends: entry.ends.get_or_insert_with(ends).clone() }
+        }));
         for page in programs.chunks(LIST_ITEMS_MAX).chain(programs.is_empty().then_some(&[][..])) {
             self.layers.auditor.outbox.report(Report::Leftovers(page.to_vec()));
         }
@@ -286,6 +294,7 @@ impl Holders {
             entry.duty_seen_at = Some(now);
         }
         let result = change(entry);
+        entry.ends = None;
         if matches!(entry.upkeep, Upkeep::Failed(until) | Upkeep::Refused(until) if until <= now) {
             entry.upkeep = Upkeep::Idle;
         }
@@ -312,8 +321,9 @@ impl Holders {
             return result;
         };
 
-        for key in review.dropped.iter().map(|label| part::key(program, label)) {
-            cache.retain(&key, |other| other != key);
+        if review.has_unneeded_files {
+            book.with_unneeded_files.insert(program);
+            self.shared.has_unneeded_files.notify_one();
         }
         let Backlog { bytes, is_out_of_room, .. } = review.backlog;
         if let Duty::Standby(standby) = &entry.held.duty {
@@ -330,7 +340,7 @@ impl Holders {
         if let Some(watchers) = &entry.watchers {
             watchers.send_replace(review.backlog);
         }
-        match review.is_at_rest && review.job.is_none() {
+        match review.is_at_rest && review.job.is_none() && !review.has_unneeded_files {
             true => book.restless.remove(&program),
             false => book.restless.insert(program),
         };

@@ -6,11 +6,11 @@
 use driftwood_protocol::audit::{Object, OwnCopy};
 use driftwood_protocol::feed::Label;
 use driftwood_protocol::holding::Moment;
+use driftwood_protocol::keep::Reason::{Fallback, Latest, Pending, Reported};
 use driftwood_protocol::{Layer, ProgramId};
 
 use super::Holders;
-use super::held::Duty;
-use super::part::Part;
+use super::part::{self, Part};
 use crate::layers::LayerError;
 
 /// The copies that are to stay.
@@ -35,11 +35,17 @@ impl Holders {
         Proof { holders: self, program, read: Vec::new() }
     }
 
-    /// Whether its files lead to a capture that `will_do`.
+    /// Returns whether these files would outlast a power cut.
+    pub(super) async fn sync_files(&self, program: ProgramId, files: &[Label]) -> bool {
+        self.layers.cache.sync(&Vec::from_iter(files.iter().map(|it| part::key(program, it)))).await
+    }
+
+    /// Whether its files lead to a capture that `will_do`. Another copy may go on that word, so they are synced too.
     pub async fn own_copy(&self, program: ProgramId, will_do: impl Fn(Moment) -> bool) -> OwnCopy {
         let paths = self.look(program, |held| held.chain.lasting_paths(&[]));
         if let Some(top) = paths.moments().rfind(|it| will_do(*it))
             && self.proof(program).cover(top, &[], RelyOn::Files).await.is_ok()
+            && self.sync_way_to(program, top).await
         {
             return OwnCopy::Verified;
         }
@@ -47,6 +53,13 @@ impl Holders {
             Some(entry) if entry.is_out_of_room => OwnCopy::NoRoom,
             _ => OwnCopy::Unknown,
         }
+    }
+
+    async fn sync_way_to(&self, program: ProgramId, top: Moment) -> bool {
+        let Some(path) = self.look(program, |held| held.chain.lasting_paths(&[])).to(top) else {
+            return false;
+        };
+        self.sync_files(program, &Vec::from_iter(path.iter().map(|part| part.label))).await
     }
 }
 
@@ -96,20 +109,22 @@ impl Proof<'_> {
     }
 
     /// Whether the next owner of a program that runs here could rebuild it. That one starts from the saved
-    /// history, and would not find a newer checkpoint.
+    /// history, which may by then begin with any checkpoint that has been reported.
     pub async fn covers_saved_history(&mut self) -> bool {
-        let saved = self.holders.look(self.program, |held| match &held.duty {
-            Duty::Owner(owner) => owner.saved.clone(),
-            _ => Vec::new(),
-        });
-        for layers in &saved {
-            if self.cover_checkpoint(layers, RelyOn::Both).await.is_ok() {
+        let list = self.holders.look(self.program, |held| held.chain.outline.keep.clone());
+        let Some(list) = list else { return false };
+        for kept in list.kept_for(&[Pending, Reported]) {
+            if self.cover_checkpoint(&kept.layers, RelyOn::Both).await.is_err() {
+                return false;
+            }
+        }
+        for kept in list.kept_for(&[Latest, Fallback]) {
+            if self.cover_checkpoint(&kept.layers, RelyOn::Both).await.is_ok() {
                 return true;
             }
         }
-        // A new fork goes on from its own drafts.
         let paths = self.holders.look(self.program, |held| held.chain.lasting_paths(&[]));
-        let Some(draft) = paths.moments().next_back().filter(|_| saved.is_empty()) else {
+        let Some(draft) = paths.moments().next_back().filter(|_| list.keeps_drafts()) else {
             return false;
         };
         self.cover(draft, &[], RelyOn::Files).await.is_ok()

@@ -12,6 +12,7 @@ use driftwood_protocol::{Layer, Lineage, ProgramId, Span};
 use tokio::time::sleep;
 
 use super::chain::RUN_BYTES_MAX;
+use super::held::Duty;
 use super::part::{self, Part, Place, Point, total_bytes};
 use super::{Entry, Holders};
 use crate::layers::LayerError;
@@ -40,8 +41,7 @@ pub struct Opened {
 }
 
 impl Holders {
-    /// The newest capture here that is later than the checkpoint of `lineage`, and `is_wanted`. Those of
-    /// any incarnation that has no span in it are of a life that it does not know.
+    /// The newest capture here that is later than the checkpoint of `lineage`, and `is_wanted`.
     pub fn newest(
         &self,
         program: ProgramId,
@@ -53,11 +53,21 @@ impl Holders {
         let has_ended = lineage.open_span().is_some() && !Safeguard::DraftGate.is_disabled();
         let is_within = |Point { moment, resume }: &Point| {
             let covers = |span: &Span| !has_ended || resume.from < span.range().end;
-            let age = |it: Moment| (it.epoch, it.serial);
-            stored.last().is_none_or(|top| age(*moment) > age(top.moment()))
+            lineage.passes_through(*moment)
                 && lineage.spans.iter().any(|span| span.has_taken(*moment) && covers(span))
         };
         self.look(program, |it| it.chain.paths(stored)).newest(|it| is_within(it) && is_wanted(it))
+    }
+
+    /// The drafts that can be restored from here, with no more of the store than its `sound` layers.
+    pub fn drafts(&self, program: ProgramId, sound: &[Layer]) -> Vec<Moment> {
+        self.look(program, |it| it.chain.paths(sound)).points().map(|it| it.moment).collect()
+    }
+
+    /// The draft from which the program's next owner would go on, if this is a standby. Nobody borrows from any other.
+    pub fn heirs_draft(&self, program: ProgramId, lineage: &Lineage) -> Option<Point> {
+        let is_standby = self.look(program, |it| matches!(it.duty, Duty::Standby(_)));
+        self.newest(program, lineage, |_| is_standby)
     }
 
     /// Whether the chain that ends in `top` is here.

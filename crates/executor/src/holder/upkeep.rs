@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use driftwood_checkpoint::Trust;
 use driftwood_image::{Corrupt, Source};
-use driftwood_protocol::holding::Moment;
-use driftwood_protocol::{Layer, ProgramId, Tag};
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::feed::Label;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::chain::{Chain, Job};
+use super::chain::Job;
 use super::part::{self, Part, Place, merged_label, total_bytes};
-use super::{Holders, Upkeep};
+use super::{Holders, Spare, Upkeep};
 use crate::layers::LayerError;
 use crate::scheduler::{LARGE_BYTES, Work};
 
@@ -37,6 +37,19 @@ impl Holders {
         }
     }
 
+    /// One program at a time, so that syncs leave the disk's other threads to restores.
+    pub(super) async fn drop_replaced_files(&self) -> Infallible {
+        loop {
+            self.shared.has_unneeded_files.notified().await;
+            let programs = std::mem::take(&mut self.shared.book.lock().with_unneeded_files);
+            for program in programs {
+                if let Some(spare) = Spare::replaced(self, program).await {
+                    spare.delete();
+                }
+            }
+        }
+    }
+
     async fn run_job(self, program: ProgramId, job: Job) {
         let made = self.make_part(program, job).await;
         self.change(program, |entry| {
@@ -52,23 +65,7 @@ impl Holders {
                     Upkeep::Failed(Instant::now() + RETRY_AFTER)
                 }
             };
-            self.drop_old_copies(program, &entry.held.chain);
         });
-    }
-
-    /// Version 0.3.0 kept copies of the store's objects, which `Layers::fetch` still reads. They go once
-    /// parts have replaced them for every checkpoint that is named.
-    pub(super) fn drop_old_copies(&self, program: ProgramId, chain: &Chain) {
-        let (cache, copies) = (&self.layers.cache, format!("{}layer-", program.prefix()));
-        let Some(latest) = chain.stored_top().filter(|_| cache.has_any(&copies)) else { return };
-        let paths = chain.paths(&[]);
-        let needs_copies = |&top: &Moment| {
-            let layer = Layer { epoch: top.epoch, serial: top.serial, tag: Tag::NONE, bytes: 0 };
-            !paths.is_on_disk(top) && cache.has_any(&layer.key(program))
-        };
-        if paths.is_on_disk(latest) && !chain.outline.keep.iter().any(needs_copies) {
-            cache.retain(&copies, |_| false);
-        }
     }
 
     /// Returns nothing if the disk does not take it.
@@ -103,24 +100,24 @@ impl Holders {
                 Some(Part { label, place: Place::Memory(shared.await.map_err(Corrupt::from)?) })
             }
             Job::Write(_) => {
-                let is_written = self.write(part::key(program, &label), &object).await;
+                let is_written = self.write(program, label, &object).await;
                 is_written.then_some(Part { label, place: Place::Disk })
             }
         })
     }
 
-    async fn write(&self, key: String, object: &Source) -> bool {
+    async fn write(&self, program: ProgramId, label: Label, object: &Source) -> bool {
         let (cache, writes) = (self.layers.cache.clone(), self.shared.writes.clone());
-        let object = object.clone();
+        let (holders, key, object) = (self.clone(), part::key(program, &label), object.clone());
         self.layers.meters.held_bytes.add(object.size());
         let (done, written) = tokio::sync::oneshot::channel();
         let write = async {
             let turn = writes.acquire_owned().await;
             tokio::spawn(async move {
                 cache.insert(&key, object, Trust::Verified).await;
-                // No chain would know of a file that comes too late.
-                if done.send(cache.contains(&key)).is_err() {
-                    cache.retain(&key, |other| other != key);
+                // A file that comes too late joins the chain all the same, or nothing would delete it.
+                if done.send(cache.contains(&key)) == Err(true) {
+                    holders.adopt(program, vec![Part { label, place: Place::Disk }]);
                 }
                 drop(turn);
             });

@@ -14,6 +14,7 @@ mod rescue;
 mod trial;
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use driftwood_protocol::control::{Assignment, Incarnation, Recovery, Report, Status, micros};
 use driftwood_protocol::fork::Parent;
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, Span, Spec};
+use driftwood_protocol::{Checkpoint, Epoch, Layer, Lineage, Position, ProgramId, Span, Spec};
 use driftwood_worker::{Command, Depth, Event, Failure, FailureKind, Worker};
 use futures::future::BoxFuture;
 use futures::{Stream, StreamExt};
@@ -54,6 +55,8 @@ const FAR_BEHIND: Duration = Duration::from_secs(1);
 const HOLDERS_HEAD_START: Duration = Duration::from_millis(300);
 /// Two standbys, and then the store by ranges.
 const PAGED_SOURCES_MAX: usize = 3;
+/// A restore waits for an entry with no good copy, in case one turns up. A proof does not.
+const UNREADABLE_AFTER: Duration = Duration::from_secs(5);
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 /// Where the parts of a program's past come from.
@@ -523,13 +526,31 @@ impl Restorer {
         cursor: (Epoch, Position),
         use_forwarded: bool,
     ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
-        let unread = lineage.spans.iter().filter_map(|&span| {
-            let to = span.to.filter(|_| span.epoch >= cursor.0)?;
-            let from = if span.epoch == cursor.0 { span.from.max(cursor.1) } else { span.from };
-            (from < to).then_some((span, from..to))
-        });
-        self.tails.read_spans(spec.id, unread.collect(), use_forwarded)
+        self.tails.read_spans(spec.id, unread_spans(lineage, cursor), use_forwarded)
     }
+
+    /// Whether the journal has every record of `lineage` that the program's next owner would replay.
+    pub async fn can_read_records(&self, program: ProgramId, lineage: &Lineage) -> bool {
+        let cursor = cursor_after(self.holders.heirs_draft(program, lineage));
+        let stretches = self.tails.read_spans(program, unread_spans(lineage, cursor), false);
+        let mut stretches = pin!(stretches);
+        loop {
+            match tokio::time::timeout(UNREADABLE_AFTER, stretches.next()).await {
+                Ok(Some((_, Ok(_)))) => {}
+                Ok(None) => return true,
+                Ok(Some((_, Err(_)))) | Err(_) => return false,
+            }
+        }
+    }
+}
+
+fn unread_spans(lineage: &Lineage, cursor: (Epoch, Position)) -> Vec<(Span, Range<Position>)> {
+    let unread = lineage.spans.iter().filter_map(|&span| {
+        let to = span.to.filter(|_| span.epoch >= cursor.0)?;
+        let from = if span.epoch == cursor.0 { span.from.max(cursor.1) } else { span.from };
+        (from < to).then_some((span, from..to))
+    });
+    unread.collect()
 }
 
 /// A worker holds several copies of a command, within a limit that is meant for its guest.
@@ -566,8 +587,6 @@ impl Stopwatch {
 
 #[cfg(test)]
 mod tests {
-    use driftwood_protocol::ProgramId;
-
     use super::*;
 
     #[test]

@@ -63,7 +63,7 @@ async fn a_layer_of_another_level_is_refused_and_left_as_it_is() {
 
     for level in OTHER_LEVELS {
         cache.store().put(&key, layer_at(level, &sound)).await.unwrap();
-        cache.retain("", |_| false);
+        crate::rig::lose_files(&cache, "");
         assert_refused(&mut rig, "layer", level).await;
         assert_eq!(cache.store().get(&key).await.unwrap(), layer_at(level, &sound));
         assert_eq!(rig.program.history.latest.checkpoint, checkpoint);
@@ -75,7 +75,7 @@ async fn a_layer_of_another_level_is_refused_and_left_as_it_is() {
     assert_refused(&mut rig, "layer", OTHER_LEVELS[1]).await;
 
     cache.store().put(&key, sound).await.unwrap();
-    cache.retain("", |_| false);
+    crate::rig::lose_files(&cache, "");
     rig.assign();
     assert_eq!(rig.during(user.ask(b'r')).await, b'f');
 }

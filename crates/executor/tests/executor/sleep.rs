@@ -150,7 +150,7 @@ async fn a_sleeper_whose_checkpoint_is_lost_wakes_from_its_fallback_with_its_clo
     rig.until_status(|status| *status == Status::Sleeping).await;
     let top = rig.program.history.latest.checkpoint.layers.last().unwrap().key(PROGRAM);
     rig.cache.store().delete(&top).await.unwrap();
-    rig.cache.retain(&top, |_| false);
+    crate::rig::lose_files(&rig.cache, &top);
 
     assert_eq!(timeout(120 * MINUTE, rig.during(user.hear())).await, Ok(b't'));
     assert_eq!(began.elapsed().as_secs() / 60, 60);

@@ -21,7 +21,7 @@ async fn a_wake_or_a_restore_that_stalls_says_what_it_waits_for_and_can_be_taken
     user.ask(b'a').await;
     // Its fallback is its very start, which would need no store.
     rig.until(|report| matches!(report, Report::DropFallback(_))).await;
-    rig.cache.retain("programs", |_| false);
+    crate::rig::lose_files(&rig.cache, "programs");
     rig.objects.config_mut(|it| it.wait_get_per_call = 1_000 * MINUTE);
     let stalled = Status::Stalled("the checkpoint store".into());
 
@@ -52,7 +52,7 @@ async fn a_restore_that_waits_for_its_fallback_goes_on_once_the_latest_checkpoin
     let top = *history.latest.checkpoint.layers.last().unwrap();
     let sound = store.get(&top.key(PROGRAM)).await.unwrap();
     store.delete(&top.key(PROGRAM)).await.unwrap();
-    rig.cache.retain("programs", |_| false);
+    crate::rig::lose_files(&rig.cache, "programs");
 
     // An object is unavailable for as long as its key has not arrived.
     let unavailable = Layer { serial: top.serial + 100, ..top };

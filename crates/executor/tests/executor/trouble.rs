@@ -321,7 +321,7 @@ async fn nothing_that_a_guest_made_of_a_page_that_failed_to_load_is_kept_or_said
     let cache = rig.cache.clone();
     let replace = async |layer| {
         cache.store().put(&key, layer).await.unwrap();
-        cache.retain("", |_| false);
+        crate::rig::lose_files(&cache, "");
     };
     let sound = cache.store().get(&key).await.unwrap();
 
@@ -353,7 +353,7 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
         let mut damaged = sound.to_vec();
         damaged[last_block(&sound).start] ^= 1;
         cache.store().put(&key, damaged.into()).await.unwrap();
-        cache.retain("", |_| false);
+        crate::rig::lose_files(&cache, "");
         cache.warm(&key, |_| true).await.unwrap();
         cache.store().put(&key, sound.clone()).await.unwrap();
     };

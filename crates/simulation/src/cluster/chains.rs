@@ -18,8 +18,7 @@ pub fn ends_of_chains(
     layers: &[(Age, Option<Age>)],
 ) -> BTreeMap<Age, Duration> {
     let mut parts = Vec::from_iter(files.iter().filter_map(|(key, written_at)| {
-        let mut fields = key.split_once("/part-")?.1.split('_').map(|it| parse_age(it, '.'));
-        Some((fields.next()??, fields.next()?, *written_at))
+        ages_of_part(key).map(|(top, after)| (top, after, *written_at))
     }));
     parts.extend(layers.iter().map(|&(top, after)| (top, after, Duration::ZERO)));
     parts.sort_unstable();
@@ -30,6 +29,12 @@ pub fn ends_of_chains(
         }
     }
     ends
+}
+
+/// The top of the file at `key`, and the capture that it builds on.
+pub fn ages_of_part(key: &str) -> Option<(Age, Option<Age>)> {
+    let mut fields = key.split_once("/part-")?.1.split('_').map(|it| parse_age(it, '.'));
+    Some((fields.next()??, fields.next()?))
 }
 
 fn parse_age(text: &str, separator: char) -> Option<Age> {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftwood_checkpoint::{Cache, Disk};
+use driftwood_checkpoint::Cache;
 use driftwood_protocol::audit::Subject;
 use driftwood_protocol::{History, Layer, ProgramId};
 
@@ -47,20 +47,20 @@ impl Cluster {
         for key in disk.keys().iter().filter(|it| self.is_all_stored(it) && chance::one_in(2)) {
             tally("cached files damaged");
             self.expect_revocations(key);
-            if chance::one_in(4) { disk.remove(key) } else { disk.corrupt(key) }
+            if chance::one_in(4) { disk.lose_file(key) } else { disk.corrupt(key) }
         }
     }
 
     /// Deletes all of an executor's files but those that the store lacks.
     pub fn lose_cache(&self, executor: Host) {
         let disk = self.cache_disk(executor);
-        disk.keys().iter().filter(|it| self.is_all_stored(it)).for_each(|key| disk.remove(key));
+        disk.keys().iter().filter(|it| self.is_all_stored(it)).for_each(|key| disk.lose_file(key));
     }
 
     /// Deletes all of an executor's files, whatever the store has.
     pub fn wipe_cache(&self, executor: Host) {
         let disk = self.cache_disk(executor);
-        disk.keys().iter().for_each(|key| disk.remove(key));
+        disk.keys().iter().for_each(|key| disk.lose_file(key));
     }
 
     pub fn cache_disk(&self, executor: Host) -> CacheDisk {
@@ -196,18 +196,23 @@ impl Cluster {
                     }
                     return;
                 }
-                cluster.note_if_out_of_reach(&copies);
+                cluster.note_if_out_of_reach(&key, &copies);
                 sleep(WATCH_EVERY).await;
             }
         });
     }
 
     /// While faults keep every good copy away, that is as good as an outage of the store.
-    fn note_if_out_of_reach(&self, copies: &[(Host, Duration)]) {
-        let impairments = &mut self.history().impairments;
+    fn note_if_out_of_reach(&self, key: &str, copies: &[(Host, Duration)]) {
+        let mut history = self.history();
+        let impairments = &mut history.impairments;
         let is_out_of_reach = !copies.iter().any(|(host, _)| impairments.is_sound(*host, now()));
         if is_out_of_reach && impairments.is_sound(Host::Store, now()) {
             impairments.add(Host::Store, Impairment::Unreliable, now() + OUTAGE_STEP);
+        }
+        if is_out_of_reach && let Some(Subject::Program(program)) = Subject::of_key(key) {
+            let subject = history.subject(program);
+            subject.was_out_of_reach_since_retry |= subject.was_retried;
         }
     }
 

@@ -19,6 +19,7 @@ impl Cluster {
         loop {
             timeout(RECORDS_JUDGED_EVERY, moments::next(Moment::DropsCopy)).await;
             self.objects.undo_due_damage();
+            self.judge_saved_since();
             if self.objects.has_damage() {
                 self.histories()
                     .iter()

@@ -3,6 +3,7 @@
 mod anchors;
 mod chains;
 mod copies;
+mod deletions;
 mod drops;
 mod holders;
 mod nodes;
@@ -23,6 +24,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use self::deletions::Unproved;
 use self::workers::Workers;
 use crate::guest::BUILD;
 use crate::history::{History, Impairment};
@@ -64,6 +66,7 @@ pub struct Cluster {
     /// Those of every controller that has run.
     controller_keys: Mutex<Vec<Keys>>,
     history: Mutex<History>,
+    unproved: Mutex<Unproved>,
 }
 
 #[derive(Default)]
@@ -128,6 +131,7 @@ impl Cluster {
             },
             machines: Mutex::new(hosts.iter().map(|&host| (host, Computer::default())).collect()),
             controller_keys: Mutex::default(),
+            unproved: Mutex::default(),
             history: Mutex::new(History::new(hosts.clone(), flawed.is_some())),
             hosts,
         });
@@ -137,6 +141,7 @@ impl Cluster {
             cluster.boot(host);
         }
         cluster.clone().track_dead_anchors();
+        cluster.judge_deletions();
         tokio::spawn(cluster.clone().judge_drops());
         cluster
     }

@@ -15,6 +15,8 @@ use crate::world::{now, tally, violate};
 const DIVERGED: &str = "replay diverged";
 /// In it, if a stored object was found damaged or missing.
 const DAMAGED: [&str; 2] = ["corrupt", "store has no"];
+/// How the reason for a failure begins if a retry was taken back.
+const TAKEN_BACK: &str = "it was retried, and no good copy can be found";
 
 #[derive(Clone, Default)]
 pub struct ProgramHistory {
@@ -27,6 +29,8 @@ pub struct ProgramHistory {
     /// Some of what is stored of it has been damaged or deleted.
     pub is_damaged: bool,
     pub was_retried: bool,
+    /// After that, the store lacked something of it while faults kept every good copy away.
+    pub was_out_of_reach_since_retry: bool,
     /// The newest that has had a status.
     epoch: Option<Epoch>,
     /// When it was last released, and since when it has been live after that.
@@ -113,6 +117,11 @@ impl History {
             Outcome::Stopped => (subject.may_stop, "programs stopped"),
             Outcome::Failed(why) if why.contains("divide") => {
                 (subject.may_trap, "programs trapped")
+            }
+            // It had ended before, and keeps its history. Whether a good copy is left is judged at every drop.
+            Outcome::Failed(why) if why.starts_with(TAKEN_BACK) => {
+                let had_failed = subject.may_trap || !subject.revoked_at.is_empty();
+                (had_failed && subject.was_out_of_reach_since_retry, "retries taken back")
             }
             Outcome::Failed(_) => (false, "programs failed"),
             Outcome::Diverged(_) => (!subject.revoked_at.is_empty(), "programs diverged"),

@@ -120,6 +120,14 @@ impl Objects {
         self.truth.lock().seen_sound_at.get(key).copied().unwrap_or_default()
     }
 
+    /// The objects under `prefix` that have been found sound after `time`, though they may be gone by now.
+    pub fn seen_sound_since(&self, prefix: &str, time: Duration) -> Vec<String> {
+        let truth = self.truth.lock();
+        let seen = truth.seen_sound_at.range(prefix.to_owned()..);
+        let seen = seen.take_while(|(key, _)| key.starts_with(prefix)).filter(|it| *it.1 > time);
+        seen.map(|(key, _)| key.clone()).collect()
+    }
+
     /// Damages many new layers as they arrive, though it says that they are stored.
     pub fn corrupt_writes(&self, until: Duration) {
         self.truth.lock().bad_writes_until = until;

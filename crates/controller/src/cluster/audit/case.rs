@@ -216,7 +216,14 @@ impl Case {
         let turn = usize::try_from(turn).unwrap_or(0).checked_rem(objects.len()).unwrap_or(0);
         objects.rotate_left(turn);
         let reads_own_copy = self.waits.keys().any(|it| matches!(it, Wait::Discard(_)));
-        Check { ticket, subject: subject.clone(), objects, checkpoints, reads_own_copy }
+        Check {
+            ticket,
+            subject: subject.clone(),
+            objects,
+            checkpoints,
+            reads_own_copy,
+            journal: None,
+        }
     }
 
     pub fn handle_asked(&mut self, executor: Boot, ticket: Ticket, overdue_at: Duration) {
@@ -265,7 +272,13 @@ impl Case {
         let repaired = good.count();
         let is_bad =
             |it: &(Object, Condition)| it.1 == Condition::Damaged && !facts.is_replaced(&it.0);
-        if findings.ticket > self.doubted_up_to && findings.conditions.iter().any(is_bad) {
+        let can_go_on = facts
+            .program(&findings.subject)
+            .is_some_and(|it| it.awaits_holder_of(&findings.drafts));
+        if findings.ticket > self.doubted_up_to
+            && findings.conditions.iter().any(is_bad)
+            && !can_go_on
+        {
             self.helpless.insert(executor);
             self.asked.insert(executor);
         } else {

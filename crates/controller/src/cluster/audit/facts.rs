@@ -10,6 +10,7 @@ use driftwood_protocol::{Boot, Layer, ProgramId};
 use crate::cluster::apps::Apps;
 use crate::cluster::fleet::{Fleet, Program};
 use crate::cluster::forks::Forks;
+use crate::cluster::keep;
 
 /// A module's size is not recorded. This is about that of an interpreter.
 const MODULE_BYTES: u64 = 16 << 20;
@@ -30,12 +31,8 @@ impl<'a> Facts<'a> {
                 named.map(|(module, _)| Object::Module(module.clone())).into_iter().collect()
             }
             Subject::Program(id) => {
-                let checkpoints = self.dependants(id).flat_map(|program| {
-                    program
-                        .records()
-                        .flat_map(move |it| it.history.checkpoints_of(program.id(), id))
-                });
-                checkpoints.flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
+                let list = keep::list(id, self.fleet, self.forks);
+                list.recorded().flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
             }
         }
     }

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::wall_clock::WallClock;
-use driftwood_protocol::{Boot, ModuleHash, ProgramId};
+use driftwood_protocol::{Boot, History, ModuleHash, Position, ProgramId};
 
 use self::catalog::{Catalog, Standing};
 pub use self::executor::{Departure, Executor, is_log_moving};
@@ -212,6 +212,15 @@ impl Fleet {
     pub fn first_from(&self, from: Bound<ProgramId>) -> Option<ProgramId> {
         let unpacked = self.programs.range((from, Bound::Unbounded)).next().map(|(id, _)| *id);
         unpacked.into_iter().chain(self.packed.first_from(from)).min()
+    }
+
+    /// The program's history as decided, up to the last position that is known to be durable.
+    pub fn durable_history(&self, program: &Program) -> History {
+        let mut history = program.record.history.clone();
+        if let Some(vitals) = self.owner_of(program).map(|it| &it.vitals) {
+            history.close(Position(0)..vitals.durable, vitals.watermarks);
+        }
+        history
     }
 
     pub fn long_sleeper(&self, id: ProgramId) -> Option<&Program> {

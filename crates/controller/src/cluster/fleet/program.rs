@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Incarnation, Outcome, Recovery};
+use driftwood_protocol::holding::Moment;
 use driftwood_protocol::long_sleep::Disuse;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{
@@ -198,6 +199,12 @@ impl Program {
             && self.record.outcome.is_none()
             && self.record.long_sleep.is_none()
             && self.needs_owner_at.is_none()
+    }
+
+    /// Whether it awaits a repair that it could do without, on an executor that can restore these `drafts`.
+    pub fn awaits_holder_of(&self, drafts: &[Moment]) -> bool {
+        let leads_on = |it: &Lineage| drafts.iter().any(|draft| it.passes_through(*draft));
+        self.awaits_repair() && self.record.history.lineages().any(leads_on)
     }
 
     /// Whether an operator has retried it, and it has written nothing since.

@@ -210,16 +210,16 @@ fn a_fresh_forks_files_stay_and_it_is_tried_where_they_are_once_its_parents_laye
     world
         .command(Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() }))
         .unwrap();
-    let fork = world.incarnation("f").program;
+    let (fork, draft) = (world.incarnation("f").program, world.draft("f", 1));
     world.boot("e3", "r0");
-    world.report("e3", Report::Leftovers(vec![fork]));
+    world.report("e3", leftover_chain(fork, draft));
     world.damaged.insert(layer);
     super::audit::cannot_restore_program(&mut world, "f");
     world.pass(secs(20));
     assert_eq!(world.inspect("f").program.executor, None);
     assert!(world.nodes.values().all(|it| !it.received.contains(&Order::Discard(fork))));
 
-    world.report("e3", Report::Leftovers(vec![fork]));
+    world.report("e3", leftover_chain(fork, draft));
     world.pass(secs(1));
     assert_eq!(world.owner("f"), "e3");
 }
@@ -298,7 +298,7 @@ fn files_that_only_a_rescue_needs_stay_and_mend_the_store() {
         let former = if is_fork { former } else { super::audit::standby(&world) };
         world.node(&former).copies.insert(layer.clone());
         let is_discarded = |world: &mut World| {
-            world.report(&former, Report::Leftovers(vec![id]));
+            world.report(&former, leftovers(vec![id]));
             world.pass(secs(30));
             world.nodes[&former].received.contains(&Order::Discard(id))
         };

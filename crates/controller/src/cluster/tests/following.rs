@@ -59,7 +59,7 @@ pub fn derived(cluster: &mut Cluster) -> Vec<String> {
     let programs = fleet.each(fleet.names().values()).map(|it| {
         let id = it.id();
         let family = (families.parent(id), Vec::from_iter(families.children(id)));
-        format!("{:?}", (&it.spec, &it.saved, family, forks.inherited_layers(id, fleet)))
+        format!("{:?}", (&it.spec, &it.saved, family, crate::cluster::keep::list(id, fleet, forks)))
     });
     let executors = fleet.executors().values().map(|it| {
         format!(

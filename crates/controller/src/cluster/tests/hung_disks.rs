@@ -375,7 +375,7 @@ impl Trial {
                 let (owner, incarnation) = (self.world.owner(name), self.world.incarnation(name));
                 self.world.report(&owner, Report::DropFallback(incarnation));
             }
-            14 => self.world.report(executor, Report::Leftovers(self.ids.into())),
+            14 => self.world.report(executor, leftovers(self.ids.into())),
             15 => {
                 self.auditors.under_way.retain(|it| it.executor != executor);
                 self.world.node(executor).received.clear();

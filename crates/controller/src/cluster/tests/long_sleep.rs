@@ -3,6 +3,7 @@
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{AnchorReport, Memory, Order, Report, Status};
+use driftwood_protocol::holding::{Holding, Moment, Supply};
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::long_sleep::Resting;
 use driftwood_protocol::{Offset, ProgramId};
@@ -276,7 +277,7 @@ fn a_long_sleepers_files_stay_while_there_is_room_mend_its_checkpoint_and_hold_u
     world.node(&former).copies.insert(layer.clone());
     let is_discarded = |world: &mut World| {
         world.pass(secs(1));
-        world.report(&former, Report::Leftovers(vec![id]));
+        world.report(&former, leftovers(vec![id]));
         world.pass(secs(3));
         world.was_ordered(|it| matches!(it, Order::Discard(_)))
     };
@@ -335,12 +336,50 @@ fn a_long_sleeper_is_not_copied_while_it_has_a_holder_nor_to_a_cache_at_its_limi
     for has_holder in [true, false] {
         let (mut world, id) = with_unheld_sleeper();
         for round in 0..20 {
-            world.report("e1", Report::Leftovers(Vec::from_iter(has_holder.then_some(id))));
+            let held = has_holder.then(|| leftover_chain(id, top(&world)));
+            world.report("e1", held.unwrap_or(leftovers(Vec::new())));
             let has_room = has_holder || round % 2 == 1;
             world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = has_room);
             world.pass(secs(20));
         }
         assert!(!world.was_ordered(|it| matches!(it, Order::Hold(..))));
+        assert_eq!(world.has_problem("has the only copy of p0"), !has_holder);
+    }
+}
+
+fn top(world: &World) -> Moment {
+    world.inspect("p0").history.latest.checkpoint.layers.last().unwrap().moment()
+}
+
+#[test]
+fn a_long_sleepers_files_count_only_if_they_reach_its_checkpoint_and_their_executor_is_up() {
+    let (mut world, id) = with_unheld_sleeper();
+    world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = false);
+    world.nodes.values_mut().for_each(|it| it.ignores_audits = true);
+    let older = Moment { epoch: Default::default(), ..top(&world) };
+    for (report, counts) in [
+        (leftovers(vec![id]), false),
+        (leftover_chain(id, older), false),
+        (leftover_chain(id, top(&world)), true),
+    ] {
+        world.report("e1", report);
+        world.pass(secs(20));
+        assert_eq!(world.has_problem("has the only copy of p0"), !counts);
+    }
+    world.kill(&["e1"]);
+    world.pass(secs(5));
+    assert!(world.has_problem("has the only copy of p0"));
+}
+
+#[test]
+fn a_sleeper_that_its_only_executor_has_no_room_for_is_a_problem() {
+    let mut world = World::with_programs(1, 1, 1);
+    world.fall_asleep("p0");
+    let id = world.incarnation("p0");
+    for (supply, is_problem) in [(Supply::NoRoom, true), (Supply::Current(id.epoch), false)] {
+        let holding = Holding { supply, reach: None, on_disk: None };
+        world.report("e0", Report::Holding(vec![(id.program, holding)]));
+        assert_eq!(world.has_problem("has the only copy of p0"), is_problem);
     }
 }
 

@@ -111,3 +111,25 @@ fn no_fork_is_made_until_a_damaged_checkpoint_has_been_replaced() {
     let inherited = world.inspect("f").history.parent().unwrap().checkpoint.clone();
     assert_eq!(inherited, world.inspect("p0").history.latest.checkpoint);
 }
+
+#[test]
+fn memory_that_no_replica_has_rebuilt_stays_until_somebody_has_read_the_journal() {
+    for has_checkpoint in [true, false] {
+        let mut world = World::with_programs(3, 3, 1);
+        world.pass(secs(2));
+        has_checkpoint.then(|| checkpoint(&mut world, "p0", &[1]));
+        world.nodes.values_mut().for_each(|it| it.lacks_records = true);
+        let Command::Deploy(mut app) = deployment(&world.inspect("p0").module.0) else { panic!() };
+        app.manifest.memory_bytes *= 2;
+        world.command(Command::Deploy(app)).unwrap();
+        let upgrade = Command::Upgrade("p0".into(), Upgrade::default());
+        let refusal = world.command(upgrade.clone()).unwrap_err();
+        assert!(refusal.error.contains("journal cannot be read"), "{refusal}");
+        assert!(!was_released(&world) && world.state("p0") == ProgramState::Running);
+
+        world.pass(secs(1));
+        world.node(&standby(&world)).lacks_records = false;
+        world.command(upgrade).unwrap();
+        assert!(was_released(&world));
+    }
+}

@@ -266,9 +266,7 @@ fn run_with_slow_audits(seed: u64, files: Files) {
                 world.damaged.insert(layer.clone());
                 world.report(executor, Report::Damaged(layer));
             }
-            5..=7 => {
-                world.report(executor, Report::Leftovers(vec![world.incarnation(name).program]))
-            }
+            5..=7 => world.report(executor, leftovers(vec![world.incarnation(name).program])),
             8 | 9 if world.state(name) == ProgramState::Running => {
                 cannot_restore_program(&mut world, name)
             }
@@ -300,7 +298,7 @@ fn run_with_slow_audits(seed: u64, files: Files) {
     // The leader asks no bystander for a program that is running, unless it knows of its files.
     for executor in EXECUTORS {
         let programs = PROGRAMS.map(|name| world.incarnation(name).program);
-        world.report(executor, Report::Leftovers(programs.into()));
+        world.report(executor, leftovers(programs.into()));
     }
     // With one layer back from a backup, the disk that has the other is enough.
     for layers in layers.values().filter(|_| files == Files::Scattered) {

@@ -1,6 +1,6 @@
 //! A leader that lacks a record, or custody, takes nothing for absent.
 
-use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::control::Order;
 
 use super::audit::checkpoint;
 use super::world::*;
@@ -54,9 +54,9 @@ fn no_leftovers_go_on_the_word_of_a_leader_that_lacks_a_record_or_custody() {
         world.node("e3").copies = layers.into();
         let copies_left = |world: &mut World| {
             for name in ["e0", "e1", "e2"] {
-                world.report(name, Report::Leftovers(Vec::new()));
+                world.report(name, leftovers(Vec::new()));
             }
-            world.report("e3", Report::Leftovers(ids.into()));
+            world.report("e3", leftovers(ids.into()));
             world.pass(secs(3));
             world.nodes["e3"].copies.len()
         };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftwood_metadata::MAX_COMMIT_BYTES;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::*;
-use driftwood_protocol::holding::Supply;
+use driftwood_protocol::holding::{Leftover, Moment, Supply};
 use driftwood_protocol::inquiry::Fate;
 pub use driftwood_protocol::pressure::Shortage;
 use driftwood_protocol::{Boot, Checkpoint, Layer, ModuleHash, Position, ProgramId, Tag, Term};
@@ -575,4 +575,24 @@ pub fn start(name: &str) -> Command {
 
 pub fn migrate(name: &str, to: &str) -> Command {
     Command::Migrate(name.into(), Migrate { to: Some(to.into()), from_epoch: None })
+}
+
+/// Files that lead nowhere by themselves.
+pub fn leftovers(programs: Vec<ProgramId>) -> Report {
+    Report::Leftovers(
+        programs.into_iter().map(|program| Leftover { program, ends: Vec::new() }).collect(),
+    )
+}
+
+/// A whole chain.
+pub fn leftover_chain(program: ProgramId, end: Moment) -> Report {
+    Report::Leftovers(vec![Leftover { program, ends: vec![end] }])
+}
+
+impl World {
+    /// A capture of the program's present incarnation.
+    pub fn draft(&self, name: &str, serial: u64) -> Moment {
+        let span = *self.inspect(name).history.latest.open_span().unwrap();
+        Moment { epoch: span.epoch, serial, capturer: Tag::of(span.log).capturer() }
+    }
 }

@@ -63,11 +63,9 @@ async fn copies_of_the_stores_objects_that_an_older_version_left_become_the_chai
     owner.capture(KIB);
     owner.store().await;
     let key = owner.history.latest.checkpoint.layers[0].key(PROGRAM);
-    b.holders
-        .layers
-        .cache
-        .insert(&key, cluster.store.get(&key).await.unwrap(), Trust::Unknown)
-        .await;
+    let object = cluster.store.get(&key).await.unwrap();
+    b.holders.layers.cache.insert(&key, object, Trust::Unknown).await;
+    let b = cluster.node(b.disk).await;
     cluster.stop_store();
     b.assert_restores(&owner).await;
     owner.fail_over(&b);
@@ -240,7 +238,7 @@ async fn what_a_sleeper_has_deleted_leaves_every_holder_with_its_fallback_and_no
     assert!([&a, &b].iter().all(|it| it.holders.has(PROGRAM, fallback)));
 
     owner.history.fallback = None;
-    a.holders.own(owner.id, &owner.history);
+    a.own(owner.id, &owner.history);
     for node in [&a, &b] {
         until(|| node.disk.used_bytes() < MIB).await;
         node.assert_restores(&owner).await;

@@ -213,12 +213,12 @@ async fn a_standby_that_no_owner_calls_reads_the_store_and_keeps_what_it_has_if_
     for _ in 0..2 {
         owner.capture(KIB);
         owner.store().await;
-        b.holders.hold(PROGRAM, vec![owner.history.latest.checkpoint.layers.clone()]);
+        b.holders.hold(PROGRAM, owner.list());
         until(|| b.reports().last().is_some_and(|(_, it)| it.on_disk == owner.tip)).await;
     }
     let mut missing = owner.history.latest.checkpoint.layers[0];
     missing.serial = 100;
-    b.holders.hold(PROGRAM, vec![vec![missing]]);
+    b.holders.hold(PROGRAM, super::rig::latest(&[missing]));
     sleep(MINUTE).await;
     cluster.stop_store();
     b.assert_restores(&owner).await;
@@ -235,7 +235,7 @@ async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() 
     let sound = a.holders.span(PROGRAM, None, top, &[]).await.unwrap().read_all().unwrap();
     let mut damaged = sound.to_vec();
     damaged[KIB / 2] ^= 1;
-    b.holders.hold(PROGRAM, Vec::new());
+    b.holders.hold(PROGRAM, Default::default());
     peer.until_connected().await;
     for (label, bytes, is_taken) in [
         (label, damaged.into(), false),

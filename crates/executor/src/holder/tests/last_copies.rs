@@ -1,11 +1,13 @@
 //! Files that are of no use to the latest chain just now, and may be the last good copy of something.
 
+use std::sync::atomic::Ordering;
+
 use driftwood_checkpoint::Trust;
 use driftwood_protocol::Layer;
-use driftwood_protocol::holding::Standbys;
+use driftwood_protocol::keep::Reason;
 use tokio::time::sleep;
 
-use super::rig::{Cluster, KIB, MIB, MINUTE, Node, Owner, PROGRAM, until};
+use super::rig::{Cluster, KIB, MIB, MINUTE, Node, Owner, PROGRAM, latest, until};
 
 async fn store_base(owner: &mut Owner) -> Vec<Layer> {
     owner.capture_base(KIB);
@@ -27,13 +29,14 @@ async fn an_older_versions_copy_of_an_earlier_checkpoint_stays_for_as_long_as_th
         let object = cluster.store.get(&key).await.unwrap();
         b.holders.layers.cache.insert(&key, object, Trust::Unknown).await;
     }
+    let b = cluster.node(b.disk).await;
     cluster.store.delete(&earlier[0].key(PROGRAM)).await.unwrap();
     owner.fail_over(&b);
     sleep(MINUTE).await;
     assert!(can_repair(&b, &earlier).await);
 
     owner.history.fallback = None;
-    b.holders.own(owner.id, &owner.history);
+    b.own(owner.id, &owner.history);
     until(|| b.disk.files.lock().len() == 1).await;
 }
 
@@ -45,11 +48,10 @@ async fn a_forks_checkpoint_does_not_give_way_because_its_parents_latest_is_soun
     owner.feed(&a, &[&fed]);
     let forked = store_base(&mut owner).await;
     sleep(MINUTE).await;
-    let addresses = vec![Some(fed.address.clone())];
-    owner
-        .ownership
-        .set_standbys(Standbys { addresses, forked: vec![forked[0].moment()] }, &a.peers);
-    unfed.holders.hold(PROGRAM, vec![store_base(&mut owner).await, forked.clone()]);
+    let mut list = latest(&store_base(&mut owner).await);
+    list.add(Reason::Forked, &forked);
+    a.holders.keep(owner.id, list.clone());
+    unfed.holders.hold(PROGRAM, list);
     sleep(MINUTE).await;
     cluster.store.delete(&forked[0].key(PROGRAM)).await.unwrap();
     for node in [&a, &fed, &unfed] {
@@ -57,7 +59,7 @@ async fn a_forks_checkpoint_does_not_give_way_because_its_parents_latest_is_soun
         sleep(MINUTE).await;
         assert!(can_repair(node, &forked).await);
     }
-    owner.feed(&a, &[&fed]);
+    a.holders.keep(owner.id, owner.list());
     until(|| a.disk.used_bytes() + fed.disk.used_bytes() == 0).await;
 }
 
@@ -76,7 +78,7 @@ async fn a_standby_that_restarts_without_its_base_keeps_what_builds_on_the_store
     disk.files.lock().retain(|_, file| file.len() < MIB);
     cluster.store.delete(&layers[1].key(PROGRAM)).await.unwrap();
     let a = cluster.node(disk).await;
-    a.holders.hold(PROGRAM, vec![layers.clone()]);
+    a.holders.hold(PROGRAM, latest(&layers));
     sleep(MINUTE).await;
     assert!(can_repair(&a, &layers).await);
 }
@@ -122,7 +124,7 @@ async fn neither_files_nor_memory_go_for_a_checkpoint_that_is_not_saved_yet() {
         let saved_history = owner.history.clone();
         sleep(MINUTE).await;
         store_base(&mut owner).await;
-        a.holders.own(owner.id, &saved_history);
+        a.own(owner.id, &saved_history);
         sleep(MINUTE).await;
         cluster.store.delete(&saved[0].key(PROGRAM)).await.unwrap();
 
@@ -136,8 +138,85 @@ async fn neither_files_nor_memory_go_for_a_checkpoint_that_is_not_saved_yet() {
             assert!(can_repair(node, &saved).await);
         }
         fed.disk.leave_free(0);
-        a.holders.own(owner.id, &owner.history);
+        a.own(owner.id, &owner.history);
         until(|| a.disk.used_bytes() + fed.disk.used_bytes() == 0).await;
         assert!(may_sleep().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_holder_keeps_a_reported_checkpoint_until_a_leader_has_answered() {
+    let cluster = Cluster::new();
+    let [a, fed, cut_off] = cluster.nodes().await;
+    let mut owner = Owner::new(&a, PROGRAM);
+    owner.feed(&a, &[&fed, &cut_off]);
+    store_base(&mut owner).await;
+    let mut reported = Vec::new();
+    for _ in 0..3 {
+        owner.capture_base(KIB);
+        reported.push(owner.report_on(Vec::new()).await);
+        sleep(MINUTE).await;
+    }
+    // Its list now comes from a leader that has yet to read those reports.
+    owner.feed(&a, &[&fed]);
+    sleep(MINUTE).await;
+    cut_off.holders.hold(PROGRAM, owner.list());
+    sleep(MINUTE).await;
+    let holders = [&a, &fed, &cut_off];
+    for layers in &reported {
+        cluster.store.delete(&layers[0].key(PROGRAM)).await.unwrap();
+        for node in holders {
+            assert!(can_repair(node, layers).await);
+        }
+    }
+    assert!(!a.holders.keep_for_report(owner.id, &reported[0]), "a later one is to be reported");
+
+    a.holders.keep(owner.id, latest(&reported[2]));
+    cut_off.holders.hold(PROGRAM, latest(&reported[2]));
+    until(|| holders.iter().all(|it| it.disk.files.lock().len() == 1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn memory_stays_while_a_reported_checkpoint_has_no_good_copy() {
+    let cluster = Cluster::new();
+    let [a] = cluster.nodes().await;
+    a.disk.leave_free(0);
+    let mut owner = Owner::new(&a, PROGRAM);
+    store_base(&mut owner).await;
+    owner.capture_base(KIB);
+    let lost = owner.report_on(Vec::new()).await;
+    owner.capture_base(KIB);
+    let sound = owner.report_on(Vec::new()).await;
+    cluster.store.delete(&lost[0].key(PROGRAM)).await.unwrap();
+    let may_sleep = async || {
+        a.holders.secure(owner.id, owner.tip.unwrap(), owner.ownership.watch()).await.is_ok()
+    };
+    assert!(!may_sleep().await);
+    a.holders.keep(owner.id, latest(&sound));
+    assert!(may_sleep().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_just_after_a_merge_leaves_the_merged_file_or_its_sources() {
+    for fails_syncs in [false, true] {
+        let cluster = Cluster::new();
+        let [a] = cluster.nodes().await;
+        let mut owner = Owner::new(&a, PROGRAM);
+        owner.capture(6 * MIB);
+        owner.store().await;
+        sleep(MINUTE).await;
+        owner.capture(KIB);
+        sleep(MINUTE).await;
+        assert_eq!(a.disk.files.lock().len(), 2);
+        a.disk.write_back();
+        a.disk.fails_syncs.store(fails_syncs, Ordering::Relaxed);
+
+        // A checkpoint that is much smaller than its files has them merged.
+        owner.store_on(Vec::new()).await;
+        owner.history.fallback = None;
+        a.own(owner.id, &owner.history);
+        sleep(MINUTE).await;
+        assert!(cluster.node(a.disk.after_power_cut()).await.has(&owner));
+        assert_eq!(a.disk.used_bytes() > MIB, fails_syncs, "the sources go once it is synced");
     }
 }

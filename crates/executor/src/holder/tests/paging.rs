@@ -142,7 +142,7 @@ async fn assert_builds_nothing(heir: &Node, owner: &mut Owner) {
 async fn a_bad_page_is_not_built_on_after_its_download_was_dropped() {
     let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
     damage_a_late_page(&cluster, &owner).await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     drop(from_store(&heir, &owner).await.unwrap());
     assert_builds_nothing(&heir, &mut owner).await;
 }
@@ -151,7 +151,7 @@ async fn a_bad_page_is_not_built_on_after_its_download_was_dropped() {
 async fn starting_new_code_neither_adds_to_what_must_be_read_nor_excuses_any() {
     let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
     damage_a_late_page(&cluster, &owner).await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     drop(heir.holders.reopening(PROGRAM, from_store(&heir, &owner)).await.unwrap());
     assert!(heir.holders.look(PROGRAM, |held| held.unread.clone()).is_empty());
     drop(from_store(&heir, &owner).await.unwrap());
@@ -163,7 +163,7 @@ async fn starting_new_code_neither_adds_to_what_must_be_read_nor_excuses_any() {
 async fn a_bad_page_is_not_built_on_after_a_lender_broke_off() {
     let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
     damage_a_late_page(&cluster, &owner).await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
     let _layer = from_holder(&cluster, &heir, &owner).await.unwrap();
     cluster.wires.cut();
@@ -175,7 +175,7 @@ async fn a_bad_page_in_the_store_is_never_served_nor_built_on_and_the_next_resto
 {
     let (cluster, mut owner, _, [_first, heir]) = stored_heap().await;
     damage_a_late_page(&cluster, &owner).await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     let layer = from_store(&heir, &owner).await.unwrap();
     assert_builds_nothing(&heir, &mut owner).await;
     assert!(touch(&layer).await.is_err());
@@ -186,7 +186,7 @@ async fn a_bad_page_in_the_store_is_never_served_nor_built_on_and_the_next_resto
 async fn a_holder_lends_its_chain_without_the_store_even_if_its_files_go_meanwhile() {
     let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
     cluster.stop_store();
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     heir.holders.set_lenders(PROGRAM, vec!["127.0.0.1:9".into(), first.address.clone()]);
     let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
     drop(owner.fail_over(&heir));
@@ -201,7 +201,7 @@ async fn a_holder_lends_its_chain_without_the_store_even_if_its_files_go_meanwhi
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_breaks_off_is_not_asked_again_and_the_store_takes_its_place() {
     let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
     let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
     cluster.wires.cut();
@@ -223,7 +223,7 @@ async fn a_draft_is_borrowed_in_few_round_trips_however_small_the_stores_units_a
     owner.store().await;
     owner.capture(MIB);
     owner.fail_over(&first);
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
 
     let network = (cluster.wires.clone() as Arc<dyn Network>, Default::default());
@@ -238,7 +238,7 @@ async fn a_draft_is_borrowed_in_few_round_trips_however_small_the_stores_units_a
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_broke_off_is_asked_again_if_the_store_is_down() {
     let (cluster, owner, _, [first, heir]) = stored_heap().await;
-    heir.holders.own(owner.id, &owner.history);
+    heir.own(owner.id, &owner.history);
     heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
     let layer = from_holder(&cluster, &heir, &owner).await.unwrap();
     cluster.wires.cut();
@@ -277,13 +277,13 @@ async fn borrowed_drafts_are_kept_while_the_heap_below_them_is_on_its_way() {
         let (cluster, mut owner, _, [first, heir]) = stored_heap().await;
         owner.captures = 1;
         owner.capture(100);
-        heir.holders.own(owner.id, &owner.history);
+        heir.own(owner.id, &owner.history);
         heir.holders.set_lenders(PROGRAM, vec![first.address.clone()]);
         let mut opened = borrow(&cluster, &heir, &owner).await.unwrap();
         assert_eq!(opened.drafts, 1);
         heir.holders.adopt_opened(PROGRAM, &mut opened);
         opened.pin.take_if(|_| !keeps_pin);
-        heir.holders.own(owner.id, &owner.history);
+        heir.own(owner.id, &owner.history);
         drop(owner.fail_over(&heir));
         assert_eq!(owner.ownership.backlog().is_broken, !keeps_pin);
     }

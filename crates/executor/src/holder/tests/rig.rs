@@ -14,6 +14,7 @@ use driftwood_protocol::control::{Incarnation, Report};
 use driftwood_protocol::disk_room::Space;
 use driftwood_protocol::feed::{Label, Resume};
 use driftwood_protocol::holding::{Holding, Moment, Standbys, Supply};
+use driftwood_protocol::keep::{KeepList, Reason};
 use driftwood_protocol::{Boot, Checkpoint, Epoch, History, Layer, Position, ProgramId};
 use object_store::memory::InMemory;
 use object_store::throttle::ThrottledStore;
@@ -90,6 +91,8 @@ pub struct SharedDisk {
     pub hangs: Arc<AtomicBool>,
     /// Files on bad sectors, until they are written again.
     pub unreadable: Arc<Mutex<BTreeSet<String>>>,
+    pub fails_syncs: Arc<AtomicBool>,
+    unsynced: Arc<Mutex<BTreeSet<String>>>,
     others_bytes: Arc<AtomicU64>,
 }
 
@@ -101,6 +104,18 @@ impl SharedDisk {
 
     pub fn used_bytes(&self) -> usize {
         self.files.lock().values().map(Bytes::len).sum()
+    }
+
+    /// As if the kernel had had time to write all that there is.
+    pub fn write_back(&self) {
+        self.unsynced.lock().clear();
+    }
+
+    /// What a power cut would leave just now.
+    pub fn after_power_cut(&self) -> Self {
+        let mut files = self.files.lock().clone();
+        files.retain(|key, _| !self.unsynced.lock().contains(key));
+        Self { files: Arc::new(files.into()), ..Self::default() }
     }
 
     pub fn corrupt_all(&self) {
@@ -143,8 +158,17 @@ impl Disk for SharedDisk {
         let mut file = Vec::new();
         fill(&mut file)?;
         self.unreadable.lock().remove(key);
+        self.unsynced.lock().insert(key.into());
         self.files.lock().insert(key.into(), file.into());
         Ok(Some(Stamp(0)))
+    }
+
+    fn sync(&self, keys: &[String]) -> io::Result<()> {
+        if self.fails_syncs.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::Other.into());
+        }
+        self.unsynced.lock().retain(|key| !keys.contains(key));
+        Ok(())
     }
 
     fn space(&self) -> Space {
@@ -228,6 +252,12 @@ impl Cluster {
 }
 
 impl Node {
+    /// As if a leader had assigned it the program, or had saved this history.
+    pub fn own(&self, id: Incarnation, history: &History) {
+        self.holders.own(id, history);
+        self.holders.keep(id, KeepList::of_saved(history, false));
+    }
+
     /// All that it has told the controller of what it holds.
     pub fn reports(&self) -> Vec<(ProgramId, Holding)> {
         let (incoming, all) = &mut *self.reports.lock();
@@ -302,9 +332,9 @@ impl Owner {
 
     pub fn feed(&mut self, own: &Node, standbys: &[&Node]) {
         let stored = &self.history.latest.checkpoint.layers;
-        standbys.iter().for_each(|it| it.holders.hold(self.id.program, vec![stored.clone()]));
+        standbys.iter().for_each(|it| it.holders.hold(self.id.program, latest(stored)));
         let addresses = standbys.iter().map(|it| Some(it.address.clone())).collect();
-        self.ownership.set_standbys(Standbys { addresses, forked: Vec::new() }, &own.peers);
+        self.ownership.set_standbys(Standbys { addresses }, &own.peers);
     }
 
     pub fn capture(&mut self, bytes: usize) {
@@ -330,18 +360,36 @@ impl Owner {
         self.store_on(self.history.latest.checkpoint.layers.clone()).await;
     }
 
+    pub fn list(&self) -> KeepList {
+        KeepList::of_saved(&self.history, false)
+    }
+
     pub async fn store_on(&mut self, below: Vec<Layer>) {
+        let layers = self.report_on(below).await;
+        assert!(self.history.advance(Checkpoint { layers, chunks: self.captures }, Position(0)));
+        self.holders.keep(self.id, self.list());
+    }
+
+    /// Stores a checkpoint and reports it, to a leader that does not answer.
+    pub async fn report_on(&mut self, below: Vec<Layer>) -> Vec<Layer> {
         let top = self.tip.unwrap();
         self.holders.begin_upload(self.id, top);
         let layers = self.holders.store(self.id, below, top, false).await.unwrap();
         self.ownership.build_on(layers.clone());
-        assert!(self.history.advance(Checkpoint { layers, chunks: top.serial }, Position(0)));
-        self.holders.own(self.id, &self.history);
+        assert!(self.holders.keep_for_report(self.id, &layers));
+        layers
     }
 }
 
+/// The list of a program that has just this checkpoint.
+pub fn latest(layers: &[Layer]) -> KeepList {
+    let mut list = KeepList::default();
+    list.add(Reason::Latest, layers);
+    list
+}
+
 fn begin(node: &Node, id: Incarnation, history: &History, tip: Option<Moment>) -> Ownership {
-    node.holders.own(id, history);
+    node.own(id, history);
     let mut ownership = Ownership::new(node.holders.clone(), id);
     ownership.begin(tip, history.latest.checkpoint.layers.clone(), &node.peers);
     ownership
