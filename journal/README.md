@@ -135,6 +135,6 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Tests that failed now and then](tests-that-failed-now-and-then.md), and [an even load for CI](an-even-load-for-ci.md)
 - [Commands are carried out once](commands-are-carried-out-once.md)
 - [Files as on Linux](files-as-on-linux.md)
-- [Proof before a drop](proof-before-a-drop.md)
+- [Proof before a drop](proof-before-a-drop.md)†, and [one list of what to keep](one-list-of-what-to-keep.md)
 - [Rescuing by turns](rescuing-by-turns.md)
 - [Every bug found](bugs/README.md)

@@ -1,7 +1,7 @@
 # What deletes what, and on what evidence
 
 That the metadata does not mention something is not enough to delete it, since that view can be damaged, stale, empty or another cluster's.
-Only a checksum or a definite "not found" proves a copy bad. A copy goes only once its replacement has been read back. Whoever adds a deletion
+Only a checksum or a definite "not found" proves a copy bad. Each program has [one list of what to keep](one-list-of-what-to-keep.md), from which every deletion of its layers and files follows. Whoever adds a deletion
 adds a row here. Paths are under `crates/`.
 
 ## The controller
@@ -12,8 +12,8 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A program's older layers | `Job::Collect`, in `controller/src/cluster/housekeeping.rs` | Its saved record names a newer one, and neither that record nor a fork names these. |
-| All its layers | `Job::Collect`, `Job::Purge` | Its end is saved and needs no state. Or it has no record, and its id was handed out, which happens once. No fork names them. |
+| A program's older layers | `Job::Collect`, in `controller/src/cluster/housekeeping.rs` | Its list has a newer one that is saved, and lacks these. |
+| All its layers | `Job::Collect`, `Job::Purge` | Its list is empty, and its end is saved. Or it has no record, and its id was handed out, which happens once. |
 | The fallback checkpoint, and so the journal behind it | `cluster/audit` | An executor has read the layers that replace it from the store. Or the fallback itself is lost. |
 | Finished ledgers of a log | `Job::Trim` | They overlap no span of any record, saved or about to be, and lie below a saved watermark. |
 | A whole log, and what a zombie adds to it | `Job::DeleteLog`, `SweepLog`, `ForgetLog` | The end of its boot is saved, no span names it, and it is sealed. A log with no boot is first given two minutes to get one. |
@@ -28,11 +28,16 @@ lease, or it does not lead. And housekeeping stops while any record is unreadabl
 
 | What goes | Where | The evidence |
 |---|---|---|
-| A program's cached layers | `Pins::discard` | The leader orders it once the store's copies have been [read back](bugs/last-copy-discarded-for-an-unread-repair.md) [and kept](bugs/layer-went-bad-after-it-was-verified.md) by its owner or standby, and the program runs or has ended, or once it has been removed. |
-| Cached layers that newer ones replace | `Pins::prune` | They are older than those that the leader names, [a commit in flight included](bugs/standby-deletes-layers-of-a-commit-in-flight.md). A standby has first verified the new ones. |
+| Files that merges or a new base have replaced, and 0.3.0's copies of layers | `Spare::replaced`, in `executor/src/holder/spare.rs` | No checkpoint in the list needs them, and the files that are needed have been synced. |
+| A program's files, on a full disk | `Spare::stored` | Every byte has just been read in the store, of every checkpoint in the list but the fallback. |
+| A former holder's files | `Spare::discarded` | The leader orders it once a present holder has read the store's copy, and has read and synced its own (`cluster/audit/case.rs`), or once the program has been removed. |
+| A module that nothing uses | `Spare::unlisted_modules` | A leader that has custody leaves it out of its whole list. |
+| A module that only long sleepers use | `Spare::stored_module` | Its room is wanted, and every byte of the store's copy has just been read. |
 | A cached copy that is bad | `checkpoint/src/cache.rs` | [A checksum, a short file or "not found"](bugs/unreadable-cached-copy-is-deleted.md). A full cache evicts nothing. |
-| Cached modules and machine code | `Pins::keep_modules`, `modules.rs` | The leader's list lacks them. The store keeps the module. |
-| Drafts | `drafts/store.rs` | Age. The journal has the same changes. |
+| Machine code | `modules.rs` | The leader's list lacks it. It can be compiled again. |
+| Drafts in memory | `Chain::prune`, `Chain::shed` | A shorter way leads to the same capture, or the store has it. The journal has the same changes. |
+| A program's memory, for sleep or new code | `holder/proof.rs` | Every byte has just been read of a saved checkpoint, and of each that may yet be saved. |
+| The same, for a move, new limits or shedding | `controller/src/cluster/pending_release.rs` | Some executor has just read the saved checkpoint, and [the journal](bugs/a-release-never-read-the-journal.md) has been read or replayed. |
 | A ledger that never joined its chain | `journal/src/writer/linker.rs` | Its own writer has found the log sealed without it. |
 
 ## Journal and store nodes

@@ -79,6 +79,10 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 
 ## Checkpoints and their stores
 
+- [Holders dropped a checkpoint that the leader went on to save](a-seed-that-drops-a-last-copy.md)
+- [A merged file replaced its sources before it was synced](a-merged-file-replaced-its-sources-unsynced.md)
+- [New limits or shedding dropped memory beside a damaged journal entry](a-release-never-read-the-journal.md)
+- [`status` was green while the store had a sleeper's only copy](green-while-the-store-had-a-sleepers-only-copy.md)
 - [A large store was never scanned](a-large-store-was-never-scanned.md)
 - [A repair waited without end for an executor whose disk hung](audit-waits-for-a-hung-disk.md)
 - [Both copies of an object stayed in one rack, under a green status](both-copies-in-one-rack.md)

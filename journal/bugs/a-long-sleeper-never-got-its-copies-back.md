@@ -15,5 +15,5 @@ In the same steps the program now gives its next answer. No format changed.
 
 **Cost.** The leader keeps one more id for each long sleeper. Each executor downloads up to 16 at a time, and begins no more beyond 32 MiB.
 
-**What is left.** The loss takes about 90 s to notice. An executor that has lacked spare room in the last hour is given nothing, or a cache at its limit would drop and fetch copies without end. If all are so, the store has the only copy under a green `status`.
+**What was left,** until [a later fix](green-while-the-store-had-a-sleepers-only-copy.md). The loss takes about 90 s to notice. An executor that has lacked spare room in the last hour is given nothing, or a cache at its limit would drop and fetch copies without end. If all are so, the store has the only copy under a green `status`.
 Any file of the program counts as a copy, even one of an older checkpoint.

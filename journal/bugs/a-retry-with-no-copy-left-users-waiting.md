@@ -12,3 +12,7 @@ Such a retry is now taken back: once the search is over, a program that has writ
 Making `retry` wait for the search was rejected, since each sound retry would then read the whole checkpoint twice. The price is that the first failure's text is then only in `events`.
 
 **Test.** `a_retry_is_taken_back_once_no_copy_is_found_unless_the_program_has_run_since`.
+
+**The simulation did not know of it.** Seed 4109002258, at a1e74b83, called such a program lost. It had failed, the store was emptied, and its one holder was down for half a second just as it was retried.
+The holder came back and restored the store, so nothing was lost. The checker now accepts that ending, but only of a program that could have failed, and that had every good copy out of reach after it was retried.
+A first version (58a5c054) also accepted it if the copies had been away only before the retry. The ending is seen when the program is removed, so the checker still cannot tell whether they were away at the very moment.
