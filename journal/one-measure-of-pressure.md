@@ -22,6 +22,9 @@ supply = allowed − min(cores that other processes use, guests that are waiting
 demand = cores that the executor and its guests use × (0.9 + √(wait / 0.5 s))
 ```
 
+Idle cores are lost in the same way, but only to waits of over 20 ms. The first version counted them as supply in any case. It would have missed a saturated I/O thread, and workers that are confined to fewer cores than
+their executor, as in the reproduction of [an older bug](bugs/busy-executor-beside-an-idle-one.md). The sweep below had no idle cores, so this does not change it.
+
 `allowed` is the lesser of the affinity and the cgroup's quota, with its fraction. The executor is short of cores from a load of 1.2, which on full cores is a wait of 45 ms, where the old limit was a lag of 40 ms.
 It is short of journal once commits have taken over 500 ms for 3 s. That and memory are named, and refuse starts, but stay out of the load, or an autoscaler would answer a slow journal with more executors.
 
@@ -83,6 +86,6 @@ It also still counts the heartbeat's pauses, since users of a machine that stops
 
 - The load is not proportional to traffic. A busy executor works in larger batches, and other processes give way to it.
 - A few guests that wait long on a large, shared machine give a low load. That is what keeps a shared machine from refusing starts, and the delay's histogram shows them.
-- A saturated I/O thread beside idle cores shows late, through the wait alone.
+- A saturated I/O thread beside idle cores shows only once it is saturated, so the load then jumps.
 - Workers' capture threads are not counted as use, but as other processes.
 - In the simulation guests use no CPU time, so the load stays at zero there.

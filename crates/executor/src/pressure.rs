@@ -22,6 +22,8 @@ use crate::platform::CpuTimes;
 const FACTOR_WITHOUT_WAIT: f64 = 0.9;
 /// At this wait the factor is higher by one. It grows with the square root, since past the limit guests pile up.
 const WAIT_PER_FACTOR: Duration = Duration::from_millis(500);
+/// Guests that one tick wakes together wait up to this long for each other, with cores to spare.
+const USUAL_WAIT: Duration = Duration::from_millis(20);
 /// A wait is averaged over so many runs a second at least, so that the last one fades on an idle executor.
 const RUNS_PER_SECOND_MIN: f64 = 4.0;
 /// The journal is short once every commit has taken this long,
@@ -105,7 +107,10 @@ impl PressureGauge {
         let free = idle.min(allowed - used.max(of_quota)).max(0.0);
         // A core that another process has is lost only if a guest could have used it. So a few guests on
         // a large, busy machine have a low load.
-        let lost = (allowed - used - free).min(waiting);
+        let taken = (allowed - used - free).min(waiting);
+        // An idle core is lost too if guests wait long beside it, as they do behind a saturated I/O thread.
+        let out_of_reach = (allowed - used).min(waiting - runs * USUAL_WAIT.as_secs_f64());
+        let lost = taken.max(out_of_reach);
         let factor = FACTOR_WITHOUT_WAIT + (wait / WAIT_PER_FACTOR.as_secs_f64()).sqrt();
         let load = Load {
             demand_millicores: millicores(used * factor),
@@ -222,9 +227,18 @@ mod tests {
     }
 
     #[test]
+    fn idle_cores_are_no_supply_while_many_guests_wait_long_beside_them() {
+        let beside_idle = |waiting| {
+            settled(Scene { allowed: 16.0, used: 4.0, idle: 12.0, waiting, ..Scene::default() })
+        };
+        assert!(beside_idle(15.0).load.ratio() < 0.3);
+        assert_eq!(beside_idle(200.0).shortage, Some(Shortage::Cores));
+    }
+
+    #[test]
     fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
         let limited = |used, of_quota| {
-            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 8.0, ..Scene::default() };
+            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 4.0, ..Scene::default() };
             settled(Scene { used, of_quota, ..scene }).load.ratio()
         };
         assert!(limited(1.0, 1.0) < SPARE_LOAD);

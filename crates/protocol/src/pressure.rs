@@ -54,7 +54,7 @@ pub enum Shortage {
 pub struct Load {
     /// The cores that are in use, and more the longer that guests wait for them.
     pub demand_millicores: u64,
-    /// The cores that are allowed, less those that other processes take while guests wait.
+    /// The cores that are allowed, less those that guests wait for and cannot get.
     pub supply_millicores: u64,
 }
 
