@@ -36,6 +36,9 @@ Each ran once, in a build with debug assertions, **while compilers took about ha
 An executor of two cores carried 400 agents past its capacity, and a second joined. That had 107 programs after 20 s, and paused there with its own load near the limit, since the compilers left it little. It had 177 after 60 s.
 Good turns were 70, 100 and 100%, in steps of 20 s. They had been 95% before it joined, so the overload was milder than the review's, and the first moves and the seeding cost some turns.
 
+One of three executors was lost at 13 turns a second, which was already past what the compilers left. Its heirs ended with 287 and 313 programs. They were far past their capacity, and next to no turn was good, which only the admission of turns can mend.
+When it returned, it took 70 programs in 20 s and 112 in 60 s. But one survivor had given 87 and the other 25, since givers were served in a fixed order and the first filled every place. The fullest now goes first.
+
 ## What it cannot do
 
 One program that needs far more than the others is found only by moving programs until it has gone. An executor under a load of 1 gives nothing away, however idle the others are, beyond the slow evening out of their numbers.

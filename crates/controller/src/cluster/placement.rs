@@ -41,8 +41,9 @@ impl Cluster {
             self.shed_load(source);
         }
         if may_rebalance {
-            for giver in self.policies.load_sharing.givers(&self.fleet, now) {
-                while self.share_load(giver).is_some() {}
+            let mut givers = self.policies.load_sharing.givers(&self.fleet, now);
+            while !givers.is_empty() {
+                givers.retain(|giver| self.share_load(*giver).is_some());
             }
             let thrifty = self.policies.thrift.poll(&self.fleet, now);
             for proposal in

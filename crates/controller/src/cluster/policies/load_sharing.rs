@@ -4,6 +4,7 @@
 //! are under way as the placer allows. A program is taken to need the mean of its owner's that are awake, since
 //! what it used a moment ago shows only whether it was in a turn.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -31,11 +32,14 @@ pub struct LoadSharing {
 }
 
 impl LoadSharing {
+    /// The fullest comes first, since all compete for the same takers' few places.
     pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
         let overloaded = fleet.executors().values().filter(|it| it.history.is_past_capacity());
         self.givers.extend(overloaded.map(|it| (it.boot, now + GIVES_FOR)));
         self.givers.retain(|_, until| now < *until);
-        self.givers.keys().copied().collect()
+        let mut givers = Vec::from_iter(self.givers.keys().filter_map(|it| fleet.executor(*it)));
+        givers.sort_by(|one, other| by_load(other, one, 0.0));
+        givers.into_iter().map(|it| it.boot).collect()
     }
 
     pub fn handle_move(&mut self, giver: Boot, now: Duration) {
@@ -51,18 +55,15 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     }
     let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
     let takers = fleet.executors().values().filter(|it| {
-        let then = it.history.load_with(millicores);
-        // A dearer one takes only what a cheap one has no room for.
-        (it.price() <= giver.price() || load >= SPARE_LOAD)
-            && then < FILLED_LOAD.min(load - LOAD_GAP_MIN)
+        it.history.load_with(millicores) < FILLED_LOAD.min(load - LOAD_GAP_MIN)
+            // A dearer one takes only what a cheap one has no room for.
+            && (load >= SPARE_LOAD || it.price() <= giver.price())
             && it.fitness() == Fitness::Good
             && !it.history.loses_time()
             && it.lacked_anchors.is_empty()
     });
     let mut takers = Vec::from_iter(takers);
-    takers.sort_by(|one, other| {
-        one.history.load_with(millicores).total_cmp(&other.history.load_with(millicores))
-    });
+    takers.sort_by(|one, other| by_load(one, other, millicores));
 
     let running = || fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running);
     let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
@@ -76,4 +77,8 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     let mut wishes =
         candidates.take(CANDIDATES_MAX).map(|it| Wish::to_move(it, Ending::Shed, needs()));
     Some((wishes.find(|it| placer::place(it, fleet, now).is_ok())?, millicores))
+}
+
+fn by_load(one: &Executor, other: &Executor, with_millicores: f64) -> Ordering {
+    one.history.load_with(with_millicores).total_cmp(&other.history.load_with(with_millicores))
 }

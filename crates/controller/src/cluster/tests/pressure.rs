@@ -109,3 +109,13 @@ fn heirs_that_are_near_their_limit_share_a_lost_executors_programs_though_one_is
     let loads = [world.load("e1"), world.load("e2")];
     assert!(loads[0] + loads[1] == 300 && (135..150).contains(&loads[0]), "{loads:?}");
 }
+
+#[test]
+fn two_overloaded_executors_get_the_same_relief_from_one_that_joins() {
+    let mut world = World::with_programs(2, 2, 200);
+    pass_with_demand(&mut world, 15, 30);
+    world.boot("e2", "r2");
+    pass_with_demand(&mut world, 15, 60);
+    let loads = ["e0", "e1", "e2"].map(|name| world.load(name));
+    assert!(loads[0].abs_diff(loads[1]) <= 6 && loads[2] >= 50, "{loads:?}");
+}
