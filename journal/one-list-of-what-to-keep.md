@@ -15,14 +15,17 @@ The leader worked out the store's list in three places. Eight callers deleted ex
 | `Pending` | In a record that is not saved yet | Yes | Yes | Yes |
 | `Reported` | Sent to a leader, and in no record yet | Yes | Yes | Yes |
 | `Forked` | A fork begins with it | Yes | Yes | No, since memory could not mend it |
-| `Rescue` | The fallback and the refuge of a program that has ended | Yes | Yes | It has none |
-| `Pinned` | The refuge of a program that runs | No | No | No |
+| `Rescue` | The refuge, and the fallback of a program that has ended | Yes | Yes | No, likewise |
+| `Pinned` | Kept for later, by the store alone. Nothing is yet. | No | No | No |
 
 What the store may delete, what the audit reads and writes again under a new key, and what each holder keeps all follow from it. An owner gets it in `Order::Keep`, adds its own reports, and passes it on in its outline.
 A standby that nobody feeds gets it in `Order::Hold`. Both take a leader's list by the same rule: it answers every report up to its newest entry, and later reports stay. A new owner deletes nothing until it has a list.
 
-**To keep a new kind of point,** put it in `History::kept`, or add it in `cluster/keep.rs`. As `Pinned`, it costs holders nothing and blocks no merge. The scrub then reads it, and a rotation of keys reaches it, provided that `History::rewrite` can swap its layers.
+**To keep a new kind of point,** add it in `KeepList::of_saved`. As `Pinned`, it costs holders nothing and blocks no merge. The scrub then reads it, and a rotation of keys reaches it, provided that `History::rewrite` can swap its layers.
 **Modules are not in the list.** They are counted by program (`apps.add_user`), and an old revision holds its own. A point with its own spec must be counted there as well.
+
+The refuge was `Pinned` at first, since owners had never kept it. Seed 6401100782 of `ChangesAmidDamage` showed that to be wrong: the store lost the old code's checkpoint, the holders dropped theirs after the upgrade,
+and the new code then failed, with no way back. So holders now keep the old code's state for as long as the record does.
 
 ## The deleter
 

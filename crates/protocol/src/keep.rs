@@ -28,7 +28,7 @@ pub enum Reason {
     Fallback,
     /// A fork begins with it.
     Forked,
-    /// The program has ended, and a rescue may have to begin here.
+    /// A rescue may have to begin here: it is the refuge, or the fallback of a program that has ended.
     Rescue,
     /// The saved record names it for later, and no restore needs it. Only the store keeps these, so there may be many.
     Pinned,
@@ -67,9 +67,8 @@ impl KeepList {
         for (index, lineage) in history.kept().enumerate().filter(|it| it.1.parent.is_none()) {
             let reason = match index {
                 0 => Reason::Latest,
-                _ if has_ended => Reason::Rescue,
-                _ if index < restorable => Reason::Fallback,
-                _ => Reason::Pinned,
+                _ if index < restorable && !has_ended => Reason::Fallback,
+                _ => Reason::Rescue,
             };
             list.add(reason, &lineage.checkpoint.layers);
         }
@@ -156,7 +155,8 @@ impl KeepList {
 mod tests {
     use super::Reason::*;
     use super::*;
-    use crate::{Epoch, ProgramId, Tag, is_superseded};
+    use crate::refuge::Refuge;
+    use crate::{Checkpoint, Epoch, Lineage, ProgramId, Tag, is_superseded};
 
     fn layer(serial: u64) -> Layer {
         Layer { epoch: Epoch(1), serial, tag: Tag(1 << 48), bytes: 1 }
@@ -177,6 +177,19 @@ mod tests {
         assert_eq!(kept, list(&[(Latest, 2), (Pending, 4), (Reported, 7)]));
         kept.replace_with(list(&[(Latest, 7), (Fallback, 4)]));
         assert_eq!(kept, list(&[(Latest, 7), (Fallback, 4)]));
+    }
+
+    #[test]
+    fn holders_keep_the_refuge_of_a_program_that_has_yet_to_fail() {
+        let lineage = |serial| Lineage {
+            checkpoint: Checkpoint { layers: vec![layer(serial)], chunks: 0 },
+            ..Lineage::default()
+        };
+        let refuge = Some(Box::new(Refuge { lineage: lineage(1), old_code: None, age: 0 }));
+        let history = History { latest: lineage(3), fallback: Some(lineage(2)), refuge };
+        let held = |has_ended| KeepList::of_saved(&history, has_ended).for_holders();
+        assert_eq!(held(false), list(&[(Latest, 3), (Fallback, 2), (Rescue, 1)]));
+        assert_eq!(held(true), list(&[(Latest, 3), (Rescue, 2), (Rescue, 1)]));
     }
 
     #[test]
