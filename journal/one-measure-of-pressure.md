@@ -70,6 +70,8 @@ It rose with each step, and passed 1 between 8.6 and 10.9 turns a second, where 
 
 With 24 agents whose users were 17 s behind, `status` named a critical lack of cores within 7 s, and went on doing so. With six it stayed green, though others took half of the CPU.
 
+With the journal's links held to two thirds of their traffic, `status` named the slow journal after 15 s.
+
 ## Cost
 
 The accounting takes 9 to 12 ns for each event, in a loop by itself, where an event takes 75 µs. Reading the kernel's counts takes 65 µs on 32 cores, four times a second.

@@ -39,6 +39,8 @@ Good turns were 70, 100 and 100%, in steps of 20 s. They had been 95% before it 
 One of three executors was lost at 13 turns a second, which was already past what the compilers left. Its heirs ended with 287 and 313 programs. They were far past their capacity, and next to no turn was good, which only the admission of turns can mend.
 When it returned, it took 70 programs in 20 s and 112 in 60 s. But one survivor had given 87 and the other 25, since givers were served in a fixed order and the first filled every place. The fullest now goes first.
 
+With [59 guests computing on one executor's core](bugs/busy-executor-beside-an-idle-one.md), 23 programs moved, and a neighbour's request of 0.9 s took 19 s. It had taken 14 s for one of 0.7 s under the old rule, on another day.
+
 ## What it cannot do
 
 One program that needs far more than the others is found only by moving programs until it has gone. An executor under a load of 1 gives nothing away, however idle the others are, beyond the slow evening out of their numbers.

@@ -19,6 +19,9 @@ and the probe is dropped.
 | Answer a probe whose input the guest has passed over, and do not drop it | A guest that computes for a minute beside a socket that it ignores would report a minute's delay. |
 | **Answer when the input has been read** | It times what waits in our buffers, and nothing that the guest chose. |
 
+With users 17 s behind at the median and 23 s at p99, both quantiles now fall in the bucket that ends at 30 s. With six agents, users saw 17 and 36 ms, and the figure said at most 15 and 50 ms.
+Each ran once, while compilers took 35 to 52% of the same cores.
+
 **Tests.** `the_delay_includes_the_time_that_input_waits_for_a_guest_which_is_behind` and `input_is_timed_until_it_is_read_unless_the_guest_has_waited_without_reading_it`.
 
 **What it cannot see.** A guest that reads far ahead into its own memory is behind by that much more than the figure says. A guest that never waits, and gets to a socket late by choice, is counted as delayed.
