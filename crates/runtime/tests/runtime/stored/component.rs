@@ -53,6 +53,11 @@ fn a_component_stored_at_level_2_goes_on() {
 }
 
 #[test]
+fn a_component_stored_at_level_3_goes_on() {
+    goes_on(FormatLevel::V3);
+}
+
+#[test]
 fn a_component_stored_at_level_4_goes_on() {
     goes_on(FormatLevel::V4);
 }

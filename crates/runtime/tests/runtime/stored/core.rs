@@ -131,6 +131,11 @@ fn a_core_module_stored_at_level_2_goes_on() {
 }
 
 #[test]
+fn a_core_module_stored_at_level_3_goes_on() {
+    goes_on(FormatLevel::V3);
+}
+
+#[test]
 fn a_core_module_stored_at_level_4_goes_on() {
     goes_on(FormatLevel::V4);
 }

@@ -7,6 +7,7 @@
 mod component;
 mod core;
 mod refusals;
+mod scenarios;
 mod workspace;
 
 use std::fs;

@@ -16,6 +16,11 @@ fn a_workspace_and_alarms_stored_at_level_2_go_on() {
 }
 
 #[test]
+fn a_workspace_and_alarms_stored_at_level_3_go_on() {
+    go_on(FormatLevel::V3);
+}
+
+#[test]
 fn a_workspace_and_alarms_stored_at_level_4_go_on() {
     go_on(FormatLevel::V4);
 }
