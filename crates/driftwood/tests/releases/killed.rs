@@ -1,7 +1,7 @@
 //! A cluster that was killed opens whole, with programs that its own release built and ran.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
@@ -177,7 +177,7 @@ fn await_state(client: &Client, name: &str, state: &str) -> Result<()> {
     wait::until(&format!("{name} to be {state}"), || Ok(client.program(name)?.state == state))
 }
 
-/// The body of the program's answer to `GET /WORD`.
+/// What the program's answer to `GET /WORD` has between angle brackets.
 fn tell(client: &Client, name: &str, word: &str) -> Result<String> {
     let url = client.program(name)?.urls.into_values().next().context("it has no URL")?;
     let url: tungstenite::http::Uri = url.parse()?;
@@ -186,12 +186,9 @@ fn tell(client: &Client, name: &str, word: &str) -> Result<String> {
     socket.get_ref().set_read_timeout(Some(wait::TIMEOUT))?;
     let request = format!("GET {path}/{word} HTTP/1.1\r\nHost: {host}\r\n\r\n");
     socket.get_mut().write_all(request.as_bytes())?;
-    let mut head = String::new();
-    while socket.read_line(&mut head)? > "\r\n".len() {}
-    ensure!(head.starts_with("HTTP/1.1 200"), "it answered {head:?}");
-    let head = head.to_ascii_lowercase();
-    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
-    let mut body = String::new();
-    socket.take(length.context("no length")?.parse()?).read_to_string(&mut body)?;
-    Ok(body)
+    let mut answer = Vec::new();
+    socket.read_until(b'>', &mut answer)?;
+    let answer = String::from_utf8(answer)?;
+    let said = answer.strip_suffix('>').and_then(|it| it.split_once('<'));
+    Ok(said.with_context(|| format!("{name} answered {answer:?}"))?.1.to_owned())
 }

@@ -28,7 +28,7 @@ func main() {
 				log.Fatal(err)
 			}
 		}
-		fmt.Fprintf(w, "%s %s", words, file)
+		fmt.Fprintf(w, "<%s %s>", words, file)
 	})
 	log.Fatal(http.ListenAndServe("localhost:8080", nil))
 }

@@ -25,7 +25,7 @@ async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> 
         words.append(word)
         with FILE.open("a") as file:
             file.write(word)
-    body = f"{''.join(words)} {FILE.read_text()}"
+    body = f"<{''.join(words)} {FILE.read_text()}>"
     writer.write(f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
     await writer.drain()
     writer.close()

@@ -17,7 +17,6 @@ serve({
       words += word;
       appendFileSync("/tmp/words", word);
     }
-    const body = `${words} ${readFileSync("/tmp/words", "utf8")}`;
-    return new Response(body, { headers: { "Content-Length": String(body.length) } });
+    return new Response(`<${words} ${readFileSync("/tmp/words", "utf8")}>`);
   },
 });
