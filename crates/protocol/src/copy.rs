@@ -108,7 +108,7 @@ pub enum Found {
 
 /// The id of the last write that a host had made at some time, or 0 if it had made none.
 ///
-/// It follows the request or the reply, where 0.4.0 ignores it.
+/// It follows the request or the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark(pub u64);
 

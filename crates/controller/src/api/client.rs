@@ -501,7 +501,7 @@ impl Client {
                 Ok(response) => {
                     may_have_arrived = true;
                     match refusal_in(&response) {
-                        // A leader of 0.4.0 kept no receipt for that try.
+                        // The receipt of that try may have been overwritten.
                         gone if gone.kind == NotFound
                             && method == Method::DELETE
                             && may_have_acted =>

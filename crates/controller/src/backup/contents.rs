@@ -78,8 +78,7 @@ pub struct Page {
     #[serde(default)]
     pub relatives: Vec<SavedProgram>,
     /// The id that the next new program will get.
-    #[serde(default)]
-    pub next_id: Option<ProgramId>,
+    pub next_id: ProgramId,
     /// Where the next page begins.
     pub next: Option<ProgramId>,
     /// How many programs the cluster has.

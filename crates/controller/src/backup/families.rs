@@ -44,9 +44,7 @@ impl Families {
     /// The next programs of the backup, in the order of their ids.
     pub async fn page(&mut self, of: &impl Original, from: ProgramId) -> Result<Page, Refusal> {
         let mut page = of.page(from).await?;
-        // A leader of 0.4.0 names no relatives.
-        let Some(next_id) = page.next_id else { return Ok(page) };
-        self.first_new.get_or_insert(next_id);
+        self.first_new.get_or_insert(page.next_id);
         self.leave_out_newcomers(&mut page, from);
         let changed = self.copy_families(of, &page, from).await?;
         if std::mem::replace(&mut self.has_frozen, !changed.is_empty()) || self.has_frozen {
@@ -193,7 +191,7 @@ mod tests {
                 programs: Vec::from_iter(rest.next()),
                 relatives: rest.clone().filter(|_| from.0 <= 1).collect(),
                 next: rest.next().map(|it| it.spec.id),
-                next_id: ids.last().map(|id| ProgramId(id + 1)),
+                next_id: ProgramId(ids.last().map_or(0, |id| id + 1)),
                 total: 0,
             })
         }

@@ -138,7 +138,7 @@ impl Cluster {
         }
         let relatives =
             self.fleet.each(&relatives).filter_map(|it| self.saved_program(it)).collect();
-        let (next_id, total) = (Some(self.fleet.next_id()), self.fleet.names().len() as u64);
+        let (next_id, total) = (self.fleet.next_id(), self.fleet.names().len() as u64);
         Ok(Page { programs, relatives, next_id, next, total })
     }
 
