@@ -31,3 +31,8 @@ The protocol already says enough: every turn ends in `done`, and every turn but 
 **Left out.** A call that is under way shows its method and path only while it is held. The runtime keeps no request once its anchor has acknowledged it, and no time at which it began.
 
 **Not measured:** the load of an open page on the leader. It makes the same calls as before, about once a second each, and now makes them side by side.
+
+**The tests, on the pages of b7b7bdf6.** Each step failed there. After a reload the user's message read `One?` and then its answer. Two tabs gave `Second?`, `First?`, `A.B.`. A recovering program had another's user,
+and a pause of over 25 s gave a timeline of 5,064 ms. The steps for a dead controller and for lost metadata failed only for want of the new marks, which is weaker evidence.
+
+**What went wrong on the way.** The leader first refused a follower whose URL was no label, and so every follower in the tests, which have an empty one. And a test that filled in 3,000 lines stalled Chromium for over 20 s, where one line of the same size did not.
