@@ -364,6 +364,7 @@ The independent reviews that found these were made by models.
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
 - [Users were 20 s behind, and the only figure of delay said 50 ms](delay-metric-missed-a-backlog.md)
 - [Dropped answers used up a JavaScript program's streams](dropped-answers-used-up-the-streams.md)
+- [A stop or a trap gave up its output in an outage](stop-gave-up-its-output-in-an-outage.md)
 - [A stop or a trap dropped a long request that had been written and closed](ending-dropped-a-long-request.md)
 - [A program's exit cut its resuming user's output](exit-cut-a-resuming-users-output.md)
 - [An expired ticket woke its program, and kept it from `[lifetime] idle`](expired-ticket-kept-its-program.md)

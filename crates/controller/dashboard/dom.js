@@ -33,8 +33,8 @@ function patch(old, wanted) {
 }
 
 export const badge = (state) => h("span", { class: `badge ${state}` }, state);
-/** @param {{state: string, held: boolean, paused: boolean}} program @returns {Element[]} */
-export const badges = ({ state, held, paused }) => [state, held && "held", paused && "paused"].filter(Boolean).map(badge);
+/** @param {{state: string, stopping: boolean, held: boolean, paused: boolean}} program @returns {Element[]} */
+export const badges = ({ state, stopping, held, paused }) => [state, stopping && "stopping", held && "held", paused && "paused"].filter(Boolean).map(badge);
 export const faint = (text) => h("span", { class: "faint" }, text);
 export const table = (rows) => h("table", {}, rows.map((row) => h("tr", {}, row.map((cell) => h("td", {}, cell)))));
 /** @param {string[]} header @param {unknown[][]} rows @returns {Element} */

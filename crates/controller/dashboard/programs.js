@@ -7,7 +7,7 @@ import { present } from "./present.js";
 /** @import { Fact } from "./facts.js" */
 /** @typedef {{cpu_millicores: number, memory_bytes: number, storage_bytes: number}} Usage */
 /** @typedef {{name: string, programs: Record<string, number>, usage: Usage}} App */
-/** @typedef {{name: string, app: string, state: string, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
+/** @typedef {{name: string, app: string, state: string, stopping: boolean, held: boolean, paused: boolean, executor: string?, labels: Record<string, string>, usage: Usage}} Program */
 
 const PAGE = 50;
 const USAGE = ["Cores", "Memory", "Storage"];

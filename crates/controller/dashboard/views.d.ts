@@ -45,6 +45,7 @@ export interface Inspection {
   id: number;
   app: string;
   state: string;
+  stopping: boolean;
   held: boolean;
   paused: boolean;
   epoch: number;

@@ -69,6 +69,7 @@ pub enum Mail {
     /// Become one, if it still sleeps on this checkpoint.
     PutAway(Checkpoint),
     Stop,
+    ForceStop,
 }
 
 #[derive(Clone, Debug)]

@@ -182,6 +182,7 @@ impl Supervisor {
             Order::Rescue(request, parent) => self.rescue(request, parent),
             Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
+            Order::ForceStop(id) => self.post_to(id, Mail::ForceStop),
             Order::Forget(id) => self.forget(id),
             Order::Keep(id, list) => self.holders.keep(id, list),
             Order::Hold(program, list) => self.holders.hold(program, list),

@@ -221,6 +221,8 @@ pub enum Order {
     /// End the program and report `Ended`. An incarnation that must not run at all gets this before its assignment,
     /// and again after it, since 0.4.0 ignores the first.
     Stop(Incarnation),
+    /// Follows a `Stop`: end it now, though anchors may lack some of its output.
+    ForceStop(Incarnation),
     /// Its span is closed in the metadata store, so it need not be remembered.
     Forget(Incarnation),
     /// What an owner is to keep. It follows each `Assign`, answers each `Checkpointed`, and precedes each `Saved`.

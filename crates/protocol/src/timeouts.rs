@@ -64,10 +64,6 @@ pub const LOG_EVICT_AFTER: Duration = ms(1_000);
 /// How long one executor may lack what others have: a commit, an anchor, or a store. This is how far
 /// apart they may be in getting over trouble that they shared.
 pub const LAG_MAX: Duration = ms(5_000);
-/// How long a program that is stopped or has trapped waits for a link, to send its last output. That leaves time
-/// to move it to an executor that reaches the anchor. Its users at other anchors wait meanwhile.
-pub const PARTING_MAX: Duration = AWAY_AFTER;
-const _: () = assert!(PARTING_MAX.as_millis() + STALLED_AFTER.as_millis() < STALL_MAX.as_millis());
 
 // Restores, wakes and orders.
 

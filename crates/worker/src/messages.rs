@@ -22,6 +22,7 @@ use bytes::Bytes;
 use driftwood_image::Source;
 use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::control::Outcome;
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::fork::{Cut, SentEffect};
 use driftwood_protocol::link::{Holdings, Seen, Serials};
@@ -214,9 +215,11 @@ pub enum Event {
     },
     /// That capture, compressed.
     Layer(#[serde(with = "sent")] Source),
-    /// The first answer to `Part`: the guest has stopped.
-    Parting,
-    /// The second, once anchors have its output or the wait for them is over.
+    /// The guest has exited, has trapped or has obeyed `Part`, and runs no more.
+    Parting(Outcome),
+    /// Only these anchors still lack its output, and have for some time.
+    HeldUpBy(Vec<Boot>),
+    /// All that live have it.
     Parted,
     /// The answer to `ReadConsole`.
     Console(Excerpt),
@@ -261,6 +264,7 @@ impl Clip for Event {
         match self {
             Self::Failed(Failure { text, .. }) | Self::Crashed(text) => text.clip(),
             Self::HandedOver(Err(why)) => why.clip(),
+            Self::Parting(outcome) => outcome.clip(),
             Self::Console(excerpt) => excerpt.clip(),
             Self::Streams(streams) => streams.clip(),
             Self::Effects(effects, _) => effects.clip(),
@@ -297,20 +301,10 @@ pub enum Activity {
     },
     /// It is strict, and waits for [`Command::Synced`].
     AwaitingSync,
-    /// It has ended.
-    Exited {
-        /// Its exit code.
-        code: i32,
-        /// Whether anchors have acknowledged all its output.
-        is_drained: bool,
-        /// Whether a connection still waits for a user who may resume.
-        has_absent_users: bool,
-        /// How much output users who can resume have yet to confirm.
-        unconfirmed_bytes: u64,
-        /// Whether one who is connected is owed more than its anchor can hold.
-        has_unsent_output: bool,
-        /// Whether it is attached to every anchor that holds one of its streams.
-        is_attached: bool,
+    /// It has ended, and its host is sending its last output.
+    Parting {
+        /// When that wants [`Command::Run`].
+        until: Option<Duration>,
     },
 }
 

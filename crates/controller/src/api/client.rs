@@ -314,6 +314,12 @@ impl Client {
         self.act_on(program, "/stop", Bytes::new()).await
     }
 
+    /// The same, though its anchors may lack some of what it wrote.
+    pub async fn force_stop(&self, program: impl Into<Target<'_>>) -> Result<ProgramView, Refusal> {
+        let path = self.path_to(program.into(), "/stop").await? + "&force=true";
+        parse(&self.call(Method::POST, &path, Bytes::new()).await?)
+    }
+
     /// Returns once a failed or diverged program is live, or has ended again.
     pub async fn retry(&self, program: &ProgramView) -> Result<ProgramView, Refusal> {
         self.act_on(program, "/retry", to_json(&Retry { from_epoch: Some(program.epoch) })).await

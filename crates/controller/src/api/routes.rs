@@ -202,12 +202,20 @@ pub async fn release(
     api.carry_out_on(&name, which, Command::Release(name.clone(), release)).await
 }
 
+#[derive(Deserialize)]
+pub struct Force {
+    #[serde(default)]
+    force: bool,
+}
+
 pub async fn stop(
     Extension(api): Extension<Api>,
     Path(name): Path<String>,
     Query(which): Query<Which>,
+    Query(Force { force }): Query<Force>,
 ) -> Reply<ProgramView> {
-    api.carry_out_on(&name, which, Command::Stop(name.clone())).await
+    let command = if force { Command::ForceStop } else { Command::Stop };
+    api.carry_out_on(&name, which, command(name.clone())).await
 }
 
 pub async fn rotate_url(

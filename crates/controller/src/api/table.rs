@@ -37,7 +37,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs", post(routes::start), Start, Apps, &[]),
         ("/v1/programs/{name}", get(routes::inspect), Read, Apps, ID),
         ("/v1/programs/{name}", bare(delete(routes::remove)), Start, Apps, ID),
-        ("/v1/programs/{name}/stop", bare(post(routes::stop)), Start, Apps, ID),
+        ("/v1/programs/{name}/stop", bare(post(routes::stop)), Start, Apps, &["id", "force"]),
         ("/v1/programs/{name}/retry", post(routes::retry), Start, Apps, ID),
         ("/v1/programs/{name}/fork", post(routes::fork), Start, Apps, ID),
         ("/v1/programs/{name}/release", post(routes::release), Start, Apps, ID),

@@ -48,8 +48,10 @@ pub enum Command {
     Fork(String, Fork),
     /// Let a held program's effects go. Done once that is saved.
     Release(String, Release),
-    /// Done once the program has ended.
+    /// Done once the program has ended, which it does when its anchors have all that it wrote.
     Stop(String),
+    /// The same, without waiting for that.
+    ForceStop(String),
     /// Forget a program that has ended, and delete its data.
     Remove(String),
     /// Run a failed or diverged program again. Done once it is live or has ended again.
@@ -131,6 +133,7 @@ impl Command {
             | Self::Fork(name, _)
             | Self::Release(name, _)
             | Self::Stop(name)
+            | Self::ForceStop(name)
             | Self::Remove(name)
             | Self::Retry(name, _)
             | Self::SetProgramSecret(name, ..)
@@ -216,6 +219,7 @@ impl Cluster {
             Command::Fork(name, fork) => self.fork(&name, fork),
             Command::Release(name, release) => self.release_hold(&name, release),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
+            Command::ForceStop(name) => self.force_stop(&name).map(Goal::Ended),
             Command::Remove(name) | Command::RotateUrl(name) if self.has_only_tickets(&name) => {
                 Ok(self.revoke_tickets_of(&name))
             }

@@ -234,6 +234,9 @@ impl Cluster {
                 orders.push(Order::Release(saved.incarnation(*id)));
             } else if saved.stopping {
                 orders.push(Order::Stop(saved.incarnation(*id)));
+                orders.extend(
+                    program.is_stop_forced.then(|| Order::ForceStop(saved.incarnation(*id))),
+                );
             } else {
                 orders.extend(program.upgrade_order());
             }

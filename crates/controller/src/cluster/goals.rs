@@ -269,7 +269,16 @@ impl Cluster {
 
     fn check_ended(&self, id: ProgramId) -> Result<(), Refusal> {
         let program = self.surviving(id)?;
-        require(program.has_ended(), || self.describe(program))
+        require(program.has_ended(), || self.describe(program)).map_err(|waiting| {
+            let name = &program.spec.name;
+            match program.is_stop_forced {
+                true => waiting,
+                false => waiting.help(format!(
+                    "it ends by itself once its anchors have what it wrote; \
+                     `driftwood stop --force {name}` gives that up"
+                )),
+            }
+        })
     }
 
     pub(super) fn check_saved(&self, key: &Key) -> Result<(), Refusal> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use driftwood_protocol::control::Order;
+use driftwood_protocol::control::Outcome;
 use driftwood_protocol::{Boot, ModuleHash, ProgramId};
 
 use super::Cluster;
@@ -109,8 +110,8 @@ impl Cluster {
     /// Finds an owner for a program that has none, now or as soon as there is one.
     pub(super) fn reassign(&mut self, id: ProgramId, avoid: Option<Boot>) {
         let Some(program) = self.fleet.program(id) else { return };
-        if program.record.stopping {
-            return self.stop_unassigned(id, avoid);
+        if program.record.stopping && !self.must_deliver(program) {
+            return self.end_program(id, Outcome::Stopped);
         }
         let wait = program.next_try_at(&self.fleet.wall, self.now).saturating_sub(self.now);
         let is_due = wait.is_zero() && !self.awaits_arrivals();

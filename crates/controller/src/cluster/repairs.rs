@@ -185,8 +185,8 @@ impl Cluster {
     /// The program waits, without an owner, until its layers are repaired.
     pub(super) fn handle_unrestorable(&mut self, owner: Boot, id: ProgramId, at: Position) {
         self.end_incarnation(id, Position(0)..at, Ending::GivenUp);
-        let Some(record) = self.fleet.program(id).map(|it| &it.record) else { return };
-        if record.stopping {
+        let Some(program @ Program { record, .. }) = self.fleet.program(id) else { return };
+        if record.stopping && !self.must_deliver(program) {
             return self.reassign(id, Some(owner));
         }
         let whose = record.history.latest.parent.as_ref().map_or(id, |parent| parent.id);

@@ -238,6 +238,7 @@ impl Cluster {
             }
             if new.stopping && !(is_same_incarnation && old.stopping) {
                 self.order(owner, Order::Stop(incarnation));
+                self.order_forced_stop(id);
             }
         }
         let [before, after] = [&old, &new].map(|it| &it.history.latest.checkpoint.layers);

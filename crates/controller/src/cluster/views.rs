@@ -181,6 +181,7 @@ impl Cluster {
             revision: self.apps.revision_of(&program.spec),
             labels: saved.labels.clone(),
             state: self.state(program),
+            stopping: saved.stopping && saved.outcome.is_none(),
             held: saved.hold.is_held(),
             held_in_original: saved.was_held,
             paused: saved.hold == Hold::Paused,

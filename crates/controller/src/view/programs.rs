@@ -27,6 +27,9 @@ pub struct ProgramView {
     pub labels: super::Labels,
     /// What it is doing.
     pub state: ProgramState,
+    /// Whether it has been told to stop, and stays only until its anchors have what it wrote.
+    #[serde(default)]
+    pub stopping: bool,
     /// Whether its effects and outgoing connections wait for its release.
     #[serde(default)]
     pub held: bool,

@@ -101,7 +101,7 @@ fn a_stop_that_comes_while_a_panic_is_still_being_delivered_deletes_nothing() ->
     cluster.pause("anchor-1")?;
     user.send("panic out of cheese")?;
     assert_eq!(user.close_code()?, 1011);
-    assert!(cluster.cli(&["stop", "a"])?.contains("a failed"));
+    assert!(cluster.cli(&["stop", "--force", "a"])?.contains("a failed"));
     cluster.cli(&["replay", "a"]).map(drop)
 }
 
@@ -214,12 +214,54 @@ fn removing_a_program_deletes_its_data_from_every_disk() -> Result<()> {
 }
 
 #[test]
+fn a_stop_shows_while_it_waits_for_an_executor_and_can_be_forced_again_and_again() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(1).up()?;
+    deploy(&cluster, "")?;
+    let mut user = User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?;
+    assert_eq!(user.ask("count")?, "1");
+    cluster.kill("executor-0")?;
+    let json = |args: &[&str]| anyhow::Ok(cluster.cli(args)?.parse::<serde_json::Value>()?);
+    std::thread::scope(|scope| {
+        let stop = scope.spawn(|| cluster.cli(&["stop", "a"]));
+        wait::until("the stop to show", || {
+            let program = &json(&["ps", "--json"])?[0];
+            Ok(program["stopping"] == true && program["state"] == "recovering")
+        })?;
+        assert!(cluster.cli(&["ps"])?.contains("stopping") && !stop.is_finished());
+        for _ in 0..2 {
+            let program = json(&["stop", "--force", "--json", "a"])?;
+            assert!(program["state"] == "exited" && program["stopping"] == false, "{program}");
+        }
+        assert!(cluster.cli(&["audit"])?.contains("/v1/programs/a/stop?id=1&force=true"));
+        stop.join().expect("it does not panic").map(drop)
+    })
+}
+
+#[test]
+fn a_stop_that_waits_for_one_anchor_keeps_no_user_of_another_waiting() -> Result<()> {
+    let cluster = cluster("")?;
+    let program = cluster.start("probe", "a", &[])?;
+    let mut bystander = User::connect(&program, "anchor-0")?;
+    // Its anchor has yet to acknowledge so short an answer.
+    let mut user = User::connect(&program, "anchor-1")?;
+    assert_eq!(user.ask("count")?, "1");
+    cluster.pause("anchor-1")?;
+    std::thread::scope(|scope| {
+        let stop = scope.spawn(|| cluster.cli(&["stop", "a"]));
+        bystander.close_code()?;
+        assert!(cluster.cli(&["ps"])?.contains("stopping"));
+        cluster.resume("anchor-1")?;
+        stop.join().expect("it does not panic").map(drop)
+    })
+}
+
+#[test]
 fn a_program_that_is_stopped_while_it_has_no_executor_keeps_its_output() -> Result<()> {
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_driftwood")).executors(1).up()?;
     deploy(&cluster, "")?;
     User::connect(&cluster.start("probe", "a", &[])?, "anchor-0")?.ask("print last words")?;
     cluster.kill("executor-0")?;
-    cluster.cli(&["stop", "a"])?;
+    cluster.cli(&["stop", "--force", "a"])?;
     cluster.restart("executor-0")?;
     assert!(cluster.cli(&["logs", "a"])?.contains("last words\n"));
 

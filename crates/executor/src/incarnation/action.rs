@@ -104,7 +104,8 @@ pub enum Awaiting {
     Draft,
     /// A long computation, which began after this many chunks.
     Split(u64),
-    Linger,
+    /// Telling the anchors that have all of its last output, while others do not.
+    Dismissal,
     End,
 }
 

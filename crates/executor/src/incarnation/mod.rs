@@ -12,7 +12,6 @@ mod driver;
 mod eviction;
 mod gauges;
 mod limits;
-mod linger;
 mod machine;
 mod policy;
 mod rate_limiter;

@@ -2,7 +2,7 @@
 ;;   b  say 40,000 bytes        c  compute for a second or so     e  send a request
 ;;   f  fill 16 MiB             r  say the last byte of that      x  say "x", and exit
 ;;   q  say "q", compute, and exit without another host call
-;;   l  loop for ever, if it was given arguments
+;;   l  loop for ever, if it was given arguments    !  trap
 ;;   t  wait for an hour        n  send a request, and say nothing
 ;;   h  hang up, and wait for the next user    ^  the same, and answer that user's handshake
 ;; It echoes the others, but for `b`, `h`, `^`, `n` and `r`, once it has done so.
@@ -74,6 +74,7 @@
       (if (i32.eq (local.get $byte) (i32.const 0x5e))
         (then (drop (call $close (global.get $user))) (call $await_user) (call $hear (i32.const 512))
           (call $send (global.get $user) (i32.const 64) (i32.const 36)) (br $next)))
+      (if (i32.eq (local.get $byte) (i32.const 0x21)) (then unreachable))
       (if (i32.eq (local.get $byte) (i32.const 0x63)) (then (call $compute)))
       (if (i32.eq (local.get $byte) (i32.const 0x65)) (then (call $request)))
       (if (i32.eq (local.get $byte) (i32.const 0x6e)) (then (call $request) (br $next)))

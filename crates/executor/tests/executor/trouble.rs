@@ -32,15 +32,35 @@ async fn what_was_written_during_a_blip_outlives_a_stop() {
 
 #[tokio::test(start_paused = true)]
 async fn what_was_written_during_a_long_cut_outlives_a_stop() {
-    for seconds in [8, 14] {
+    for seconds in [8, 14, 30, 900] {
         assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(seconds)).await);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn expected_failure_what_was_written_during_a_cut_of_over_17_s_outlives_a_stop() {
-    assert!(is_heard_after_a_stop_in_a_cut_of(Duration::from_secs(30)).await, "a known issue");
+async fn what_was_written_outlives_a_stop_or_a_trap_in_a_long_outage_of_the_journal() {
+    for is_trap in [false, true] {
+        let (mut rig, mut user) = Rig::with_user().await;
+        let bookies = rig.bookies.clone();
+        bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+        user.say(b'a').await;
+        rig.during(sleep(Duration::from_millis(100))).await;
+        end(&mut rig, &mut user, is_trap).await;
+        rig.during(sleep(MINUTE)).await;
+        rig.cables.break_links();
+        bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+        assert_eq!(rig.during(user.hear()).await, b'a');
+        let has_failed = |it: &Outcome| matches!(it, Outcome::Failed(_));
+        rig.until_status(|it| matches!(it, Status::Ended(_, how) if has_failed(how) == is_trap))
+            .await;
+    }
+}
+
+async fn end(rig: &mut Rig, user: &mut crate::rig::User, is_trap: bool) {
+    match is_trap {
+        true => user.say(b'!').await,
+        false => rig.order(Order::Stop(rig.program.incarnation())),
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -61,16 +81,14 @@ async fn a_program_that_is_rebuilt_only_to_be_stopped_sends_its_output_and_runs_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn expected_failure_what_was_written_before_a_slow_replay_outlives_a_stop_in_the_middle_of_it()
- {
+async fn what_was_written_before_a_slow_replay_outlives_a_stop_in_the_middle_of_it() {
     let (mut rig, mut user) = Rig::with_user().await;
     rig.objects.config_mut(|it| it.wait_put_per_call = 1_000 * MINUTE);
     for _ in 0..3 {
         assert_eq!(rig.during(user.ask(b'c')).await, b'c');
     }
     answer_behind_a_cut(&mut rig, &mut user).await;
-    assert!(is_heard_after_a_stop_in_a_move(rig, user).await, "a known issue");
+    assert!(is_heard_after_a_stop_in_a_move(rig, user).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,12 +108,36 @@ async fn is_heard_after_a_stop_in_a_move(mut rig: Rig, mut user: crate::rig::Use
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stop_ends_though_the_anchor_never_comes_back() {
-    let (mut rig, _user) = with_an_answer_behind_a_cut().await;
-    rig.order(Order::Stop(rig.program.incarnation()));
-    let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
-    // It waits 17 s for the link, and then saves its console and syncs.
-    timeout(Duration::from_millis(17_500), stopped).await.expect("it still waits");
+async fn a_stop_waits_for_an_anchor_until_that_is_dead_or_the_stop_is_forced() {
+    for is_forced in [false, true] {
+        let (mut rig, _user) = with_an_answer_behind_a_cut().await;
+        rig.order(Order::Stop(rig.program.incarnation()));
+        let has_ended = |it: &Status| matches!(it, Status::Ended(..));
+        timeout(5 * MINUTE, rig.until_status(has_ended)).await.expect_err("it has given up");
+        match is_forced {
+            true => rig.order(Order::ForceStop(rig.program.incarnation())),
+            false => rig.kill_anchors(),
+        }
+        let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
+        timeout(Duration::from_millis(500), stopped).await.expect("it still waits");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_stop_does_not_hide_a_trap_whose_output_is_still_on_its_way() {
+    let (mut rig, mut user) = Rig::with_user().await;
+    let bookies = rig.bookies.clone();
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(true));
+    user.say(b'a').await;
+    user.say(b'!').await;
+    rig.during(sleep(Duration::from_millis(100))).await;
+    rig.cables.set_cut(true);
+    bookies.bookies().iter().for_each(|bookie| bookie.set_paused(false));
+    rig.during(sleep(MINUTE)).await;
+    for order in [Order::Stop, Order::ForceStop] {
+        rig.order(order(rig.program.incarnation()));
+    }
+    rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Failed(_)))).await;
 }
 
 async fn with_an_answer_behind_a_cut() -> (Rig, crate::rig::User) {
@@ -172,6 +214,8 @@ async fn a_stop_that_waits_for_a_link_holds_though_the_program_was_about_to_slee
     rig.cables.set_cut(true);
     rig.during(sleep(Duration::from_millis(100))).await;
     rig.order(Order::Stop(rig.program.incarnation()));
+    rig.during(sleep(MINUTE)).await;
+    rig.cables.set_cut(false);
     let stopped = rig.until_status(|it| matches!(it, Status::Ended(_, Outcome::Stopped)));
     timeout(MINUTE, stopped).await.expect("the stop was forgotten");
 }
@@ -306,6 +350,7 @@ async fn a_slow_replay_is_reported_holds_up_no_neighbour_and_can_be_stopped() {
     assert!(is_neighbour, "{first:?}");
 
     rig.order(Order::Stop(rig.program.incarnation()));
+    rig.order(Order::ForceStop(rig.program.incarnation()));
     let next = timeout(Duration::from_secs(10), rig.until(is_settled)).await;
     assert!(matches!(next, Ok(Report::Status(_, Status::Ended(_, Outcome::Stopped)))), "{next:?}");
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_protocol::control::Outcome;
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::{Ending, Failure};
@@ -13,6 +14,7 @@ use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
 use super::Outbox;
 use super::capture::Capture;
+use super::grace::Grace;
 use super::parting::Parting;
 use super::probes::Probes;
 use crate::attachments::Attachments;
@@ -128,10 +130,7 @@ impl Live {
                 self.phase = Phase::Runnable;
                 self.release_input(program);
             }
-            Command::Part => {
-                self.begin_parting(Ok(Event::Parted), &*world);
-                outbox.events.push_back(Event::Parting);
-            }
+            Command::Part => self.begin_parting(program, program.check(), outbox).hurry(),
             Command::Run => {}
             _ => unreachable!("{command:?} came out of turn"),
         }
@@ -142,14 +141,18 @@ impl Live {
     }
 
     pub fn is_runnable(&self) -> bool {
-        self.phase == Phase::Runnable && self.parting.is_none()
+        self.phase == Phase::Runnable && self.is_serving()
+    }
+
+    fn is_serving(&self) -> bool {
+        self.parting.as_deref().is_none_or(Parting::is_serving)
     }
 
     /// Whether a record may be made now, between two slices.
     pub fn may_record(&self) -> bool {
         matches!(self.phase, Phase::Runnable | Phase::Resting(_))
             && !self.is_withholding()
-            && self.parting.is_none()
+            && self.is_serving()
     }
 
     pub fn handle_precopied(&mut self) {
@@ -162,35 +165,52 @@ impl Live {
         world: &dyn World,
         outbox: &mut Outbox,
     ) -> Result<(), Fault> {
-        if self.parting.is_none() {
+        if self.is_serving() {
             match self.advance(program, world, outbox) {
-                Err(trap @ Fault::Trap { .. }) => self.begin_parting(Err(trap), world),
-                advanced => return advanced,
+                trap @ Err(Fault::Trap { .. }) => self.begin_parting(program, trap, outbox).hurry(),
+                advanced => advanced?,
             }
         }
-        self.part(program, world, outbox)
+        if let Phase::Resting(Step::Exited(_)) = self.phase {
+            self.begin_parting(program, Ok(()), outbox);
+            let parting = self.parting.as_mut().expect("it has begun");
+            parting.handle_rest(program, &self.attachments, world.uptime());
+        }
+        self.deliver(program, world, outbox);
+        Ok(())
     }
 
-    fn begin_parting(&mut self, end: Result<Event, Fault>, world: &dyn World) {
-        self.parting.get_or_insert_with(|| Box::new(Parting::new(end, world.uptime())));
-    }
-
-    fn part(
+    /// A stop changes nothing of how a program ends that has exited or trapped already.
+    fn begin_parting(
         &mut self,
-        program: &mut Program,
-        world: &dyn World,
+        program: &Program,
+        ran: Result<(), Fault>,
         outbox: &mut Outbox,
-    ) -> Result<(), Fault> {
+    ) -> &mut Parting {
+        self.parting.get_or_insert_with(|| {
+            outbox.events.push_back(Event::Parting(match (ran, program.exit_code()) {
+                (Err(trap @ Fault::Trap { .. }), _) => {
+                    Outcome::Failed(crate::Failure::from(trap).text)
+                }
+                (_, None) => Outcome::Stopped,
+                (_, Some(0)) => Outcome::Exited(0),
+                // Go's panics and Python's and JavaScript's uncaught exceptions are all exits with an error.
+                (_, Some(code)) => Outcome::Failed(format!("the program exited with code {code}")),
+            }));
+            Box::new(program.exit_code().map(Grace::new).map_or(Parting::Due, Parting::Serving))
+        })
+    }
+
+    fn deliver(&mut self, program: &mut Program, world: &dyn World, outbox: &mut Outbox) {
         let is_live = !matches!(self.phase, Phase::Replayed | Phase::Agreeing | Phase::Agreed);
-        if is_live && self.parting.as_ref().is_some_and(|it| it.deadline().is_some()) {
+        if is_live && !self.is_serving() {
             self.pass_on(program, Program::poll_last_output, outbox);
             let Self { parting, attachments, .. } = self;
-            let end =
-                parting.as_mut().and_then(|it| it.poll_end(program, attachments, world.uptime()));
+            let news =
+                parting.as_mut().and_then(|it| it.poll(program, attachments, world.uptime()));
             self.attach(program, outbox);
-            outbox.events.extend(end.transpose()?);
+            outbox.events.extend(news);
         }
-        Ok(())
     }
 
     fn advance(
@@ -213,11 +233,11 @@ impl Live {
         Ok(())
     }
 
-    pub fn activity(&self, program: &Program) -> Activity {
-        if let Some(parting) = &self.parting {
-            return Activity::Blocked { until: parting.deadline() };
-        }
+    pub fn activity(&self) -> Activity {
+        let parting =
+            Activity::Parting { until: self.parting.as_ref().and_then(|it| it.deadline()) };
         match self.phase {
+            _ if !self.is_serving() => parting,
             Phase::Replayed | Phase::Agreeing | Phase::Agreed | Phase::Frozen => {
                 Activity::default()
             }
@@ -227,14 +247,7 @@ impl Live {
                 Activity::Blocked { until: deadlines.into_iter().flatten().min() }
             }
             Phase::Resting(Step::AwaitingSync) => Activity::AwaitingSync,
-            Phase::Resting(Step::Exited(code)) => Activity::Exited {
-                code,
-                is_drained: program.is_drained(),
-                has_absent_users: program.has_absent_users(),
-                unconfirmed_bytes: program.unconfirmed_bytes(),
-                has_unsent_output: program.has_unsent_output(),
-                is_attached: program.anchors().all(|it| self.attachments.link(it).is_some()),
-            },
+            Phase::Resting(Step::Exited(_)) => parting,
             Phase::Runnable | Phase::Resting(Step::Yielded) => Activity::Busy,
         }
     }
@@ -383,10 +396,7 @@ impl Live {
         }
         // After any other fault the guest may have run on damaged memory, so the slice must not count.
         if matches!(step, Ok(_) | Err(Fault::Trap { .. })) {
-            // A program that has failed waits for no user.
-            let has_failed = program.exit_code().is_some_and(|code| code != 0);
-            let poll = if has_failed { Program::poll_last_output } else { Program::poll_output };
-            self.pass_on(program, poll, outbox);
+            self.pass_on(program, Program::poll_output, outbox);
         }
         self.phase = match step? {
             Step::Yielded => Phase::Runnable,

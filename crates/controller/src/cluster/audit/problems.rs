@@ -65,7 +65,7 @@ impl Audit {
             format!(
                 "no good copy can be found of a checkpoint of {names}, which may not run until one \
                  turns up: {}mount the disk of {STORE} on every node, or put the objects back \
-                 from a backup; to give up, `driftwood stop NAME` and then `rm`",
+                 from a backup; to give up, `driftwood stop --force NAME` and then `rm`",
                 executors.unwrap_or_default()
             )
         });

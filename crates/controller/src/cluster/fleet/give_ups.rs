@@ -140,7 +140,7 @@ impl Fleet {
         let others = Names::from_iter(given_up.map(|(name, _)| name)).list();
         Some(format!(
             "{name} keeps losing its worker or failing to get one, and last {why}; see that \
-             executor's log, or `driftwood stop {name}`{}",
+             executor's log, or `driftwood stop --force {name}`{}",
             others.map(|names| format!("; the same goes for {names}")).unwrap_or_default()
         ))
     }

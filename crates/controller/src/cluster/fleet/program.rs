@@ -66,6 +66,8 @@ pub struct Program {
     pub(super) give_ups: Option<Box<GiveUps>>,
     /// Its size, from when it is stopped to save its executor's memory until it has an owner again.
     pub shed_bytes: Option<u64>,
+    /// Whether its stop waits for no output.
+    pub is_stop_forced: bool,
     /// The event of the failover that it is recovering in.
     pub failover: Option<u64>,
 }
@@ -117,6 +119,7 @@ impl Program {
             refusals: None,
             give_ups: None,
             shed_bytes: None,
+            is_stop_forced: false,
             failover: None,
         }
     }
@@ -362,7 +365,7 @@ impl Program {
         self.record.long_sleep = None;
         (self.record.outcome, self.record.has_console) = (Some(outcome), false);
         (self.failover, self.placement_failure, self.give_ups) = (None, None, None);
-        self.needs_owner_at = None;
+        (self.needs_owner_at, self.is_stop_forced) = (None, false);
         self.record.stopping = !self.needs_module();
     }
 

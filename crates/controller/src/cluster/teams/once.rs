@@ -36,6 +36,7 @@ impl Command {
             Self::Start(Start { name, .. })
             | Self::Fork(_, Fork { name, .. })
             | Self::Stop(name)
+            | Self::ForceStop(name)
             | Self::Retry(name, _)
             | Self::Remove(name) => digest(&["program", name]),
             Self::Migrate(name, _) => digest(&["executor of", name]),

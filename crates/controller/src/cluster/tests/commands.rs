@@ -152,13 +152,13 @@ fn a_failed_program_keeps_its_history_for_a_retry_and_an_exited_one_does_not() {
 }
 
 #[test]
-fn a_stop_succeeds_though_the_owner_dies_or_there_is_none() {
+fn a_forced_stop_succeeds_though_the_owner_dies_or_there_is_none() {
     let mut world = World::with_programs(1, 1, 2);
     world.node("e0").defers_orders = true;
-    let request = world.ask(Command::Stop("p0".into()));
+    let request = world.ask(Command::ForceStop("p0".into()));
     world.kill(&["e0"]);
     world.wait(request).unwrap();
-    world.command(Command::Stop("p1".into())).unwrap();
+    world.command(Command::ForceStop("p1".into())).unwrap();
     world.boot("e0", "r0");
     world.pass(secs(1));
     assert_eq!(

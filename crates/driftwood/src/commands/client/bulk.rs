@@ -25,9 +25,25 @@ pub struct Args {
     format: Format,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct Stop {
+    #[command(flatten)]
+    programs: Args,
+    /// Do not wait for an executor or an anchor. Users get an error in place of output that has not reached their anchor
+    #[arg(long)]
+    force: bool,
+}
+
+impl Stop {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        self.programs.run(if self.force { Verb::ForceStop } else { Verb::Stop }, client).await
+    }
+}
+
 #[derive(Clone, Copy)]
 pub enum Verb {
     Stop,
+    ForceStop,
     Retry,
     Remove,
 }
@@ -44,7 +60,16 @@ impl Args {
     pub async fn run(self, verb: Verb, client: &Client) -> anyhow::Result<()> {
         let Self { name, selector, format } = self;
         match (verb, &name) {
-            (Verb::Stop, Some(name)) => format.print(&client.stop(name).await?, sentence),
+            (Verb::Stop, Some(name)) => {
+                let progress =
+                    spinner(format!("stopping {name}; `--force` would not wait for its output"));
+                let program = client.stop(name).await;
+                drop(progress);
+                format.print(&program?, sentence)
+            }
+            (Verb::ForceStop, Some(name)) => {
+                format.print(&client.force_stop(name).await?, sentence)
+            }
             (Verb::Retry, Some(name)) => {
                 let program = client.retry(&client.inspect(name).await?.program).await?;
                 format.print(&program, sentence)?;
@@ -68,7 +93,7 @@ impl Verb {
     ) -> anyhow::Result<()> {
         check_app(client, query.app.as_deref()).await?;
         let (past, needless) = match self {
-            Self::Stop => ("stopped", "had ended already"),
+            Self::Stop | Self::ForceStop => ("stopped", "had ended already"),
             Self::Retry => ("retried", "had neither failed nor diverged"),
             Self::Remove => ("removed", "had gone already"),
         };
@@ -106,6 +131,9 @@ impl Verb {
         match (self, program.state) {
             (Self::Stop, _) if program.outcome.is_none() => {
                 client.stop(program).await.map(|_| true)
+            }
+            (Self::ForceStop, _) if program.outcome.is_none() => {
+                client.force_stop(program).await.map(|_| true)
             }
             (Self::Retry, ProgramState::Failed | ProgramState::Diverged) => {
                 check_recovered(&client.retry(program).await?).map(|()| true)

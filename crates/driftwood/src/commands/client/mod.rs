@@ -61,8 +61,8 @@ pub enum Command {
     Upgrade(upgrade::Args),
     Fork(programs::Fork),
     Release(release::Args),
-    /// End a program for good. One that has failed stays as it is, with its state
-    Stop(bulk::Args),
+    /// End a program for good, once its anchors have what it wrote. One that has failed stays as it is, with its state
+    Stop(bulk::Stop),
     /// Run a failed or diverged program again, from the state that was kept, and with its app's
     /// latest `memory` if that is more
     Retry(bulk::Args),
@@ -136,7 +136,7 @@ impl Command {
             Self::Fork(args) => args.run(client).await,
             Self::Release(args) => args.run(client).await,
             Self::Ticket(args) => args.run(client).await,
-            Self::Stop(it) => it.run(bulk::Verb::Stop, client).await,
+            Self::Stop(it) => it.run(client).await,
             Self::Retry(it) => it.run(bulk::Verb::Retry, client).await,
             Self::RotateUrl(it) => match client.rotate_url(&it.name).await {
                 Ok(program) => it.format.print(&program, programs::sentence_and_urls),

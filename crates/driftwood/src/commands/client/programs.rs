@@ -144,6 +144,12 @@ pub fn sentence(program: &ProgramView) -> String {
         }
         (None, None) => format!("{name} is waiting for an executor\n"),
     };
+    if program.stopping {
+        text += &format!(
+            "It is stopping, and ends once its anchors have what it wrote. \
+             `driftwood stop --force {name}` gives that up.\n"
+        );
+    }
     if program.held && program.outcome.is_none() {
         text += &format!(
             "It is held: its effects and outgoing connections wait for `driftwood release {name}`.\n"

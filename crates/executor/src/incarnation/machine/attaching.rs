@@ -47,6 +47,10 @@ impl Contacts {
         self.may_have_streams && !self.all.is_empty()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     /// The incarnation takes over a program that is asleep.
     pub fn handle_adoption(&mut self, sleeper: &Sleeper) {
         if self.has_predecessor {

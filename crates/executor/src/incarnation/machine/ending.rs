@@ -6,17 +6,17 @@ use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Outcome, Status};
 use driftwood_protocol::link::{Retirement, ToAnchor};
 use driftwood_protocol::stop_point::StopPoint;
-use driftwood_protocol::timeouts::{PARTING_MAX, STALLED_AFTER};
-use driftwood_protocol::{Offset, Position};
+use driftwood_protocol::{Boot, Offset, Position};
 use driftwood_worker::Command;
 
-use super::{Incarnation, State};
+use super::{Incarnation, Live, State};
 use crate::incarnation::action::{Action, Awaiting, End};
-use crate::incarnation::linger::Linger;
-use crate::mail::{News, Query};
+use crate::mail::{News, Query, Urgency};
 
 /// A guest can keep its worker in one host call for longer than a stop may take.
 const CONSOLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long its worker has to say that a guest has stopped. Some computations cannot be interrupted.
+const OBEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Only a program that is over goes through the first two.
 pub enum Step {
@@ -31,19 +31,18 @@ pub enum Step {
     Flushing,
 }
 
-/// A stop, with the time at which it ends the program whatever the worker does.
 #[derive(Clone, Copy)]
 pub enum Stop {
-    /// The program must be rebuilt first.
-    Due {
-        until: Duration,
-    },
-    Ordered {
-        until: Duration,
-    },
-    Obeyed {
-        until: Duration,
-    },
+    /// The program must be rebuilt first, however long that takes.
+    Due,
+    /// Its worker has until then to answer.
+    Ordered { until: Duration },
+}
+
+/// The guest runs no more, and its worker is sending what anchors lack.
+pub struct Parting {
+    outcome: Outcome,
+    held_up_by: Vec<Boot>,
 }
 
 impl Incarnation {
@@ -51,8 +50,8 @@ impl Incarnation {
     pub(super) fn handle_stop(&mut self, now: Duration) {
         let may_owe_output = match &self.state {
             State::Live(_) => {
-                if let None | Some(Stop::Due { .. }) = self.stop {
-                    self.stop = Some(Stop::Ordered { until: now + CONSOLE_TIMEOUT });
+                if let None | Some(Stop::Due) = self.stop {
+                    self.stop = Some(Stop::Ordered { until: now + OBEY_TIMEOUT });
                 }
                 return self.command(Command::Part);
             }
@@ -61,9 +60,9 @@ impl Incarnation {
             State::Ending(..) | State::Ended => false,
         };
         if !may_owe_output {
-            return self.end_stopped(now);
+            return self.conclude(now);
         }
-        self.stop.get_or_insert(Stop::Due { until: now + STALLED_AFTER });
+        self.stop = Some(Stop::Due);
         self.wake();
     }
 
@@ -74,33 +73,55 @@ impl Incarnation {
         }
     }
 
-    /// Whether it has been stopped, and goes on only for its last output. All that it may do next is end.
-    pub(super) fn is_parting(&self) -> bool {
-        self.stop_deadline().is_some()
-    }
-
     pub(super) fn stop_deadline(&self) -> Option<Duration> {
-        let (Stop::Due { until } | Stop::Ordered { until } | Stop::Obeyed { until }) = self.stop?;
-        (!matches!(self.state, State::Ending(..) | State::Ended)).then_some(until)
-    }
-
-    /// The worker's own wait ends first, so that a trap which it has yet to report is not taken for the stop.
-    pub(super) fn handle_parting(&mut self, now: Duration) {
-        if let Some(Stop::Ordered { .. }) = self.stop {
-            self.stop = Some(Stop::Obeyed { until: now + PARTING_MAX + CONSOLE_TIMEOUT });
+        match (self.stop, &self.state) {
+            (Some(Stop::Ordered { until }), State::Live(Live { parting: None, .. })) => Some(until),
+            _ => None,
         }
     }
 
-    pub(super) fn handle_parted(&mut self, now: Duration) {
-        if self.is_parting() {
-            self.end_stopped(now);
+    /// A replay brings back all that the guest has written, and ends before what it is stuck in.
+    pub(super) fn handle_stop_timeout(&mut self, now: Duration) {
+        match self.contacts.is_empty() {
+            true => self.conclude(now),
+            false => self.end(now, End::GivenUp("its worker did not answer a stop".into())),
         }
     }
 
-    pub(super) fn end_stopped(&mut self, now: Duration) {
-        // A stop would delete the state that a failure keeps.
-        let linger = if let State::Live(live) = &self.state { &live.linger } else { &None };
-        self.end(now, End::Ended(linger.as_ref().map_or(Outcome::Stopped, Linger::outcome)));
+    pub(super) fn handle_parting(&mut self, outcome: Outcome) {
+        if let Outcome::Failed(why) = &outcome {
+            tracing::error!(why, "the program has failed");
+        }
+        if let State::Live(live) = &mut self.state {
+            live.parting = Some(Box::new(Parting { outcome, held_up_by: Vec::new() }));
+        }
+    }
+
+    /// Users at its other anchors are not to wait for these.
+    pub(super) fn handle_held_up(&mut self, anchors: Vec<Boot>) {
+        if let State::Live(Live { parting: Some(parting), .. }) = &mut self.state {
+            parting.held_up_by = anchors;
+            self.actions.push_back(Action::Sync(Awaiting::Dismissal));
+        }
+    }
+
+    pub(super) fn dismiss_others(&mut self) {
+        let State::Live(Live { parting: Some(parting), .. }) = &self.state else { return };
+        for (anchor, link) in self.contacts.links(&self.anchors) {
+            if !parting.held_up_by.contains(&anchor) {
+                let retire = self.retirement();
+                self.actions.push_back(Action::Send(anchor, link, retire, Urgency::AtOnce));
+            }
+        }
+    }
+
+    /// Ends the program, whatever is left of its output. A stop would delete the state that a failure keeps.
+    pub(super) fn conclude(&mut self, now: Duration) {
+        let outcome = match &self.state {
+            State::Live(Live { parting: Some(parting), .. }) => parting.outcome.clone(),
+            _ => Outcome::Stopped,
+        };
+        self.end(now, End::Ended(outcome));
     }
 
     pub(super) fn end(&mut self, now: Duration, end: End) {
@@ -160,9 +181,9 @@ impl Incarnation {
 
     /// Closes the program's connections. That must follow a new entry: a zombie's program can end
     /// without adding to its log, and an anchor that its successor has not reached would believe it.
-    fn retire(&mut self) {
+    fn retirement(&self) -> ToAnchor {
         let control::Incarnation { program, epoch } = self.id;
-        self.tell_anchors(&ToAnchor::Retire(Retirement { program, epoch }));
+        ToAnchor::Retire(Retirement { program, epoch })
     }
 
     /// All its records lie before `at`.
@@ -186,7 +207,7 @@ impl Incarnation {
             // it. The leader then has the connections closed.
             End::Ended(outcome @ Outcome::Diverged(_)) => Status::Ended(at, outcome),
             End::Ended(outcome) => {
-                self.retire();
+                self.tell_anchors(&self.retirement());
                 Status::Ended(at, outcome)
             }
         };
@@ -255,14 +276,36 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_rebuilt_worker_hears_of_a_stop_before_it_goes_live() {
+    fn successor_with_a_witness() -> Incarnation {
         let mut history = History::default();
         history.open(Epoch(2), Boot(2), Position(0));
         let (spec, permit, holders, limits, anchors) = Default::default();
         let witnesses = vec![Boot(1)];
         let assignment = Assignment { spec, epoch: Epoch(2), history, permit, holders, witnesses };
-        let mut incarnation = Incarnation::new(assignment, limits, anchors);
+        Incarnation::new(assignment, limits, anchors)
+    }
+
+    #[test]
+    fn a_worker_that_does_not_answer_a_stop_is_rebuilt_for_its_output_and_one_that_does_has_no_limit()
+     {
+        for answers in [false, true] {
+            let mut incarnation = successor_with_a_witness();
+            actions_after(&mut incarnation, Input::Restored(Box::new(Ok(Default::default()))));
+            actions_after(&mut incarnation, Input::Event(Event::Agreed));
+            incarnation.handle_stop(Duration::ZERO);
+            if answers {
+                actions_after(&mut incarnation, Input::Event(Event::Parting(Outcome::Stopped)));
+                assert_eq!(incarnation.deadline(), None);
+            } else {
+                incarnation.handle_timeout(OBEY_TIMEOUT);
+                assert!(matches!(incarnation.state, State::Ending(End::GivenUp(_), _)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_rebuilt_worker_hears_of_a_stop_before_it_goes_live() {
+        let mut incarnation = successor_with_a_witness();
         incarnation.handle_stop(Duration::ZERO);
         actions_after(&mut incarnation, Input::Restored(Box::new(Ok(Default::default()))));
         let actions = actions_after(&mut incarnation, Input::Event(Event::Agreed));

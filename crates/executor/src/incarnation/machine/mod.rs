@@ -30,7 +30,7 @@ use driftwood_protocol::{Boot, ClockShift, Frame, Layer, Position, Span, Spec, S
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::attaching::Contacts;
-use self::ending::{Step, Stop};
+use self::ending::{Parting, Step, Stop};
 use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
@@ -38,7 +38,6 @@ use super::attempts::Attempts;
 use super::checkpointer::Checkpointer;
 use super::core_wait::{CoreWait, Waits};
 use super::limits::CheckpointLimits;
-use super::linger::Linger;
 use super::policy::{Conditions, Guest};
 use super::rate_limiter::RateLimiter;
 use crate::holder::Standing;
@@ -80,7 +79,7 @@ struct Live {
     cpu: Option<Duration>,
     /// Taken when the worker has gone live, and that has been reported.
     recovery: Option<Box<Recovery>>,
-    linger: Option<Linger>,
+    parting: Option<Box<Parting>>,
     core_wait: CoreWait,
 }
 
@@ -216,11 +215,10 @@ impl Incarnation {
         match &self.state {
             State::Agreeing(agreeing) => Some(agreeing.deadline()),
             State::Live(live) => {
-                let checkpointer = self.checkpointer.as_ref().filter(|_| live.linger.is_none());
+                let checkpointer = self.checkpointer.as_ref().filter(|_| live.parting.is_none());
                 let guest = live.guest(self.upgrade.is_some());
                 let deadlines = [
                     live.timer(),
-                    live.linger.as_ref().and_then(Linger::deadline),
                     checkpointer.and_then(|it| it.deadline(&self.around, guest)),
                     self.limiter.deadline(),
                     self.upgrade.as_ref().and_then(|it| it.deadline()),
@@ -242,7 +240,7 @@ impl Incarnation {
     /// The deadline has come.
     pub fn handle_timeout(&mut self, now: Duration) {
         if self.stop_deadline().is_some_and(|at| at <= now) {
-            return self.end_stopped(now);
+            return self.handle_stop_timeout(now);
         }
         self.handle_upgrade_timeout(now);
         let live = match &mut self.state {
@@ -272,13 +270,9 @@ impl Incarnation {
         }
         let guest = live.guest(self.upgrade.is_some());
         let chunks = self.usage.chunks;
-        self.actions.extend(match (&mut live.linger, &mut self.checkpointer) {
-            (Some(linger), _) => {
-                linger.handle_timeout(now).then_some(Action::Sync(Awaiting::Linger))
-            }
-            (None, Some(it)) => it.handle_timeout(now, &self.around, guest, chunks),
-            (None, None) => unreachable!("a live program has been restored"),
-        });
+        if let Some(it) = self.checkpointer.as_mut().filter(|_| live.parting.is_none()) {
+            self.actions.extend(it.handle_timeout(now, &self.around, guest, chunks));
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -287,7 +281,7 @@ impl Incarnation {
 
     /// Whether the worker's events must be left unread for now.
     pub fn is_throttled(&self) -> bool {
-        matches!(self.state, State::Live(_)) && self.limiter.is_paused() && !self.is_parting()
+        matches!(self.state, State::Live(_)) && self.limiter.is_paused() && self.stop.is_none()
     }
 
     /// Whether the worker owes an answer, and only to events that have gathered.
@@ -332,6 +326,7 @@ impl Incarnation {
             Mail::Offer => self.handle_offer(now),
             Mail::PutAway(checkpoint) => self.handle_put_away(now, checkpoint),
             Mail::Stop => self.handle_stop(now),
+            Mail::ForceStop => self.conclude(now),
         }
     }
 
@@ -415,7 +410,7 @@ impl Incarnation {
                     self.tell(News::LongComputation(self.id, entry.next(), chunks));
                 }
             }
-            Awaiting::Linger => self.handle_linger_synced(now),
+            Awaiting::Dismissal => self.dismiss_others(),
             Awaiting::End => self.handle_flushed(entry.next()),
         }
     }
@@ -506,7 +501,10 @@ impl Live {
     }
 
     fn timer(&self) -> Option<Duration> {
-        if let Activity::Blocked { until } = self.activity { until } else { None }
+        match self.activity {
+            Activity::Blocked { until } | Activity::Parting { until } => until,
+            Activity::Busy | Activity::AwaitingSync => None,
+        }
     }
 
     /// A program that is being upgraded must not fall asleep.

@@ -141,7 +141,7 @@ impl Incarnation {
             activity: Activity::Busy,
             cpu: None,
             recovery,
-            linger: None,
+            parting: None,
             core_wait: CoreWait::default(),
         });
         self.first_seen.clear();
@@ -227,7 +227,7 @@ impl Incarnation {
         sleeper: Result<Option<Box<Sleeper>>, LayerError>,
     ) {
         // Its worker has output to send.
-        if self.is_parting() {
+        if self.stop.is_some() {
             return;
         }
         let (outcome, chunks) = (sleeper.as_ref().map(Option::is_some), self.usage.chunks);

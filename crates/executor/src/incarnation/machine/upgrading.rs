@@ -221,7 +221,7 @@ impl Incarnation {
         now: Duration,
         outcome: Result<Position, NotUpgraded>,
     ) {
-        if self.is_parting() {
+        if self.stop.is_some() {
             return;
         }
         let upgrade = match (&self.state, &mut self.upgrade) {
@@ -303,8 +303,9 @@ mod tests {
         let (holders, witnesses, spec, history, permit) = Default::default();
         let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
         let mut it = Incarnation::new(assignment, Default::default(), Default::default());
-        let (cpu, recovery, linger, core_wait) = Default::default();
-        it.state = State::Live(Live { activity: Activity::Busy, cpu, recovery, linger, core_wait });
+        let (cpu, recovery, parting, core_wait) = Default::default();
+        it.state =
+            State::Live(Live { activity: Activity::Busy, cpu, recovery, parting, core_wait });
         it.handle_mail(NOW, order("new"));
         it.handle_upgrade_event(NOW, Event::Clock(ClockReading::default()));
         it.handle_successor(NOW, Ok(Position(0)));

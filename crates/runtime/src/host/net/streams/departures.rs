@@ -39,6 +39,10 @@ impl Streams {
         owed.map(|it| it.sender.kept_bytes() as u64 + 1).sum()
     }
 
+    pub fn resume_window_ms(&self) -> u64 {
+        self.resumables.open.values().map(|it| it.claim.window_ms).max().unwrap_or(0)
+    }
+
     /// Whether a user who is connected is owed more than its anchor can hold.
     pub fn has_unsent_output(&self) -> bool {
         let mut streams = self.resumables.open.keys().map(|key| self.get(*key));

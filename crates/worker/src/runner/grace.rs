@@ -1,0 +1,108 @@
+//! How long the host of a guest that has exited goes on serving its peers, before it leaves the rest to their anchors.
+//!
+//! Only a host can take a resuming user back, so that is worth waiting for. No output is lost when the wait ends.
+
+use std::time::Duration;
+
+/// How long anchors have to acknowledge the rest of its output, which they do as their peers read.
+const DRAIN_MAX: Duration = Duration::from_secs(30);
+/// How long a connected user may read nothing of output that only the program has. An anchor gives any other peer as long.
+const READER_PAUSE_MAX: Duration = Duration::from_secs(600);
+
+/// What the host still has for its peers.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// Whether anchors have acknowledged all its output.
+    pub is_drained: bool,
+    pub has_absent_users: bool,
+    /// How much output users who can resume have yet to confirm.
+    pub unconfirmed_bytes: u64,
+    /// Whether one who is connected is owed more than its anchor can hold.
+    pub has_unsent_output: bool,
+    /// How long they may stay away.
+    pub window: Duration,
+    /// Whether it is attached to every anchor that holds one of its streams.
+    pub is_attached: bool,
+}
+
+pub struct Grace {
+    /// Nobody hears of a failure until the wait is over, so a program that has failed waits for no user.
+    awaits_users: bool,
+    /// What they had yet to confirm when that last changed, and whether any was absent.
+    users: (u64, bool),
+    /// `None` while a living anchor is out of reach, since that time is not its peers' fault.
+    stalled_since: Option<Duration>,
+    limit: Duration,
+}
+
+impl Grace {
+    pub fn new(code: i32) -> Self {
+        Self { awaits_users: code == 0, users: (0, false), stalled_since: None, limit: DRAIN_MAX }
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        Some(self.stalled_since? + self.limit)
+    }
+
+    /// A connection lasts while it makes progress, and for its window after.
+    pub fn is_over(&mut self, backlog: Backlog, now: Duration) -> bool {
+        let Backlog { unconfirmed_bytes, has_absent_users, window, .. } = backlog;
+        let users =
+            if self.awaits_users { (unconfirmed_bytes, has_absent_users) } else { (0, false) };
+        self.limit = match users {
+            (0, false) if backlog.is_drained => return true,
+            (0, false) => DRAIN_MAX,
+            _ if backlog.has_unsent_output => window.max(READER_PAUSE_MAX),
+            _ => window,
+        };
+        let has_changed = std::mem::replace(&mut self.users, users) != users;
+        let since = self.stalled_since.filter(|_| !has_changed).unwrap_or(now);
+        self.stalled_since = (backlog.is_attached || users.1).then_some(since);
+        self.deadline().is_some_and(|at| at <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn owing(unconfirmed_bytes: u64, is_absent: bool) -> Backlog {
+        Backlog {
+            is_drained: is_absent,
+            has_absent_users: is_absent,
+            unconfirmed_bytes,
+            has_unsent_output: !is_absent && unconfirmed_bytes > 1 << 20,
+            window: Duration::from_secs(120),
+            is_attached: true,
+        }
+    }
+
+    fn seconds_until_over(code: i32, backlog: impl Fn(u64) -> Backlog) -> Option<u64> {
+        let mut grace = Grace::new(code);
+        (0..10_000).find(|second| grace.is_over(backlog(*second), Duration::from_secs(*second)))
+    }
+
+    #[test]
+    fn a_user_who_keeps_reading_is_waited_for_and_then_has_its_window() {
+        let reading = |second: u64| owing(2_000 - second.min(1_000), false);
+        assert_eq!(seconds_until_over(0, reading), Some(1_000 + 120));
+        assert_eq!(seconds_until_over(1, reading), Some(30));
+    }
+
+    #[test]
+    fn a_reader_may_pause_for_as_long_as_a_standard_one() {
+        assert_eq!(seconds_until_over(0, |_| owing(3 << 20, false)), Some(600));
+    }
+
+    #[test]
+    fn each_absence_has_the_whole_window() {
+        let away = |second: u64| owing(9, ![100, 200].contains(&second));
+        assert_eq!(seconds_until_over(0, away), Some(201 + 120));
+    }
+
+    #[test]
+    fn the_time_for_which_an_anchor_is_out_of_reach_does_not_count() {
+        let cut = |second| Backlog { is_attached: second >= 500, ..owing(9, false) };
+        assert_eq!(seconds_until_over(0, cut), Some(500 + 120));
+    }
+}
