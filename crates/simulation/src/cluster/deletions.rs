@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::audit::Subject;
-use driftwood_protocol::{Layer, ProgramId};
+use driftwood_protocol::{History, Layer, Lineage, ProgramId};
 
 use super::Cluster;
 use super::chains::{Age, age_of_key, ages_of_part, ends_of_chains};
@@ -66,7 +66,7 @@ impl Cluster {
         if self.unproved.lock().is_empty() {
             return;
         }
-        for (program, history) in self.histories() {
+        for (program, history) in self.histories_that_need_layers() {
             let layers = &history.latest.checkpoint.layers;
             let top = age_of(layers);
             let Some(deletion) = self.unproved.lock().remove(&(program, top)) else { continue };
@@ -115,11 +115,22 @@ impl Cluster {
     /// Its latest, and those that its forks begin with. A program can do without its fallback.
     fn needed_checkpoints(&self, program: ProgramId) -> Vec<Vec<Layer>> {
         let needed =
-            self.histories().into_iter().filter_map(|(id, history)| match history.latest.parent {
+            self.histories_that_need_layers().into_iter().filter_map(|(id, history)| match history
+                .latest
+                .parent
+            {
                 Some(parent) => (parent.id == program).then_some(parent.checkpoint.layers),
                 None => (id == program).then_some(history.latest.checkpoint.layers),
             });
         needed.collect()
+    }
+
+    /// Until its second checkpoint, a program can be rebuilt from the journal alone.
+    fn histories_that_need_layers(&self) -> Vec<(ProgramId, History)> {
+        let needs_layers = |it: &Lineage| !it.checkpoint.layers.is_empty() || it.parent.is_some();
+        let mut all = self.histories();
+        all.retain(|(_, history)| history.lineages().all(needs_layers));
+        all
     }
 
     /// By anybody but their writer's read-back.
