@@ -16,6 +16,7 @@ export const FORMATS = {
 };
 
 const GZIP_FIRST_BYTE = 0x1f;
+const ERROR_CODES = { 2: "Z_NEED_DICT", "-2": "Z_STREAM_ERROR", "-3": "Z_DATA_ERROR", "-4": "Z_MEM_ERROR", "-5": "Z_BUF_ERROR" };
 
 /** How much input a stream takes before it looks for room again. Inflating can make a thousand times as much of it. */
 export const stepBytes = ([Codec]) => (Codec === Inflate ? 512 : Infinity);
@@ -44,7 +45,7 @@ export function openCodec([Codec, format], options, emit) {
     }
     // Left to itself, the package holds back what it has inflated until it has 64 KiB.
     codec.push(bytes, flush === Z_NO_FLUSH && Codec === Inflate && !hasMore ? Z_SYNC_FLUSH : flush);
-    if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err });
-    if (flush === Z_FINISH && !codec.ended) throw new Error("unexpected end of file");
+    if (codec.err) throw Object.assign(new Error(codec.msg), { errno: codec.err, code: ERROR_CODES[codec.err] });
+    if (flush === Z_FINISH && !codec.ended) throw Object.assign(new Error("unexpected end of file"), { errno: -5, code: "Z_BUF_ERROR" });
   };
 }

@@ -28,6 +28,10 @@ export class Interface extends EventEmitter {
       if (partial) this.#emitLine(partial);
       this.close();
     });
+    if (options.input && options.signal) {
+      const listening = EventEmitter.addAbortListener(options.signal, () => this.close());
+      this.once("close", () => listening[Symbol.dispose]());
+    }
     this.input.resume?.();
   }
 

@@ -83,4 +83,16 @@ probeEach("backpressure", {
     await new Promise((resolve) => file.on("close", resolve));
     return stream.getReader().read().catch((error) => error.code);
   },
+  async "a signal closes a reader of lines"() {
+    const late = new AbortController();
+    let closed = 0;
+    for (const signal of [AbortSignal.abort(), late.signal]) readline.createInterface({ input: new PassThrough(), signal }).on("close", () => closed++);
+    late.abort();
+    await turns(2);
+    return closed;
+  },
+  "a damaged or cut gzip ends with a code"() {
+    const inputs = [Buffer.from("not gzip"), zlib.gzipSync("abc").subarray(0, 12)];
+    return Promise.all(inputs.map((bytes) => zlib.createGunzip().end(bytes).toArray().catch(({ code, errno }) => [code, errno])));
+  },
 });
