@@ -21,7 +21,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)
 - [`driftwood dev`, and the time from an edit to a running program](edit-and-run.md)
 - Python: [native extensions](python-extensions.md), [random numbers drawn during a build](build-time-entropy.md), [threads](python-threads.md), [TLS](python-asks-for-tls.md) and [time zones](python-time-zones.md)
-- TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), [servers](node-http.md), and [time zones and files](typescript-time-zones-and-files.md)
+- TypeScript: [AsyncLocalStorage](async-context.md), [Node's modules, rejections and stacks](node-modules.md), [servers](node-http.md), [Unicode](unicode-in-typescript.md), and [time zones and files](typescript-time-zones-and-files.md)
 
 **Names, files and time**
 - [Names and tickets](names-and-tickets.md), and [lifetimes](lifetimes.md)

@@ -20,7 +20,7 @@ Throwing has its price. We first let `process.getuid` throw, and five of six age
 The engine has no locale data, and its `toLocaleString` ignored its arguments: a time in Tokyo came out in UTC, and `"a"` sorted
 after `"B"`. Dates and numbers now come out as in Node.js for plain `en-US`, and anything else throws. `localeCompare` could not
 throw, since frameworks sort with it, so the build takes the root alphabet from Node's own collator. That is exact for single letters
-and the common accents, and knows only three letters that sort as two.
+and the common accents, and knows only three letters that sort as two. [The whole algorithm](unicode-in-typescript.md) has since replaced it.
 
 ## Rejections that nobody handles
 

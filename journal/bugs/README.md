@@ -218,6 +218,12 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [One TypeScript request ran in another's AsyncLocalStorage](typescript-request-sees-another-context.md)
 - [Work on a shared object ran in the first request's AsyncLocalStorage](typescript-shared-object-keeps-a-context.md)
 - [One check of a signature ended a TypeScript program](typescript-signature-ends-the-program.md)
+- [A regular expression deleted the letters that it should keep, and text was folded unlike Node's](typescript-regex-deletes-letters.md)
+- [Three refused uploads ended a TypeScript program](typescript-refused-uploads-end-the-program.md)
+- [An upload ignored its abort](typescript-upload-ignores-its-abort.md)
+- [A WebSocket sent close codes that are forbidden](typescript-sends-forbidden-close-codes.md)
+- [Libraries did not know `fetch`'s errors, and bodies were not streams of bytes](typescript-fetch-errors-and-byte-streams.md)
+- [The clients of Gemini Live and Bedrock could not call](typescript-gemini-and-bedrock-cannot-call.md)
 - [Stubs passed checks for features](typescript-stubs-pass-for-features.md)
 - [TypeScript's timers fired out of order](typescript-timers-out-of-order.md)
 

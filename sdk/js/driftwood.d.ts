@@ -16,7 +16,7 @@ declare module "driftwood" {
      * After an upgrade it is asked again, about each user who is connected.
      */
     handshake?(request: Request, offered: string[]): Handshake | Promise<Handshake>;
-    /** Answers every other HTTP request. If the user leaves first, `request.signal` is aborted and the answer's stream cancelled. */
+    /** Answers every other HTTP request, whose body may still be arriving. If the user leaves first, `request.signal` is aborted and the answer's stream cancelled. */
     fetch?(request: Request): Response | Promise<Response>;
     /** For `driftwood upgrade`: all that new code needs to go on, or `null` in the middle of a turn. */
     saveState?(): string | Uint8Array | null;

@@ -6,9 +6,13 @@ import { dirname } from "node:path";
 import { decode } from "@jridgewell/sourcemap-codec";
 import { build, formatMessages } from "esbuild";
 
+import { awsOverHttp1 } from "./aws.js";
 import { builtins } from "./builtins.js";
 import { namedCalls } from "./calls.js";
+import { withLeftOverBuilds } from "./left-over-builds.js";
 import { splitBundle } from "./split.js";
+
+const CONDITIONS = ["workerd", "worker"];
 
 const NO_NATIVE_CODE = "native code cannot run in a harness; use a pure JavaScript package, or call a service";
 
@@ -20,6 +24,9 @@ const ADDON = /\.node$|^(bindings|node-gyp-build(-optional-packages)?|@mapbox\/n
  * some builds for Node.js need what we lack. See journal/bugs/packages-got-builds-with-other-results.md.
  */
 const FOR_NODE = ["iconv-lite", "stripe"];
+
+/** See guest/text/intl.js. */
+const INTL = { "Intl.Collator": "__driftwood.Collator", "Intl.Segmenter": "__driftwood.Segmenter" };
 
 /** The package that a file belongs to, or else the file. */
 const ownerOf = (path) => path.match(/.*node_modules\/((?:@[^/]+\/)?[^/]+)/)?.[1] ?? path;
@@ -34,8 +41,9 @@ export async function bundleProject(main) {
 
 /** Asking a plugin about every import is slow, so it is asked only about those that have failed. */
 async function bundle(main, unresolved = new Set(), forNode = new Set(FOR_NODE)) {
+  let built;
   try {
-    return await build(options(main, unresolved, forNode));
+    built = await build(options(main, unresolved, forNode));
   } catch ({ errors }) {
     const tied = errors.flatMap(({ location, text }) => (text.startsWith('Could not resolve "cloudflare:') ? ownerOf(location.file) : []));
     if (tied.some((name) => !forNode.has(name))) return bundle(main, unresolved, new Set([...forNode, ...tied]));
@@ -45,6 +53,8 @@ async function bundle(main, unresolved = new Set(), forNode = new Set(FOR_NODE))
     if (native) throw new Error(`${native.text}\nhelp: ${NO_NATIVE_CODE}`);
     throw new Error("\n" + (await formatMessages(errors, { kind: "error" })).join("").trimEnd());
   }
+  const leftOver = (await withLeftOverBuilds(dirname(main), built.metafile.inputs, CONDITIONS)).filter((name) => !forNode.has(name));
+  return leftOver.length > 0 ? bundle(main, unresolved, new Set([...forNode, ...leftOver])) : built;
 }
 
 function options(main, unresolved, forNode) {
@@ -57,12 +67,12 @@ function options(main, unresolved, forNode) {
     // The builds for Cloudflare Workers expect what we have: the web's APIs and Node's modules.
     // Those for browsers do without AsyncLocalStorage, and so lose features without a word.
     platform: "neutral",
-    conditions: ["workerd", "worker"],
+    conditions: CONDITIONS,
     mainFields: ["module", "main"],
     loader: { ".html": "text", ".md": "text", ".txt": "text", ".wasm": "binary" },
     // guest/entry.js sets this.
-    define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename" },
-    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, namedCalls, buildsForNode(forNode), secondChance(unresolved)],
+    define: { "import.meta": "__driftwood.meta", __dirname: "__driftwood.meta.dirname", __filename: "__driftwood.meta.filename", ...INTL },
+    plugins: [builtins((name) => /^(driftwood$|node:)/.test(name) || isBuiltin(name)), addons, awsOverHttp1, namedCalls, buildsForNode(forNode), secondChance(unresolved)],
     // The bundler renames a function or a class whose name is taken. See rewrite.js.
     keepNames: true,
     // The engine keeps the text, so it is made short. Names stay, for the sake of stacks.

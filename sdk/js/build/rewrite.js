@@ -4,13 +4,14 @@
 //   guest/context.js) in `__saved` before it is suspended, and puts it back wherever it can resume.
 //   It keeps the one that it found there in `__outer`, and puts that back when it stops running.
 // - A promise's `resolve` may be given a thenable, so `Promise` and its subclasses have their executors wrapped.
-// - A regular expression that may have `\p{…}` in it is made by guest/regexp.js.
+// - A regular expression that needs Unicode's tables is made by guest/text/regexp.js, and made-code.js sees what `eval` is given.
 // - The bundler gives every function its original name with a call, which few need.
 // - An `import()` that the bundler could not follow goes to the table of built-in modules.
 // - A check for a feature does not see a stub. See features.js.
 
 import { parse } from "acorn";
 
+import { needsTables } from "../guest/text/needs-tables.js";
 import { FeatureChecks } from "./features.js";
 
 /** The last arguments of `suspend`. */
@@ -39,7 +40,7 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
       case "FunctionExpression":
         return node.async && usesContext ? visitAsyncFunction(node) : visitChildren(node, null);
       case "Literal":
-        if (!/\\p\{/i.test(node.regex?.pattern)) return;
+        if (!node.regex || !needsTables(node.regex.pattern, node.regex.flags)) return;
         return insert(node.start, ` __driftwood.RegExp(${JSON.stringify(node.regex.pattern)}, "${node.regex.flags}")`, node.raw.length);
       case "AssignmentExpression":
       case "AssignmentPattern":
@@ -51,9 +52,13 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
         return dropNaming(node.right ?? node.init ?? node.value ?? node.expression, node.computed ? null : (node.left ?? node.id ?? node.key));
       case "CallExpression":
       case "NewExpression":
-        // The bundler renames any variable that would hide the global.
-        if (node.callee.name === "RegExp") insert(node.callee.start, "__driftwood.");
-        else if (usesContext && mayMakePromise(node)) {
+        if (evaluatesText(node)) {
+          const [code, ...others] = node.arguments;
+          visit(node.callee, owner);
+          surround(code.start, "__driftwood.code(", () => visit(code, owner), code.end, ")");
+          return others.forEach((other) => visit(other, owner));
+        }
+        if (usesContext && mayMakePromise(node)) {
           visitConstructor(node.callee, owner);
           return visit(node.arguments[0], owner);
         }
@@ -172,6 +177,13 @@ export function findEdits(source, { usesContext, stubNames = [] }) {
 }
 
 const byPlace = (one, other) => one.at - other.at;
+
+/** `eval(code)`, `(0, eval)(code)` or `globalThis.eval(code)`. The script that wrap.js evaluates has been edited already. */
+function evaluatesText({ callee, arguments: [code] }) {
+  const called = callee.expression?.expressions?.at(-1) ?? callee;
+  const name = /^(globalThis|global|self)$/.test(called.object?.name) ? called.property.name : called.name;
+  return name === "eval" && code !== undefined && code.type !== "SpreadElement" && code.name !== "__script";
+}
 
 /** Code that a compiler has lowered for old engines knows `Promise` by another name. */
 function mayMakePromise({ type, callee, arguments: args }) {

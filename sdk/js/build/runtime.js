@@ -6,17 +6,21 @@ import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 
 import { builtins } from "./builtins.js";
+import { collationWeights } from "./collation.js";
 import { editedPackages } from "./packages.js";
 import { applyEdits, findEdits } from "./rewrite.js";
-import { collationRanks, unicodeProperties } from "./unicode.js";
+import { casedCharacters, cases, normalForms, unicodeProperties } from "./unicode.js";
 import { timeZones } from "./zones.js";
 
 const require = createRequire(import.meta.url);
 
 /** guest/ imports these as `generated:NAME`. Each is text, which a program parses only if it must. */
 const GENERATED = {
-  collation: collationRanks,
+  cased: casedCharacters,
+  cases,
+  collation: collationWeights,
   "node-outline": () => JSON.stringify(nodeOutline()),
+  "normal-forms": normalForms,
   properties: unicodeProperties,
   zones: timeZones,
 };

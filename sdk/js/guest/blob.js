@@ -1,6 +1,7 @@
 // The standard Blob and File. The engine's never frees a File, hides a Blob's bytes from the
 // collector, and ends the program when a Blob's stream is cancelled during a read.
 
+import { byteStream } from "./byte-streams.js";
 import { concat, copyOf } from "./bytes.js";
 
 const PIECE_BYTES = 64 << 10;
@@ -58,13 +59,8 @@ export class Blob extends Uncloneable {
   }
 
   stream() {
-    let unread = this.#bytes;
-    const pull = (output) => {
-      if (unread.length === 0) return output.close();
-      output.enqueue(unread.slice(0, PIECE_BYTES));
-      unread = unread.subarray(PIECE_BYTES);
-    };
-    return new ReadableStream({ pull }, { highWaterMark: 0 });
+    let at = 0;
+    return byteStream(() => (at < this.size ? this.#bytes.slice(at, (at += PIECE_BYTES)) : undefined));
   }
 
   [Symbol.for("nodejs.util.inspect.custom")]() {

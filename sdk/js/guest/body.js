@@ -4,7 +4,8 @@
 import { URLSearchParams } from "whatwg-url-minimum";
 
 import { Blob, contentOf } from "./blob.js";
-import { concat, copyOf, isBinary } from "./bytes.js";
+import { byteStream, gather, isByteStream, TooLong } from "./byte-streams.js";
+import { copyOf, isBinary } from "./bytes.js";
 import { encodeMultipart, FormData, parseForm, refuseImitation } from "./form-data.js";
 import { isDisturbed } from "./streams.js";
 
@@ -12,6 +13,16 @@ const decoder = new TextDecoder();
 
 /** The bodies whose `Content-Encoding` no longer describes them. */
 export const decoded = new WeakSet();
+
+/** The host's limit on a request that is sent. One that is received may be longer only if it is read as a stream. */
+const MAX_WHOLE_BYTES = 64 << 20;
+/** The bodies that users send, each with the length that it was said to have. */
+const limited = new WeakMap();
+
+export const limitWhole = (stream, declaredBytes) => void limited.set(stream, declaredBytes);
+
+/** All of a Request's content, to be sent and not changed. */
+export let contentToSend;
 
 /** Each gives a Request's or a Response's content to another, which has none. */
 export let moveContent, shareContent;
@@ -32,11 +43,17 @@ export class Body {
     };
     shareContent = (from, to) => {
       check(from);
-      const isDecoded = decoded.has(from.#content);
-      if (from.#content instanceof ReadableStream) [from.#content, to.#content] = split(from.#content);
-      else to.#content = from.#content;
-      if (isDecoded) decoded.add(from.#content).add(to.#content);
+      const original = from.#content;
+      if (original instanceof ReadableStream) [from.#content, to.#content] = isByteStream(original) ? original.tee() : split(original);
+      else to.#content = original;
+      for (const branch of [from.#content, to.#content]) {
+        if (decoded.has(original)) decoded.add(branch);
+        if (limited.has(original)) limitWhole(branch, limited.get(original));
+      }
     };
+    // Node.js sends a stream of text too.
+    const toBytes = (chunk) => (typeof chunk === "string" || isBinary(chunk) ? copyOf(chunk) : chunk);
+    contentToSend = (request) => request.#read({ signal: request.signal, mostBytes: MAX_WHOLE_BYTES, toBytes });
   }
 
   /** Gives `headers` the type that the body implies, unless they have one. */
@@ -60,7 +77,7 @@ export class Body {
   }
 
   async arrayBuffer() {
-    return (await this.#read()).slice().buffer;
+    return (await this.#readOwn()).buffer;
   }
 
   async blob() {
@@ -68,7 +85,7 @@ export class Body {
   }
 
   async bytes() {
-    return (await this.#read()).slice();
+    return this.#readOwn();
   }
 
   async formData() {
@@ -83,19 +100,18 @@ export class Body {
     return decoder.decode(await this.#read());
   }
 
-  /** The result may share its memory with a Blob or a chunk. */
-  async #read() {
+  async #readOwn() {
+    return this.#content instanceof Blob ? (await this.#read()).slice() : this.#read();
+  }
+
+  /** The result shares its memory with the content, if that is a Blob. */
+  async #read(limits = limited.has(this.#content) ? { mostBytes: MAX_WHOLE_BYTES } : {}) {
     if (this.#content === null) return new Uint8Array();
     const taken = new Body();
     moveContent(this, taken);
     if (taken.#content instanceof Blob) return contentOf(taken.#content);
-    const [reader, parts] = [taken.#content.getReader(), []];
-    for (let next; !(next = await reader.read()).done; ) {
-      if (!(next.value instanceof Uint8Array)) throw new TypeError("the stream of a body must give Uint8Arrays");
-      // A Buffer's `slice` does not copy.
-      parts.push(new Uint8Array(next.value.buffer, next.value.byteOffset, next.value.length));
-    }
-    return concat(parts);
+    if (limited.get(taken.#content) > MAX_WHOLE_BYTES) throw new TooLong(MAX_WHOLE_BYTES);
+    return gather(taken.#content, limits);
   }
 }
 
@@ -110,15 +126,18 @@ function extract(body) {
   if (body instanceof URLSearchParams) return [new Blob([body]), "application/x-www-form-urlencoded;charset=UTF-8"];
   if (isBinary(body)) return [new Blob([body])];
   refuseImitation(body);
-  if (typeof body[Symbol.asyncIterator] === "function") return [ReadableStream.from(piecesOf(body))];
+  if (typeof body[Symbol.asyncIterator] === "function") return [streamOf(body[Symbol.asyncIterator]())];
   return [new Blob([body]), "text/plain;charset=UTF-8"];
 }
 
-async function* piecesOf(iterable) {
-  for await (const piece of iterable) {
-    if (typeof piece !== "string" && !(piece instanceof Uint8Array)) throw new TypeError("the pieces of a body must be strings or Uint8Arrays");
-    yield copyOf(piece);
-  }
+function streamOf(iterator) {
+  const next = async () => {
+    const { done, value } = await iterator.next();
+    if (done) return undefined;
+    if (typeof value !== "string" && !(value instanceof Uint8Array)) throw new TypeError("the pieces of a body must be strings or Uint8Arrays");
+    return copyOf(value);
+  };
+  return byteStream(next, async () => void (await iterator.return?.()));
 }
 
 /** Like `tee`, but the second branch has its own copy of each chunk, made before the first can change it. */

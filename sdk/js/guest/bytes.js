@@ -28,8 +28,10 @@ export function latin1Of(bytes) {
 }
 
 /** A single part is returned as it is. */
-export function concat(parts) {
-  if (parts.length === 1) return parts[0];
+export const concat = (parts) => (parts.length === 1 ? parts[0] : join(parts));
+
+/** Always in a new buffer. */
+export function join(parts) {
   const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
   parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
   return whole;

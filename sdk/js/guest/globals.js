@@ -4,6 +4,8 @@ import "./date.js";
 import "./listeners.js";
 import "./locale.js";
 import "./stack.js";
+import "./text/intl.js";
+import "./text/made-code.js";
 
 import { Buffer } from "node:buffer";
 import { URL, URLSearchParams } from "whatwg-url-minimum";

@@ -23,11 +23,21 @@ export function parseUrl(text) {
   return new URL(address);
 }
 
+/** Takes one protocol, a list of them, or `{ protocols, headers }`. */
+export function parseTerms(options) {
+  const { protocols: given = [], headers } = options?.[Symbol.iterator] ? { protocols: options } : (options ?? {});
+  const protocols = typeof given === "string" ? [given] : Array.from(given, String);
+  const isRepeated = new Set(protocols.map((name) => name.toLowerCase())).size < protocols.length;
+  if (isRepeated || !protocols.every((name) => /^[\w!#$%&'*+.^`|~-]+$/.test(name))) {
+    throw new DOMException("the protocols of a WebSocket must be distinct tokens", "SyntaxError");
+  }
+  return { protocols, headers: new Headers(headers) };
+}
+
 /** Returns the protocol that the server chose, or the empty string. */
-export async function requestUpgrade(connection, url, options) {
+export async function requestUpgrade(connection, url, { protocols, headers: extra }) {
   const key = crypto.getRandomValues(new Uint8Array(16)).toBase64();
-  const protocols = [options?.protocols ?? []].flat();
-  const fields = [["host", url.host], ...UPGRADE, ["sec-websocket-version", 13], ["sec-websocket-key", key], ...new Headers(options?.headers)];
+  const fields = [["host", url.host], ...UPGRADE, ["sec-websocket-version", 13], ["sec-websocket-key", key], ...extra];
   if (protocols.length > 0) fields.push(["sec-websocket-protocol", protocols.join(", ")]);
   writeHead(connection, `GET ${url.pathname}${url.search} HTTP/1.1`, fields);
 

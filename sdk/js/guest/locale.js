@@ -2,8 +2,11 @@
 //
 // Here each gives what Node.js would in `en-US`, or throws.
 
-import { compare } from "./collation.js";
+import "./text/case.js";
+
 import { shownIn } from "./date.js";
+import { compare } from "./text/collation.js";
+import { normalize } from "./text/normal-forms.js";
 import { Zone } from "./zones.js";
 
 const ADVICE = "a harness has no locale data; use toISOString or toFixed, or a package such as @formatjs/intl-datetimeformat";
@@ -64,9 +67,15 @@ function decimal(text, fewest, most) {
   return digits.slice(0, point).replace(/\B(?=(\d{3})+$)/g, ",") + (kept && `.${kept}`);
 }
 
+/** Returns a function that compares two texts. */
+export function collator(method, locales, options) {
+  const understood = { numeric: [true, false], sensitivity: ["base", "accent", "case", "variant"], usage: ["sort"], ignorePunctuation: [false], caseFirst: ["false"] };
+  const settings = { ...accept(method, locales, options, understood) };
+  return (one, other) => compare(`${one}`, `${other}`, settings);
+}
+
 define(String.prototype, "localeCompare", function (other, locales, options) {
-  const understood = { numeric: [true, false], sensitivity: ["base", "accent", "case", "variant"], usage: ["sort"] };
-  return compare(String(this), String(other), accept("localeCompare", locales, options, understood));
+  return collator("localeCompare", locales, options)(this, other);
 });
 
 for (const [name, plain] of [["toLocaleLowerCase", "toLowerCase"], ["toLocaleUpperCase", "toUpperCase"]]) {
@@ -78,6 +87,5 @@ for (const [name, plain] of [["toLocaleLowerCase", "toLowerCase"], ["toLocaleUpp
 }
 
 define(String.prototype, "normalize", function (form = "NFC") {
-  if (!/^NFK?[CD]$/.test(form)) throw new RangeError("the form must be NFC, NFD, NFKC or NFKD");
-  return /^[\0-\x7f]*$/.test(this) ? String(this) : require("unorm")[form.toLowerCase()](String(this));
+  return normalize(String.prototype.concat.call(this), `${form}`);
 });

@@ -2,14 +2,13 @@
 
 import { acceptUsers } from "./accept.js";
 import { decoded } from "./body.js";
-import { concat } from "./bytes.js";
+import { TooLong } from "./byte-streams.js";
 import { acceptUpgrade } from "./handshake.js";
-import { LAST_CHUNK, readBody, readRequestHead, writeChunk, writeHead } from "./http.js";
+import { LAST_CHUNK, readRequestHead, writeChunk, writeHead } from "./http.js";
 import { callBack, report } from "./report.js";
 import { answerAboutState, isAboutState } from "./state.js";
+import { Upload } from "./upload.js";
 import { ACCEPTED, WebSocket } from "./websocket.js";
-
-const MAX_BODY_BYTES = 64 << 20;
 
 /** See driftwood.d.ts. */
 export function serve(handlers) {
@@ -19,19 +18,26 @@ export function serve(handlers) {
 
 async function handle(connection, handlers) {
   const departure = new AbortController();
-  const head = await readRequestHead(connection);
-  const request = await readRequest(connection, head, departure.signal);
-  if (isAboutState(head.line, handlers)) return answerAboutState(connection, request, handlers);
+  const { line, headers } = await readRequestHead(connection);
+  const [method, target] = line;
+  const upload = ["GET", "HEAD"].includes(method) ? undefined : new Upload(connection, headers, departure);
+  const request = new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body: upload?.stream, signal: departure.signal });
+  if (isAboutState(line, handlers)) return answerAboutState(connection, request, handlers);
   // A handler may never return, so the connection is given back without waiting for it.
-  const stopWatching = connection.watchForEnd(() => (connection.close(), departure.abort()));
-  const key = handlers.websocket && request.headers.get("sec-websocket-key");
+  const leave = () => (connection.close(), departure.abort());
+  const stopWatching = upload ? undefined : connection.watchForEnd(leave);
+  upload?.ended.then((hasLasted) => (hasLasted ? connection.watchForEnd(leave) : leave()));
+  const key = handlers.websocket && !upload && request.headers.get("sec-websocket-key");
   const outcome = await (key ? agreeOnTerms(handlers, request) : respond(handlers, request)).catch((error) => {
+    if (error instanceof TooLong) return new Response("Content Too Large\n", { status: 413 });
     reportUnlessAborted(error, request);
     return serverError();
   });
   if (outcome instanceof Response) {
-    await writeResponse(connection, request, outcome).catch((error) => reportUnlessAborted(error, request));
+    const isWhole = await writeResponse(connection, request, outcome).then(() => true, (error) => reportUnlessAborted(error, request));
     if (connection.isBroken) departure.abort();
+    // Only the close tells the user that an answer is cut.
+    if (upload && isWhole) await upload.finish();
     return connection.close();
   }
   stopWatching();
@@ -68,17 +74,6 @@ async function respond(handlers, request) {
   const response = await handlers.fetch(request);
   if (response instanceof Response) return response;
   throw new TypeError("the `fetch` handler must return a Response");
-}
-
-async function readRequest(connection, { line: [method, target], headers }, signal) {
-  const parts = [];
-  let room = MAX_BODY_BYTES;
-  for await (const part of readBody(connection, headers)) {
-    if ((room -= part.length) < 0) throw new RangeError("the request's body is too long");
-    parts.push(part);
-  }
-  const body = ["GET", "HEAD"].includes(method) ? undefined : concat(parts);
-  return new Request(`http://${headers.get("host") ?? "localhost"}${target}`, { method, headers, body, signal });
 }
 
 /** Every body goes in chunks, so that a cut one does not look whole. The anchor takes them apart for a user of HTTP/1.0. */

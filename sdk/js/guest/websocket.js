@@ -4,14 +4,14 @@ import { concat } from "./bytes.js";
 import { Connection } from "./connection.js";
 import { bindContext } from "./context.js";
 import { encode, Opcode, read, Violation } from "./frames.js";
-import { parseUrl, requestUpgrade } from "./handshake.js";
+import { parseTerms, parseUrl, requestUpgrade } from "./handshake.js";
 import { cancelTask, hold, release, scheduleTask } from "./lifetime.js";
 import { callBack } from "./report.js";
 import { withTicks } from "./ticks.js";
 
 const MAX_MESSAGE_BYTES = 64 << 20;
 const CLOSE_PATIENCE_MS = 30_000;
-const [NO_STATUS, ABNORMAL] = [1005, 1006];
+const [NORMAL, NO_STATUS, ABNORMAL] = [1000, 1005, 1006];
 const [CONNECTING, OPEN, CLOSING, CLOSED] = [0, 1, 2, 3];
 const STATES = { CONNECTING, OPEN, CLOSING, CLOSED };
 
@@ -60,6 +60,7 @@ export class WebSocket extends EventTarget {
     super();
     const accepted = options?.[ACCEPTED];
     const target = accepted ? undefined : parseUrl(url);
+    const terms = accepted ? undefined : parseTerms(options);
     this.url = target?.href ?? url;
     this.#isClient = !accepted;
     this.binaryType = accepted ? "arraybuffer" : "blob";
@@ -67,7 +68,7 @@ export class WebSocket extends EventTarget {
     this.#connection = accepted;
     hold(this);
     // By then, whoever is given this object has added listeners.
-    scheduleTask(bindContext(() => this.#run(target, options)), 0);
+    scheduleTask(bindContext(() => this.#run(target, terms)), 0);
   }
 
   get bufferedAmount() {
@@ -87,14 +88,22 @@ export class WebSocket extends EventTarget {
     } else this.#send(this.#frame(Opcode.TEXT, encoder.encode(data)));
   }
 
-  close(code = 1000, reason = "") {
+  /** The standard gives a client only 1000 and the codes from 3000. A server has all that may be sent, as in the package `ws`. */
+  close(code = undefined, reason = undefined) {
+    const number = code === undefined ? NORMAL : Math.round(code);
+    const isAllowed = this.#isClient ? number === NORMAL || isApplications(number) : mayBeSent(number);
+    if (!isAllowed) throw new DOMException(`${code} is not a code with which a WebSocket can be closed`, "InvalidAccessError");
+    const text = encoder.encode(reason === undefined ? "" : `${reason}`);
+    if (text.length > 123) throw new DOMException("the reason for closing is over 123 bytes", "SyntaxError");
+    this.#beginClosing(this.#isClient && code === undefined && text.length === 0 ? NO_STATUS : number, text);
+  }
+
+  #beginClosing(code, text = []) {
     if (this.readyState >= CLOSING) return;
-    const text = encoder.encode(reason);
-    if (text.length > 123) throw new SyntaxError("the reason for closing is over 123 bytes");
     const wasOpen = this.readyState === OPEN;
     this.readyState = CLOSING;
     if (!wasOpen) return void this.#connection?.close();
-    this.#send(this.#frame(Opcode.CLOSE, new Uint8Array([code >> 8, code, ...text])));
+    this.#send(this.#frame(Opcode.CLOSE, new Uint8Array(code === NO_STATUS ? [] : [code >> 8, code, ...text])));
     this.#closeTimer = scheduleTask(() => this.#connection.close(), CLOSE_PATIENCE_MS);
   }
 
@@ -125,9 +134,9 @@ export class WebSocket extends EventTarget {
       if (this.#isClient) await this.#connect(target, options);
       this.#emit(new Event("open"));
       ending = { ...parseClose(await this.#receiveUntilClose()), wasClean: true };
-      this.close(ending.code === NO_STATUS ? undefined : ending.code);
+      this.#beginClosing(ending.code);
     } catch (error) {
-      if (error instanceof Violation) this.close(error.code, error.message);
+      if (error instanceof Violation) this.#beginClosing(error.code, encoder.encode(error.message));
       this.readyState = CLOSED;
       // A user who leaves without a word is no error of a server's.
       const isError = this.#isClient || error instanceof Violation || this.#connection.isBroken;
@@ -147,8 +156,7 @@ export class WebSocket extends EventTarget {
     };
     checkWanted();
     this.#connection = Connection.open(url.hostname, url.port || (url.protocol === "wss:" ? 443 : 80), url.protocol === "wss:");
-    const isList = typeof options === "string" || Array.isArray(options);
-    this.protocol = await requestUpgrade(this.#connection, url, isList ? { protocols: options } : options);
+    this.protocol = await requestUpgrade(this.#connection, url, options);
     checkWanted();
     this.readyState = OPEN;
   }
@@ -184,9 +192,15 @@ export class WebSocket extends EventTarget {
 Object.assign(WebSocket, STATES);
 Object.assign(WebSocket.prototype, STATES);
 
+const isApplications = (code) => code >= 3000 && code <= 4999;
+/** RFC 6455, section 7.4. */
+const mayBeSent = (code) => (code >= NORMAL && code <= 1014 && ![1004, NO_STATUS, ABNORMAL].includes(code)) || isApplications(code);
+
 function parseClose(payload) {
-  if (payload.length < 2) return { code: NO_STATUS };
-  return { code: (payload[0] << 8) | payload[1], reason: textOf(payload.subarray(2)) };
+  if (payload.length === 0) return { code: NO_STATUS };
+  const code = (payload[0] << 8) | payload[1];
+  if (payload.length === 1 || !mayBeSent(code)) throw new Violation(1002, "forbidden close code");
+  return { code, reason: textOf(payload.subarray(2)) };
 }
 
 function textOf(bytes) {

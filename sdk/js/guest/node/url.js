@@ -16,4 +16,8 @@ function format(target, options) {
   return text.replace(/(?<=^[^/]*\/\/(?:[^/@]*@)?)[^/@:]+(?=(:\d+)?(\/|$))/, toUnicode);
 }
 
-export default { ...url, format, pathToFileURL, URL, URLSearchParams };
+/** The package's own only encode, and do not fold case or normalize first. */
+const domainToASCII = (domain) => (URL.canParse(`ws://${domain}`) ? new URL(`ws://${domain}`).hostname : "");
+const domainToUnicode = (domain) => url.domainToUnicode(domainToASCII(domain));
+
+export default { ...url, domainToASCII, domainToUnicode, format, pathToFileURL, URL, URLSearchParams };

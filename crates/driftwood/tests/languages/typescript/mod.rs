@@ -4,6 +4,7 @@ mod departures;
 mod dials;
 mod frameworks;
 mod network;
+mod uploads;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -87,16 +88,25 @@ fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<
 
 #[test]
 fn a_package_whose_other_builds_differ_gets_the_one_for_node() -> Result<()> {
-    let project = Project::bare("typescript", "main.ts", "import 'iconv-lite'; import 'other';")?;
+    const THREE_BUILDS: &str = r#"{"exports": {".":
+        {"browser": "./browser.js", "node": {"import": "./node.js"}, "default": "./stubs.js"}}}"#;
+    let main = "import 'iconv-lite'; import 'other'; import 'three';";
+    let project = Project::bare("typescript", "main.ts", main)?;
     for name in ["iconv-lite", "other"] {
         let write = |file, text: &str| project.write(&format!("node_modules/{name}/{file}"), text);
         write("package.json", r#"{"exports": {"node": "./node.js", "default": "./web.js"}}"#)?;
         write("node.js", &format!("console.log('{name} for node')"))?;
         write("web.js", &format!("console.log('{name} for the web')"))?;
     }
+    project.write("node_modules/three/package.json", THREE_BUILDS)?;
+    for build in ["browser", "node", "stubs"] {
+        let text = format!("console.log('three for {build}')");
+        project.write(&format!("node_modules/three/{build}.js"), &text)?;
+    }
     project.build()?;
     let module = String::from_utf8_lossy(&fs::read(project.path("agent.wasm"))?).into_owned();
     assert!(module.contains("iconv-lite for node") && module.contains("other for the web"));
+    assert!(module.contains("three for node") && !module.contains("three for stubs"));
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use tungstenite::protocol::CloseFrame;
 use tungstenite::protocol::frame::coding::CloseCode;
 use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
-use super::departures;
+use super::{departures, uploads};
 use crate::DRIFTWOOD;
 use crate::chat::get;
 use crate::project::Project;
@@ -54,6 +54,22 @@ fn agree_on_protocols(url: &str) -> Result<()> {
     let refusal = open("private")?.err().context("a refused WebSocket was opened")?;
     assert!(refusal.to_string().contains("401"), "{refusal}");
     Ok(())
+}
+
+fn close_only_with_codes_that_may_be_sent(url: &str) -> Result<()> {
+    let reason = "InvalidAccessError SyntaxError, InvalidAccessError SyntaxError".into();
+    let close = Message::Close(Some(CloseFrame { code: CloseCode::Policy, reason }));
+    assert_eq!(open_websocket(&format!("{url}close"))?.read()?, close);
+
+    let mut user = open_websocket(&format!("{url}unlisted"))?;
+    // A masked close with the code 1006, which the library would not send.
+    user.get_mut().write_all(b"\x88\x82\0\0\0\0\x03\xee")?;
+    loop {
+        if let Message::Close(frame) = user.read()? {
+            assert_eq!(frame.context("no code")?.reason, "forbidden close code");
+            return Ok(());
+        }
+    }
 }
 
 fn relay_through_a_move_and_a_kill(cluster: &Cluster, url: &str, at: &TcpListener) -> Result<()> {
@@ -141,6 +157,7 @@ fn show_an_old_client_that_an_answer_is_cut(url: &str) -> Result<()> {
 fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() -> Result<()> {
     let project = Project::bare("typescript", "main.ts", include_str!("server.ts"))?;
     project.write("departures.ts", include_str!("departures.ts"))?;
+    project.write("uploads.ts", include_str!("uploads.ts"))?;
     project.write("package.json", r#"{"dependencies": {"ws": "8.23.4"}}"#)?;
     project.build()?;
     // One port has both WebSockets and pages, as a realtime model's has.
@@ -162,6 +179,8 @@ fn a_typescript_program_opens_websockets_takes_uploads_and_sees_users_leave() ->
     let refusals = get(&format!("{url}tls"))?;
     assert_eq!(refusals.matches("allows it with TLS").count(), 4, "{refusals}");
     agree_on_protocols(&url)?;
+    close_only_with_codes_that_may_be_sent(&url)?;
+    uploads::check(&url)?;
     departures::check(&cluster)?;
 
     for client in ["standard", "ws"] {

@@ -11,6 +11,7 @@ import { serve } from "driftwood";
 import NodeWebSocket from "ws";
 
 import { serveDepartures } from "./departures.ts";
+import { answerAboutUploads } from "./uploads.ts";
 
 const upstreamUrl = process.env.UPSTREAM!;
 let cutNow;
@@ -22,6 +23,18 @@ function askForTls() {
   const failureOf = (client) => new Promise((resolve) => (client.on ? client.on("error", resolve) : (client.onerror = resolve)));
   const clients = [new WebSocket(`wss://${host}`), new NodeWebSocket(`wss://${host}`), https.get(`https://${host}`), tls.connect(Number(port), hostname).end("password")];
   return Promise.all(clients.map(async (client) => (await failureOf(client)).message));
+}
+
+/** Tries to close it in ways that are not allowed, and says how each was refused. */
+function closeBadly(socket: WebSocket, codes: number[]) {
+  const refusal = (code: number, reason = "") => {
+    try {
+      socket.close(code, reason);
+    } catch ({ name }) {
+      return name;
+    }
+  };
+  return `${[...new Set(codes.map((code) => refusal(code)))]} ${refusal(1000, "é".repeat(62))}`;
 }
 
 /** Leaves some files, and says when there was room for no more. */
@@ -53,6 +66,13 @@ start({
 
   websocket(user, { url }) {
     if (user.protocol) return user.send(user.protocol);
+    if (url.endsWith("/close")) {
+      const forbidden = [0, 999, 1004, 1005, 1006, 1015, 2999, 5000, NaN];
+      const client = new WebSocket(upstreamUrl);
+      const refusals = `${closeBadly(user, forbidden)}, ${closeBadly(client, [...forbidden, 1001, 1011])}`;
+      client.close();
+      return user.close(1008, refusals);
+    }
     const Client = url.endsWith("/ws") ? NodeWebSocket : WebSocket;
     const upstream = new Client(url.endsWith("/unlisted") ? "wss://unlisted.example" : upstreamUrl);
     upstream.onopen = () => user.send("open");
@@ -63,6 +83,7 @@ start({
   },
 
   async fetch(request) {
+    if (request.url.includes("/uploads/")) return answerAboutUploads(request);
     request.signal.onabort = () => departures++;
     switch (new URL(request.url).pathname) {
       case "/endless":

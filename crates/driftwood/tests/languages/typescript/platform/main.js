@@ -1,6 +1,7 @@
 // Prints what each part of the platform does. The test runs it in Node.js too, and wants the
 // same output, so nothing that it prints may depend on the machine.
 
+import "./aws.js";
 import "./backpressure.js";
 import "./bodies.js";
 import "./bytes.js";
@@ -11,8 +12,10 @@ import "./http.js";
 import "./keys.js";
 import "./modules.js";
 import "./order.js";
+import "./patterns.js";
 import "./pieces.js";
 import "./servers.js";
+import "./streamed-bodies.js";
 import "./zones.js";
 import "./text.js";
 import { ENDINGS } from "./endings.js";

@@ -13,10 +13,17 @@ async function sendLines({ count, width = 0, end }, response) {
   if (end === "badly") response.destroy();
 }
 
+/** The paths of the requests to /noted that have arrived whole, since it was last asked. */
+const noted = [];
+
 const server = createServer(async (request, response) => {
   const { status = 200, reason, hex, ...headers } = Object.fromEntries(new URL(request.url, "http://server").searchParams);
   if (request.url.startsWith("/lines")) return sendLines(headers, response);
-  const body = await buffer(request);
+  if (request.url === "/loop") return response.writeHead(302, { location: "/loop" }).end();
+  if (request.url === "/notes") return response.end(noted.splice(0).join());
+  const body = await buffer(request).catch(() => {});
+  if (!body) return;
+  if (request.url.startsWith("/noted")) noted.push(request.url);
   response.setHeader("x-agent", `${request.headers["user-agent"]} ${request.headers.accept}`);
   response.writeHead(Number(status), reason, { connection: "close", "content-type": request.headers["content-type"] ?? "none", ...headers });
   response.end(hex === undefined ? body : Buffer.from(hex, "hex"));
