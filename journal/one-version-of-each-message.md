@@ -41,6 +41,28 @@ a backup of an old cluster that the old version could not open, just when it was
 A command can still take several commits, so a repeat still makes up for what is missing. Receipts of level 3 are read from the audit log. Level 2 left none, so until the first receipt of level 4
 every earlier stamp counts as stale, and its caller tries once more.
 
+## Level 3 had been changed in place
+
+fa16bc80 had rewritten level 3's fixtures, and had added whole programs that its own runtime wrote. The fixtures are b7b7bdf6's again, and that commit's runtime wrote the programs anew.
+It also wrote the journals of 241 runs of its own test scenarios, 116 of them at level 2, in 80 kB. They take the place of the tests that ran a scenario at level 2, which no build can do any more.
+
+Three of fa16bc80's changes looked as if they could break stored data, and none does:
+
+- A ledger's header has the same bytes. It is only checked more strictly.
+- `Rescue` and `OldCode` each gained a field, which has a default.
+- Applying an `Ack` now ends a stream's dial. That is replayed, but b7b7bdf6 journaled any acknowledgement of a dialling stream as `Dialled`, so no stored journal has such an `Ack`.
+
+## What was run
+
+`make releases` has these tests. They ran on four cores of a busy machine, with the old commits' release builds and a debug build of this one.
+
+| Check | Result |
+|---|---|
+| Killed clusters of levels 1, 2 and 3, on embedded and on replicated stores. Awake, sleeping, long-sleeping, failed, forked and rescued programs, in Go, Python and TypeScript. Then another kill, and a drain of each executor. | Each program had all its words, in memory and in its file. Level 1 has no long sleepers. |
+| Backups of levels 2 and 3, restored by this build | Whole, with Go programs. With all three languages the restore was still compiling when the test gave up after 300 s, as nine compilers shared the four cores. So levels 2 and 3 ran in parts, and not as one test. |
+| The step from b7b7bdf6 under 16 resuming users, on replicated stores | The cluster was stopped for 24 s. Of 283,657 events none was lost, none of 2,824 turns broke, and nobody had to connect again. |
+| A controller, an executor, an anchor, a successor and a backup of the other release, before and after that step | Each was refused with the level in its error. The leader, its term and all other nodes stayed. |
+
 ## Wrong guesses
 
 - That the step from level 1 could be used again as it was. It [would have deposed a quiet old leader](bugs/a-new-controller-would-have-deposed-a-quiet-older-leader.md).
