@@ -155,7 +155,7 @@ mod tests {
             Report::Diverged(id, text()),
             Report::RefusedCode(ModuleHash(String::new()), text()),
             Report::Console { request: 0, excerpt },
-            Report::Streams { request: 0, streams: vec![stream; 4_000] },
+            Report::Streams { request: 0, streams: vec![stream; 4_000], last_turn: None },
         ] {
             let json = serde_json::to_string(&report.clipped()).unwrap();
             assert!(json.len() < 3 << 20, "{json:.100}");

@@ -437,6 +437,8 @@ pub enum Report {
         request: u64,
         /// Oldest first.
         streams: Vec<Summary>,
+        /// Nothing, if the program has had none.
+        last_turn: Option<crate::turn::Turn>,
     },
     /// That anchor has had no answer from the leader, and asks through this executor. Answered by `Relay`.
     Inquire(Boot, Vec<Inquiry>),

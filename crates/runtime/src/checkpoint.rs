@@ -7,6 +7,8 @@
 //! └─────────┴──────────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
+//! From level 4 on, a `stored::Appendix` follows.
+//!
 //! The image layer that holds this state has a checksum, so the version can be trusted.
 
 use driftwood_protocol::{FormatLevel, ModuleHash};
@@ -48,8 +50,11 @@ pub(crate) fn encode(owner: &Owner, guest: &Saved, recorder: &Recorder) -> Vec<u
         state,
         idle: idle.store(),
     };
-    postcard::to_stdvec(&(FormatLevel::CURRENT.version(), checkpoint))
-        .expect("stored types are plain data")
+    format::encode(&(
+        FormatLevel::CURRENT.version(),
+        checkpoint,
+        recorder.state.host.store_appendix(),
+    ))
 }
 
 /// It may also be the last checkpoint of the owner's `predecessor`.
@@ -61,7 +66,11 @@ pub(crate) fn decode(
     let (version, body) = bytes.split_first().ok_or(Malformed("it is empty"))?;
     let level = FormatLevel::of_version(*version)
         .map_err(|format| Fault::Unsupported("checkpoint", format))?;
-    let checkpoint = format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?;
+    let (checkpoint, appendix) = if level >= FormatLevel::V4 {
+        format::decode_whole(body)?
+    } else {
+        (format::decode_at::<v1::Checkpoint, stored::Checkpoint>(level, body)?, Default::default())
+    };
     let found = Owner::load(checkpoint.owner)?;
     if predecessor == Some(&found.uid) {
         return Ok(Decoded { guest: None, state: State::load(checkpoint.state)?, idle: None });
@@ -71,9 +80,11 @@ pub(crate) fn decode(
             "the checkpoint belongs to {found:?}, not to {owner:?}"
         )));
     }
+    let mut state = State::load(checkpoint.state)?;
+    state.host.load_appendix(appendix)?;
     Ok(Decoded {
         guest: Some(Saved::load(checkpoint.guest)?),
-        state: State::load(checkpoint.state)?,
+        state,
         idle: Convert::load(checkpoint.idle)?,
     })
 }

@@ -7,12 +7,13 @@ use driftwood_protocol::{Boot, FileLimits, Offset};
 
 use crate::format::stored::Record as Stored;
 use crate::format::{Convert, Malformed};
-use crate::host::{Arrival, Key, Seed, SocketId};
+use crate::host::{Arrival, Key, Mark, Seed, SocketId};
 
 /// One change to host state that the guest did not cause.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Record<'a> {
     Network(Arrival<'a>),
+    Turn(Mark),
     /// The guest's clock catches up with the real one.
     Elapsed {
         us: u64,
@@ -133,6 +134,9 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                     Stored::Inherit { call: call.store(), carried }
                 }
             },
+            Self::Turn(Mark::Turn(turn)) => Stored::Turn(turn.store()),
+            Self::Turn(Mark::Finish { calls, took_ms }) => Stored::FinishTurn { calls, took_ms },
+            Self::Turn(Mark::Rest { calls }) => Stored::Rest { calls },
             Self::Elapsed { us } => Stored::Elapsed { us },
             Self::Waiting { after_us } => Stored::Waiting { after_us },
             Self::WallJump { ns } => Stored::WallJump { ns },
@@ -220,6 +224,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::Egress(rules) => return Ok(Self::EgressWithoutResume(rules)),
             Stored::Predecessor(bytes) => return Ok(Self::Predecessor(bytes)),
             Stored::Files { piece, more } => return Ok(Self::Files { piece, more }),
+            Stored::Turn(turn) => return Ok(Self::Turn(Mark::Turn(Convert::load(turn)?))),
+            Stored::FinishTurn { calls, took_ms } => {
+                return Ok(Self::Turn(Mark::Finish { calls, took_ms }));
+            }
+            Stored::Rest { calls } => return Ok(Self::Turn(Mark::Rest { calls })),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),
             Stored::WallJump { ns } => return Ok(Self::WallJump { ns }),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
 
 use crate::Fault;
@@ -25,6 +26,7 @@ pub struct Sleeper {
     has_outdated_streams: bool,
     movable_answers: Vec<Boot>,
     console: RestingConsole,
+    last_turn: Option<Turn>,
 }
 
 impl Sleeper {
@@ -40,6 +42,7 @@ impl Sleeper {
             alarm: host.next_alarm().map(|(_, alarm)| Duration::from_millis(alarm.due_ms)),
             has_outdated_streams: host.has_outdated_streams(spec),
             movable_answers: host.net.movable_answers().map(|(anchor, _)| anchor).collect(),
+            last_turn: host.turns.last,
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
         }))
@@ -119,6 +122,11 @@ impl Sleeper {
     /// Its connections and effects, oldest first.
     pub fn streams(&self) -> Vec<Summary> {
         self.streams.summaries.clone()
+    }
+
+    /// Its last turn. That may be under way, since a program sleeps while it waits for a slow tool.
+    pub fn last_turn(&self) -> Option<Turn> {
+        self.last_turn
     }
 
     /// Standard output and error from `from` on, as far as they are still kept.

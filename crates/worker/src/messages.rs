@@ -28,6 +28,7 @@ use driftwood_protocol::fork::{Cut, SentEffect};
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Summary;
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, Frame, Offset, Position, Serial, Spec, StreamId};
 use driftwood_runtime::{CHUNK_BYTES_MAX, Fault, Survey};
@@ -197,6 +198,9 @@ pub enum Event {
     },
     /// Records to journal. Whatever follows must wait until they are durable.
     Chunk(Bytes),
+    /// Its last turn has begun or been finished, in the chunk just before this. One also follows `Live`,
+    /// if the program has had any turn.
+    Turn(Turn),
     /// The program is strict, and will not run on until it is told that its chunks are durable.
     AwaitingSync,
     /// The program's side of the attach handshake.

@@ -36,7 +36,9 @@ use crate::view::{
     AppView, Drain, Event, Inspection, KeyView, KeysView, Migrate, NodeView, ProblemKind,
     ProgramQuery, ProgramView, SecretView,
 };
-use crate::view::{Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, Upgrade};
+use crate::view::{
+    Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, TurnView, Upgrade,
+};
 use crate::{check_name, check_program_name};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -215,6 +217,11 @@ impl Client {
     /// A program's connections and effects. It waits while the program is between executors.
     pub async fn streams(&self, name: &str) -> Result<Vec<StreamView>, Refusal> {
         self.get(&program_path(name, "/streams")?).await
+    }
+
+    /// Its last turn, if it has had one and is on an executor. It waits as [`Self::streams`] does.
+    pub async fn last_turn(&self, name: &str) -> Result<Option<TurnView>, Refusal> {
+        self.get(&program_path(name, "/turn")?).await
     }
 
     /// One step of `driftwood cp`. It waits while the program is between executors. `mark` is kept from

@@ -18,7 +18,7 @@ use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
     KeysView, NodeView, ProgramView, Quota, RefusalKind, RevisionView, SecretView, StatusView,
-    StreamView, Token, TokenRole,
+    StreamView, Token, TokenRole, TurnView,
 };
 
 tokio::task_local! {
@@ -219,6 +219,15 @@ impl Filter for IssuedTicket {
 impl Filter for StreamView {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => StreamView { kind, anchor, to, key, held, request, received_bytes, sent_bytes });
+        grant.role >= TokenRole::Start
+    }
+}
+
+impl Filter for Option<TurnView> {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        if let Some(last) = self {
+            pass!(last => TurnView { turn, cause, at_ms, under_way, ms });
+        }
         grant.role >= TokenRole::Start
     }
 }

@@ -18,7 +18,7 @@ use super::Api;
 use super::filter::Filtered;
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
 use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
-use crate::view::{StreamView, TokenRole};
+use crate::view::{StreamView, TokenRole, TurnView};
 use crate::{Answer, Command, Leadership};
 
 pub type Reply<T> = Result<Filtered<T>, Refusal>;
@@ -51,9 +51,13 @@ impl Api {
         self.handle.command(command).await.map(|_| StatusCode::NO_CONTENT)
     }
 
-    async fn streams(&self, which: Which, name: &str) -> Result<Vec<StreamView>, Refusal> {
+    async fn streams(
+        &self,
+        which: Which,
+        name: &str,
+    ) -> Result<(Vec<StreamView>, Option<TurnView>), Refusal> {
         match self.handle.command(which.only(Command::ListStreams(name.to_owned()))).await? {
-            Answer::Streams(streams) => Ok(streams),
+            Answer::Streams(streams, last_turn) => Ok((streams, last_turn.map(Into::into))),
             _ => Err(RefusalKind::Unavailable.because("its executor answered another question")),
         }
     }
@@ -120,7 +124,15 @@ pub async fn streams(
     Path(name): Path<String>,
     Query(which): Query<Which>,
 ) -> Reply<Vec<StreamView>> {
-    api.streams(which, &name).await.map(Filtered)
+    api.streams(which, &name).await.map(|(streams, _)| Filtered(streams))
+}
+
+pub async fn last_turn(
+    Extension(api): Extension<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+) -> Reply<Option<TurnView>> {
+    api.streams(which, &name).await.map(|(_, last_turn)| Filtered(last_turn))
 }
 
 pub async fn copy(
@@ -188,7 +200,7 @@ pub async fn release(
     let which = Which { id: which.id.or(Some(program.id)) };
     // A mistyped key must not let go of the effect that it was meant to stop.
     if program.held && !release.refuse.is_empty() {
-        let waiting = api.streams(which, &name).await?;
+        let waiting = api.streams(which, &name).await?.0;
         let waits =
             |key: &&String| waiting.iter().any(|it| it.held && it.key.as_ref() == Some(key));
         if let Some(key) = release.refuse.iter().find(|key| !waits(key)) {

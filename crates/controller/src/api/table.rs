@@ -45,6 +45,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/tickets", post(routes::ticket), Start, Apps, ID),
         ("/v1/programs/{name}/copy", post(routes::copy), Start, Conversation, ID),
         ("/v1/programs/{name}/streams", get(routes::streams), Start, Apps, ID),
+        ("/v1/programs/{name}/turn", get(routes::last_turn), Start, Apps, ID),
         ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
         ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),
         ("/v1/programs/{name}/migrate", post(routes::migrate), Admin, Apps, ID),

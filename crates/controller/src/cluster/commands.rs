@@ -13,6 +13,7 @@ use driftwood_protocol::control::{Binding, Order, Secret};
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
 use super::fleet::Program;
@@ -160,7 +161,8 @@ pub enum Answer {
     /// The same for a long sleeper that 0.4.0 may have stopped. That stored nothing if it had printed nothing.
     ConsoleStoredIfAny(ProgramId, String),
     /// A program's connections and effects.
-    Streams(Vec<StreamView>),
+    /// With the last turn, if an executor has the program and it has had one.
+    Streams(Vec<StreamView>, Option<Turn>),
     /// A ticket.
     Ticket(IssuedTicket),
     /// The reply to a request of `driftwood cp`, unless it must be sent again.

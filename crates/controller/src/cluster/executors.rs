@@ -168,9 +168,9 @@ impl Cluster {
             Report::Console { request, excerpt } => {
                 self.handle_reading(RequestId(request), Answer::Console(excerpt));
             }
-            Report::Streams { request, streams } => {
-                let streams = streams.into_iter().map(|it| self.stream(it)).collect();
-                self.handle_reading(RequestId(request), Answer::Streams(streams));
+            Report::Streams { request, streams, last_turn } => {
+                let views = streams.into_iter().map(|it| self.stream(it)).collect();
+                self.handle_reading(RequestId(request), Answer::Streams(views, last_turn));
             }
             Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
             Report::Copied(request, reply) => self.handle_copied(request, reply),

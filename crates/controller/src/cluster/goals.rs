@@ -239,7 +239,7 @@ impl Cluster {
                 if self.fleet.long_sleeper(id).is_none() {
                     self.check_ended(id)?;
                 }
-                return Ok(Answer::Streams(Vec::new()));
+                return Ok(Answer::Streams(Vec::new(), None));
             }
         }
         let is_confirmed = waiter.confirmation.is_none_or(|it| self.unsaved.has_committed(it));

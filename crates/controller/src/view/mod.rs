@@ -26,6 +26,7 @@ pub use self::nodes::{Cause, NodeRole, NodeState, NodeView, StoreNodeState, Stor
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
     Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
+    TurnView,
 };
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{

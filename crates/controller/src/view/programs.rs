@@ -5,6 +5,7 @@ use std::fmt;
 
 use driftwood_protocol::control::{Outcome, Recovery};
 use driftwood_protocol::fork::SentEffect;
+use driftwood_protocol::turn::{self, Turn, TurnNumber};
 use driftwood_protocol::{Epoch, History, ModuleHash, ProgramId};
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +122,28 @@ pub struct Inspection {
     pub past: Vec<PastIncarnation>,
     /// Its checkpoints, and the parts of the journal that follow them.
     pub history: History,
+}
+
+/// One of a program's turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TurnView {
+    /// Its number, which no other turn of the program has.
+    pub turn: TurnNumber,
+    /// What began it.
+    pub cause: turn::Cause,
+    /// When, in milliseconds since 1970.
+    pub at_ms: u64,
+    /// Whether it has yet to be finished.
+    pub under_way: bool,
+    /// How long it took, once it is.
+    pub ms: Option<u64>,
+}
+
+impl From<Turn> for TurnView {
+    fn from(turn: Turn) -> Self {
+        let Turn { number, cause, at_ms, took_ms, calls: _ } = turn;
+        Self { turn: number, cause, at_ms, under_way: turn.is_under_way(), ms: took_ms }
+    }
 }
 
 /// A connection or an effect that a program has open.

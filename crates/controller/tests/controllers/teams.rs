@@ -35,6 +35,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("POST /v1/programs/p/rotate-url", Starter, false),
     (r#"POST /v1/programs/chat%2Fnew/tickets {"ttl":"1h"}"#, Starter, false),
     ("GET /v1/programs/p/streams", Starter, false),
+    ("GET /v1/programs/p/turn", Starter, false),
     ("POST /v1/programs/p/copy", Starter, false),
     ("GET /v1/programs/p/logs", Starter, false),
     ("PUT /v1/secrets/K?program=p", Starter, false),

@@ -24,6 +24,7 @@ mod resuming;
 mod rig;
 mod status;
 mod teams;
+mod turns;
 mod upgrades;
 mod urls;
 mod workspace;

@@ -20,6 +20,7 @@ mod rig;
 mod scripts;
 mod streams;
 mod turn;
+mod turns;
 mod typescript;
 mod upgrades;
 mod wildcards;

@@ -17,7 +17,7 @@ use driftwood_tls::Connector;
 use crate::tls::{EUA, ignores_plaintext, is_rejected, open_ports, read_from_bookie};
 use crate::{DRIFTWOOD, cluster, file_of};
 
-const PATHS: [&str; 16] = [
+const PATHS: [&str; 17] = [
     "/",
     "/metrics",
     "/healthz",
@@ -31,6 +31,7 @@ const PATHS: [&str; 16] = [
     "/v1/programs/telltale",
     "/v1/programs/telltale/logs",
     "/v1/programs/telltale/streams",
+    "/v1/programs/telltale/turn",
     "/v1/programs/telltale/past",
     "/v1/objects/programs/1/console",
     "/v1/journal/1?from=0&to=1",

@@ -1,6 +1,6 @@
 //! What is stored of a program, in types of its own.
 //!
-//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v2`],
+//! The types that the runtime works with cannot be serialised. Each has a counterpart in [`v4`],
 //! and a [`convert!`] beside its definition that converts in both directions. So a field can be
 //! reordered or renamed freely, and one that is added does not compile until somebody has decided
 //! whether it is stored.
@@ -15,6 +15,7 @@ mod foreign;
 mod tests;
 pub(crate) mod v1;
 pub(crate) mod v2;
+pub(crate) mod v4;
 
 use driftwood_protocol::envelope::{self, Unreadable};
 use driftwood_protocol::{FormatLevel, Spec};
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::convert::{Convert, Malformed, convert, require};
 /// The version that working types convert to and from.
-pub(crate) use self::v2 as stored;
+pub(crate) use self::v4 as stored;
 
 /// A spec in the form in which a recording keeps it.
 pub fn encode_spec(spec: &Spec) -> Vec<u8> {

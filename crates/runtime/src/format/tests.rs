@@ -6,7 +6,7 @@ use std::fmt::Write;
 
 use serde_reflection::{ContainerFormat, Format, Named, Tracer, TracerConfig, VariantFormat};
 
-use super::{Convert, v1, v2};
+use super::{Convert, v1, v2, v4};
 use crate::record::Record;
 
 /// Its samples have values that would show a change in how numbers or bytes are encoded.
@@ -92,7 +92,21 @@ fn every_type_of_level_1_has_the_layout_that_is_checked_in() {
 }
 
 fn newest_layout() -> String {
-    describe!(v2, CallName, SdkTry, FollowUp, Reached, Resume, Storage, Change, OutgoingStreams)
+    describe!(
+        v4,
+        CallName,
+        SdkTry,
+        FollowUp,
+        Reached,
+        Resume,
+        Storage,
+        Change,
+        OutgoingStreams,
+        Cause,
+        Line,
+        Reply,
+        Appendix
+    )
 }
 
 #[test]

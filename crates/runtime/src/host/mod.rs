@@ -14,6 +14,7 @@ mod grants;
 mod memory_limit;
 mod net;
 mod succession;
+mod turns;
 mod wait;
 
 use std::sync::Arc;
@@ -40,10 +41,12 @@ use self::memory_limit::MemoryLimit;
 use self::net::Net;
 pub(crate) use self::net::{ALL_ABSENT_BYTES, STATE_PATH, final_head};
 pub(crate) use self::net::{Arrival, Carried, InvalidArrival, Key, RestingStreams, SocketId};
+pub(crate) use self::turns::Mark;
+use self::turns::Turns;
 pub use self::wait::Demands;
 use self::wait::Wait;
 pub(crate) use self::wait::{Interest, Timer};
-use crate::format::{convert, stored};
+use crate::format::{Convert, Malformed, convert, stored};
 use crate::record::Record;
 
 /// A host call cannot be interrupted, so a longer write is cut short.
@@ -61,6 +64,7 @@ pub(crate) struct Host {
     pub net: Net,
     pub grants: Grants,
     pub alarms: Alarms,
+    pub turns: Turns,
     pub wait: Wait,
     pub memory_limit: MemoryLimit,
     exit_code: Option<i32>,
@@ -82,6 +86,7 @@ impl Host {
             net,
             grants: Grants::default(),
             alarms: Alarms::default(),
+            turns: Turns::default(),
             wait,
             memory_limit: MemoryLimit::default(),
             exit_code: None,
@@ -99,7 +104,14 @@ impl Host {
     /// Applies a record. This is the only way in which outside input changes host state.
     pub fn apply(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         match record {
-            Record::Network(arrival) => self.net.apply(arrival)?,
+            Record::Network(arrival) => {
+                let next = Key(self.net.streams.last_key().0 + 1);
+                self.net.apply(arrival)?;
+                if self.net.streams.last_key() >= next && self.turns.under_way().is_some() {
+                    self.net.streams.expect_reply(next);
+                }
+            }
+            Record::Turn(mark) => self.turns.apply(mark),
             Record::Elapsed { us } => {
                 self.clock.advance(us.saturating_mul(1000));
                 self.net.streams.handle_time(self.clock.now());
@@ -283,4 +295,16 @@ impl Host {
 
 convert!(struct Host as stored::Host {
     clock, entropy, console, fs, net, grants, alarms, wait, memory_limit, exit_code, digest,
-} without { spec, interface });
+} without { spec, interface, turns });
+
+impl Host {
+    pub fn store_appendix(&self) -> stored::Appendix {
+        stored::Appendix { turns: self.turns.store(), replies: self.net.streams.store_replies() }
+    }
+
+    pub fn load_appendix(&mut self, appendix: stored::Appendix) -> Result<(), Malformed> {
+        let stored::Appendix { turns, replies } = appendix;
+        self.turns = Convert::load(turns)?;
+        self.net.streams.load_replies(replies)
+    }
+}

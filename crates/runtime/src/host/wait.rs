@@ -38,6 +38,8 @@ pub(crate) struct Wait {
     deadline: Option<Instant>,
     timeout_ns: Option<u64>,
     pub demands: Demands,
+    /// Whether a call has blocked that waited for users.
+    has_listened: bool,
 }
 
 /// The inputs that a guest has waited for, for an embedder that supplies them only on demand.
@@ -59,6 +61,13 @@ impl Wait {
 
     pub fn block(&mut self) {
         self.blocked = true;
+        self.has_listened = self.has_listened || self.interests.contains(&Interest::Accept);
+    }
+
+    /// Whether a server has blocked on nothing but a timer. It is then in the middle of something, as Go
+    /// is when it sleeps within a panic, and would notice no input.
+    pub fn is_deaf(&self) -> bool {
+        self.has_listened && self.interests.is_empty()
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -126,5 +135,5 @@ impl Host {
 }
 
 convert!(struct Wait as stored::Wait { since } without {
-    blocked, interests, deadline, timeout_ns, demands
+    blocked, interests, deadline, timeout_ns, demands, has_listened
 });

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, STATE_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,7 @@ pub(super) struct Legacy {
     pub parents_calls: Bytes,
     pub alarms: Bytes,
     pub predecessor: Bytes,
+    pub last_turn: Option<Turn>,
 }
 
 /// Gets a live program's state from it, at a moment when it is between turns. Times are uptimes.
@@ -59,6 +61,14 @@ enum Stage {
         /// The size of the answer when the guest was last found waiting, and since when it has been that.
         silence: Option<(usize, Duration)>,
     },
+}
+
+/// Its turn must be finished, and its streams must be such that they can pass on. A paused program's
+/// calls never end, so its turn passes on too.
+fn why_busy(recorder: &Recorder) -> Option<&'static str> {
+    let (host, is_paused) = (&recorder.state.host, recorder.is_paused);
+    let turn = host.turns.under_way().filter(|_| !is_paused);
+    host.net.why_busy(is_paused).or(turn.map(|_| "a turn is under way"))
 }
 
 impl Handover {
@@ -125,7 +135,7 @@ impl Handover {
     }
 
     fn try_to_ask(&mut self, recorder: &mut Recorder, now: Duration) {
-        let why_busy = recorder.state.host.net.why_busy(recorder.is_paused).or_else(|| {
+        let why_busy = why_busy(recorder).or_else(|| {
             recorder.refresh_clock(true);
             recorder.state.host.is_runnable().then_some("its timers never rest")
         });
@@ -183,7 +193,7 @@ impl Handover {
         let host = &recorder.state.host;
         let why_stale =
             recorder.is_answer_stale().then_some("it goes on writing while it gives its state");
-        if let Some(why) = host.net.why_busy(recorder.is_paused).or(why_stale) {
+        if let Some(why) = why_busy(recorder).or(why_stale) {
             return Ok(self.ask_later(recorder, why, now));
         }
         let (streams, predecessor) = (host.net.streams.carry(), host.as_predecessor().into());
@@ -191,8 +201,9 @@ impl Handover {
             return Ok(self.ask_later(recorder, "an absent user's buffer is all but full", now));
         }
         let parents_calls = host.net.streams.carry_parents_calls().into();
+        let last_turn = host.turns.last;
         let (state, alarms) = (state.into(), recorder.carry_alarms().into());
-        let legacy = Legacy { state, streams, parents_calls, alarms, predecessor };
+        let legacy = Legacy { state, streams, parents_calls, alarms, predecessor, last_turn };
         let legacy = format::encode_within(&legacy, LEGACY_BYTES_MAX).ok_or_else(|| {
             let most = LEGACY_BYTES_MAX >> 20;
             NotUpgraded::Refused(format!("its state, alarms and connections hold over {most} MiB"))

@@ -10,7 +10,7 @@ use super::Program;
 use super::call::{Call, is_about_state};
 use super::handover::Legacy;
 use crate::format;
-use crate::host::{Arrival, Carried};
+use crate::host::{Arrival, Carried, Mark};
 use crate::record::Record;
 use crate::recorder::Recorder;
 
@@ -41,13 +41,16 @@ impl Takeover {
 
     /// Begins by sending the guest the state.
     pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
-        let Legacy { state, streams, parents_calls, alarms, predecessor } =
+        let Legacy { state, streams, parents_calls, alarms, predecessor, last_turn } =
             format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
         program.recorder.lock().inherit_alarms(&alarms).map_err(|_| UNUSABLE)?;
         admit(
             &mut program.recorder.lock(),
             Record::Network(Arrival::ParentsCalls(&parents_calls)),
         )?;
+        if let Some(turn) = last_turn {
+            admit(&mut program.recorder.lock(), Record::Turn(Mark::Turn(turn)))?;
+        }
         Ok(Self {
             put: Some(Call::about_state(&mut program.recorder.lock(), "PUT", Some(&state))),
             waiting: streams.into(),

@@ -8,6 +8,7 @@ use driftwood_protocol::permit::Hold;
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{Boot, Frame, StreamId};
 
+use super::turns::Watch;
 use super::{Live, Mode, Recorder, SLICE_BYTES, State, nanos};
 use crate::checkpoint::Idle;
 use crate::chunk::{Reader, Summary, Writer};
@@ -45,10 +46,12 @@ impl Recorder {
             burst: Default::default(),
             stillness: None,
             trial: None,
+            turns: Watch::new(self.state.host.net.streams.writes_to_users()),
             lost_streams: BTreeMap::new(),
         });
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
+        self.begin_turns();
         self.limit_memory(self.state.host.spec().memory_bytes);
         let file_limits = self.state.host.spec().file_limits;
         if self.state.host.fs.lacks(file_limits, self.state.calls > 0) {

@@ -11,6 +11,7 @@ mod own_host;
 mod question;
 mod replay;
 mod survey;
+mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -132,6 +133,7 @@ pub(crate) struct Recorder {
     mode: Mode,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a program has one")]
 enum Mode {
     Replay { reader: Reader, has_invalid_record: bool },
     Live(Live),
@@ -149,6 +151,7 @@ struct Live {
     /// See [`Recorder::hold_still`].
     stillness: Option<question::Stillness>,
     trial: Option<own_host::Trial>,
+    turns: turns::Watch,
     /// Streams that slow readers have lost, and the uptime at which the host is to hear of it. After a crash,
     /// their anchors say so again.
     lost_streams: BTreeMap<StreamId, Duration>,
@@ -179,10 +182,18 @@ impl Recorder {
 
     /// Journals a record and applies it. All nondeterminism passes through here.
     pub fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
+        self.mark_input(record);
+        self.journal(record)?;
+        if let Mode::Live(live) = &mut self.mode {
+            live.unsynced |= self.strict;
+        }
+        Ok(())
+    }
+
+    fn journal(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
         live.writer.push(self.state.boundary, self.state.calls, record);
-        live.unsynced |= self.strict;
         Ok(())
     }
 

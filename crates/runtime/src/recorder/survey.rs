@@ -270,7 +270,7 @@ impl Surveyor {
             clock: clock(state),
             served: self.served(state),
             has_unread_turns: !self.inboxes.is_empty(),
-            is_between_turns: !self.owes_answer && !state.host.net.streams.awaits_effect(),
+            is_between_turns: !self.owes_answer && !state.host.net.streams.has_open_effect(),
         }
     }
 
@@ -316,7 +316,7 @@ impl Surveyor {
     fn handle_record(&mut self, record: Record<'_>, state: &State) {
         let streams = &state.host.net.streams;
         match record {
-            Record::Network(Arrival::Ack(..)) => return,
+            Record::Network(Arrival::Ack(..)) | Record::Turn(_) => return,
             Record::Network(Arrival::Data(key, _)) if streams.is_raw(key) => {
                 self.note_start(Cause::Raw);
             }

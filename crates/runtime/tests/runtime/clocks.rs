@@ -9,19 +9,19 @@ use crate::rig::{Disruption, nanos, spec};
 use crate::scripted::*;
 
 const WALL: u64 = 0;
-const MONOTONIC: u64 = 1;
-const SECOND: Duration = Duration::from_secs(1);
+pub const MONOTONIC: u64 = 1;
+pub const SECOND: Duration = Duration::from_secs(1);
 
 fn now(guest: &mut ScriptedGuest, clock: u64) -> Duration {
     Duration::from_nanos(guest.get("clock_time_get", &[clock, 0], b"").unwrap())
 }
 
-fn timer(clock: u64, time: Duration, absolute: bool) -> [u64; 6] {
+pub fn timer(clock: u64, time: Duration, absolute: bool) -> [u64; 6] {
     [0, 0, clock, nanos(time), 0, absolute.into()]
 }
 
 /// Starts a poll, whose events will be at `DATA + 512`.
-fn poll(guest: &mut ScriptedGuest, subscriptions: &[[u64; 6]]) {
+pub fn poll(guest: &mut ScriptedGuest, subscriptions: &[[u64; 6]]) {
     let bytes =
         Vec::from_iter(subscriptions.as_flattened().iter().flat_map(|word| word.to_le_bytes()));
     guest.queue_call(

@@ -30,4 +30,5 @@ mod rig;
 mod scripted;
 mod sockets;
 mod stored;
+mod turns;
 mod upgrades;

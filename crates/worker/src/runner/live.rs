@@ -106,6 +106,7 @@ impl Live {
                 }
                 self.phase = Phase::Runnable;
                 outbox.events.push_back(Event::Live { has_failed: program.has_failed() });
+                outbox.events.extend(program.take_turn().map(Event::Turn));
             }
             Command::Hold(hold) => {
                 program.set_paused(hold == Hold::Paused);
@@ -426,6 +427,7 @@ impl Live {
         outbox: &mut Outbox,
     ) {
         outbox.events.extend(program.take_chunk().map(|chunk| Event::Chunk(chunk.into())));
+        outbox.events.extend(program.take_turn().map(Event::Turn));
         let mut is_attached = true;
         while let Some((StreamId { anchor, serial }, frame)) = poll(program) {
             let link = self.attachments.link(anchor);

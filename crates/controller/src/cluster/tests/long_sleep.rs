@@ -203,7 +203,7 @@ fn commands_that_need_no_executor_leave_it_asleep() {
     ] {
         assert_eq!(world.command(command), Ok(Answer::Done));
     }
-    assert_eq!(world.command(Command::ListStreams(name())), Ok(Answer::Streams(Vec::new())));
+    assert_eq!(world.command(Command::ListStreams(name())), Ok(Answer::Streams(Vec::new(), None)));
     for (from, text) in [(0, "stored"), (2, "")] {
         let answer = world.command(Command::ReadConsole(name(), Offset(from)));
         assert_eq!(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftwood_controller::api::Client;
 use driftwood_controller::view::{
-    Inspection, PastIncarnation, ProgramState, ProgramView, StreamView,
+    Inspection, PastIncarnation, ProgramState, ProgramView, StreamView, TurnView,
 };
 use driftwood_protocol::{Lineage, Offset};
 use indicatif::HumanBytes;
@@ -25,6 +25,8 @@ struct Answer {
     inspection: Inspection,
     /// `None` if no executor could say.
     streams: Option<Vec<StreamView>>,
+    /// `None` likewise, or if it has had no turn.
+    last_turn: Option<TurnView>,
     /// The end of a failed program's stdout and stderr, where a panic is explained.
     #[serde(skip_serializing_if = "Option::is_none")]
     console: Option<String>,
@@ -32,12 +34,19 @@ struct Answer {
 
 pub async fn run(client: &Client, program: programs::Named) -> anyhow::Result<()> {
     let inspection = client.inspect(&program.name).await?;
-    let streams = timeout(TIMEOUT, client.streams(&program.name)).await;
+    let (streams, last_turn) = tokio::join!(
+        timeout(TIMEOUT, client.streams(&program.name)),
+        timeout(TIMEOUT, client.last_turn(&program.name)),
+    );
+    let last_turn = last_turn.ok().and_then(Result::ok).flatten();
     let console = last_output(client, &inspection.program).await;
-    let answer = Answer { inspection, streams: streams.ok().and_then(Result::ok), console };
+    let answer =
+        Answer { inspection, streams: streams.ok().and_then(Result::ok), last_turn, console };
     program.format.print(&answer, |it| {
         let console = it.console.as_ref().map(|text| format!("\nIts last output:\n{text}\n"));
-        text(&it.inspection) + &streams_text(it.streams.as_deref()) + &console.unwrap_or_default()
+        text(&it.inspection, it.last_turn)
+            + &streams_text(it.streams.as_deref())
+            + &console.unwrap_or_default()
     })
 }
 
@@ -71,7 +80,12 @@ fn streams_text(streams: Option<&[StreamView]>) -> String {
     }
 }
 
-fn text(inspection: &Inspection) -> String {
+fn turn_text(TurnView { turn, cause, at_ms, ms, .. }: TurnView) -> String {
+    let end = ms.map_or("under way".to_owned(), |ms| format!("finished after {ms} ms"));
+    format!("{turn}, begun {} by {cause}, {end}", ago(at_ms))
+}
+
+fn text(inspection: &Inspection, last_turn: Option<TurnView>) -> String {
     let Inspection {
         program,
         module,
@@ -97,6 +111,7 @@ fn text(inspection: &Inspection) -> String {
         ("fallback", or_dash(history.fallback.as_ref().map(lineage))),
         ("went live", or_dash(recovery.as_ref().map(events::recovery))),
     ];
+    facts.extend(last_turn.map(|turn| ("last turn", turn_text(turn))));
     facts.extend(slow_replay.iter().map(|place| ("replay", format!("still computing at {place}"))));
     facts.extend(program.urls.iter().map(|(anchor, url)| (anchor.as_str(), url.clone())));
     let facts = print::columns(facts.into_iter().map(|(name, value)| [name.to_owned(), value]));

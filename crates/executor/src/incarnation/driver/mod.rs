@@ -186,7 +186,10 @@ impl Driver {
         self.incarnation.set_wall(now, self.ports.platform.wall());
         loop {
             *in_a_row += 1;
-            let has_more = matches!(input, Some(Input::Event(Event::Chunk(_) | Event::Frame(..))));
+            let has_more = matches!(
+                input,
+                Some(Input::Event(Event::Chunk(_) | Event::Turn(_) | Event::Frame(..)))
+            );
             input.into_iter().for_each(|input| self.incarnation.handle(now, input));
             match (has_more && *in_a_row < INPUTS_PER_TURN).then(|| self.poll_worker(cx)) {
                 Some(Poll::Ready(next)) => input = next,

@@ -26,6 +26,7 @@ use std::time::Duration;
 use driftwood_protocol::control::{self, Assignment, Memory, Recovery, Report};
 use driftwood_protocol::link::{Seen, Serials, ToAnchor};
 use driftwood_protocol::permit::Permit;
+use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, ClockShift, Frame, Layer, Position, Span, Spec, StreamId};
 use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
@@ -81,6 +82,8 @@ struct Live {
     recovery: Option<Box<Recovery>>,
     parting: Option<Box<Parting>>,
     core_wait: CoreWait,
+    /// As its worker has told it. Its chunk may not be durable yet.
+    last_turn: Option<Turn>,
 }
 
 /// What an incarnation adds to its executor's figures.
@@ -428,7 +431,11 @@ impl Incarnation {
             return self.actions.push_back(Action::Answer(match query {
                 Query::Console(from) => Report::Console { request, excerpt: sleeper.console(from) },
                 Query::Copy(_) => unreachable!("it has been woken"),
-                Query::Streams => Report::Streams { request, streams: sleeper.streams() },
+                Query::Streams => Report::Streams {
+                    request,
+                    streams: sleeper.streams(),
+                    last_turn: sleeper.last_turn(),
+                },
             }));
         }
         if !matches!(self.state, State::Ending(..)) {

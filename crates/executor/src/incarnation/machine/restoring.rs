@@ -143,6 +143,7 @@ impl Incarnation {
             recovery,
             parting: None,
             core_wait: CoreWait::default(),
+            last_turn: None,
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));

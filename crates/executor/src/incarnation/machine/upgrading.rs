@@ -303,9 +303,15 @@ mod tests {
         let (holders, witnesses, spec, history, permit) = Default::default();
         let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
         let mut it = Incarnation::new(assignment, Default::default(), Default::default());
-        let (cpu, recovery, parting, core_wait) = Default::default();
-        it.state =
-            State::Live(Live { activity: Activity::Busy, cpu, recovery, parting, core_wait });
+        let (cpu, recovery, parting, core_wait, last_turn) = Default::default();
+        it.state = State::Live(Live {
+            activity: Activity::Busy,
+            cpu,
+            recovery,
+            parting,
+            core_wait,
+            last_turn,
+        });
         it.handle_mail(NOW, order("new"));
         it.handle_upgrade_event(NOW, Event::Clock(ClockReading::default()));
         it.handle_successor(NOW, Ok(Position(0)));

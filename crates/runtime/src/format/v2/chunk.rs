@@ -167,4 +167,15 @@ pub(crate) enum Record<'a> {
     Dialled {
         stream: u64,
     },
+    /// From level 4 on.
+    Turn(crate::format::v4::Turn),
+    /// From level 4 on.
+    FinishTurn {
+        calls: u64,
+        took_ms: u64,
+    },
+    /// From level 4 on.
+    Rest {
+        calls: u64,
+    },
 }

@@ -19,7 +19,9 @@ const MODEL_SDK_HEADER: &str = "x-stainless-lang";
 /// Vercel's and Google's put these in `User-Agent`. Modules of level 1 were run without regard to them.
 const MODEL_SDK_AGENTS: [&[u8]; 2] = [b"ai-sdk", b"google-genai-sdk/"];
 const JSON: &str = "application/json";
-const STREAM_TYPES: [&str; 3] = ["text/event-stream", "application/x-ndjson", "application/jsonl"];
+pub(super) const EVENT_STREAM: &str = "text/event-stream";
+pub(super) const STREAM_TYPES: [&str; 3] =
+    [EVENT_STREAM, "application/x-ndjson", "application/jsonl"];
 
 /// Whether the answer that begins with `received` is one document, to a request that does something.
 ///

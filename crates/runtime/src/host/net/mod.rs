@@ -6,6 +6,7 @@ mod http;
 mod keys;
 mod own_requests;
 mod repeats;
+mod reply;
 mod request;
 mod stream;
 mod streams;

@@ -7,6 +7,7 @@ use driftwood_protocol::upgrade::STATE_BYTES_MAX;
 use driftwood_protocol::{Boot, Frame, Retry, StreamId};
 
 use super::dialogue::Dialogue;
+use super::reply::Reply;
 use crate::format::{convert, stored};
 use crate::host::Error;
 
@@ -36,6 +37,8 @@ pub(super) struct Stream {
     pub is_dialling: bool,
     /// Only a user's connection has one.
     pub dialogue: Option<Box<Dialogue>>,
+    /// Only a request that came in a turn has one. It is stored in the checkpoint's appendix.
+    pub reply: Option<Box<Reply>>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,6 +75,7 @@ impl Stream {
             announced: false,
             is_dialling: false,
             dialogue: None,
+            reply: None,
         }
     }
 
@@ -207,7 +211,7 @@ fn error_of(failure: Failure) -> Error {
 
 convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
-} without { announced, is_dialling });
+} without { announced, is_dialling, reply });
 convert!(enum Place as stored::Place {
     Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent, Alarm,
 });

@@ -69,7 +69,7 @@ impl Recorder {
         self.state.host.clock.wall_jump_ns(uptime_ns, wall_ns) > WALL_JUMP_NS.cast_signed()
     }
 
-    pub(super) fn wall_ms(&self) -> u64 {
+    pub(in crate::recorder) fn wall_ms(&self) -> u64 {
         let Mode::Live(live) = &self.mode else { unreachable!("a replay has no clock") };
         nanos(live.world.wall()) / 1_000_000
     }
@@ -110,7 +110,7 @@ impl Recorder {
         }
     }
 
-    pub(super) fn trial(&self) -> Option<&Trial> {
+    pub(in crate::recorder) fn trial(&self) -> Option<&Trial> {
         if let Mode::Live(live) = &self.mode { live.trial.as_ref() } else { None }
     }
 

@@ -176,4 +176,6 @@ fn goes_on(level: FormatLevel) {
 
     guest.program.deliver(Input::Stdin { bytes: [][..].into(), more: false });
     assert_eq!(guest.run_until_idle(), Step::Exited(42));
+    // Its open effects are its first turn, if it was stored before there were any.
+    assert_eq!(guest.program.last_turn().map(|turn| turn.number.0), Some(1));
 }

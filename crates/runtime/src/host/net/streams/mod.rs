@@ -20,6 +20,7 @@ mod resting;
 mod resumables;
 mod severing;
 mod turns;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -139,7 +140,8 @@ pub(crate) struct Streams {
     has_spoken_since_answer: bool,
     /// Whether it has done that, or has changed any file, since the host made its call.
     has_acted_since_question: bool,
-    /// How often it has written to a user since it was loaded. A WebSocket's control frames do not count.
+    /// How often it has written to a user since it was loaded. A WebSocket's control frames do not count,
+    /// and nor do comments in a stream of events.
     writes_to_users: u64,
     /// The same for raw connections to servers.
     raw_bytes_written: u64,
@@ -247,6 +249,9 @@ impl Streams {
                 user.iter_mut().for_each(|user| user.pings.handle_output(&part));
                 has_content |= matches!(part, FramePart::Header(it) if it.opcode < CLOSE);
             });
+        }
+        if let Some(reply) = self.all.get_mut(&key).and_then(|it| it.reply.as_mut()) {
+            has_content &= reply.handle_output(bytes);
         }
         self.writes_to_users +=
             u64::from(has_content && !is_local && self.get(key).opening.is_none());

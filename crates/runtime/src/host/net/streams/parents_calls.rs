@@ -121,6 +121,11 @@ impl ParentsCalls {
             && self.keys().all(|it| it != key)
     }
 
+    /// Whether the guest would be given this attempt as a call that it has not had.
+    pub fn is_new(&self, key: &str, attempt: u8) -> bool {
+        self.open.values().all(|it| it.key != key) && !self.may_have_ended(key, attempt)
+    }
+
     fn keys(&self) -> impl Iterator<Item = &String> {
         self.ended.iter().chain(self.open.values().map(|it| &it.key)).chain(&self.forgotten)
     }

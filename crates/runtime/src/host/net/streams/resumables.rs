@@ -92,10 +92,16 @@ impl Resumables {
             && self.ended.iter().all(|it| it.name != claim.name)
     }
 
-    /// Returns how many of these next bytes the guest has been given before.
+    /// How many of the next `count` bytes the guest has been given before.
+    pub fn repeated(&self, key: Key, count: usize) -> usize {
+        let most = self.open.get(&key).map_or(0, |it| it.repeated_bytes);
+        count.min(usize::try_from(most).unwrap_or(usize::MAX))
+    }
+
+    /// The same, as those bytes arrive.
     pub fn handle_input(&mut self, key: Key, count: usize) -> usize {
+        let repeated = self.repeated(key, count);
         let Some(it) = self.open.get_mut(&key) else { return 0 };
-        let repeated = count.min(usize::try_from(it.repeated_bytes).unwrap_or(usize::MAX));
         it.repeated_bytes -= repeated as u64;
         it.input_bytes += (count - repeated) as u64;
         repeated

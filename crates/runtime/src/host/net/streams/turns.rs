@@ -1,89 +1,115 @@
-//! Where users' requests and messages begin in what the guest has yet to read, for a rescue.
+//! What the streams say of turns: which arrivals begin one, and what keeps one from being finished.
+
+use std::collections::BTreeMap;
 
 use driftwood_http::websocket::Messages;
-use driftwood_protocol::stream::{Opening, Receiver, ReceiverState};
+use driftwood_protocol::stream::Opening;
+use driftwood_protocol::turn::Cause;
 
-use super::{Key, Streams};
+use super::{Arrival, Key, Streams};
+use crate::format::{Convert, Malformed, stored};
 use crate::host::net::dialogue::Dialogue;
+use crate::host::net::reply::Reply;
+use crate::host::net::stream::{Place, Stream};
 
 impl Streams {
-    /// Nothing, unless the guest has accepted this stream or will, and still reads it.
-    pub fn unread_from_user(&self, key: Key) -> Option<usize> {
-        let stream = self.all.get(&key).filter(|it| it.opening.is_none())?;
-        (!stream.receiver.is_stopped()).then(|| stream.receiver.unread().len())
-    }
-
-    /// The streams of users that have anything to read.
-    pub fn with_unread_from_users(&self) -> impl Iterator<Item = (Key, usize)> {
-        let unread = self.all.keys().filter_map(|key| Some((*key, self.unread_from_user(*key)?)));
-        unread.filter(|(_, bytes)| *bytes > 0)
-    }
-
-    /// For each request or message that begins in the next `bytes` of a user, how far from their end it does.
-    pub fn turns_in(&self, key: Key, bytes: &[u8]) -> Vec<usize> {
-        let Some(stream) = self.all.get(&key) else { return Vec::new() };
-        match stream.dialogue.as_deref() {
-            Some(Dialogue::WebSocket { input, .. }) => messages_in(input.clone(), bytes),
-            // A resuming user's request comes with its connection.
-            _ if stream.has_received() || self.resumables.open.contains_key(&key) => Vec::new(),
-            _ => vec![bytes.len()],
-        }
-    }
-
-    pub fn writes_to_users(&self) -> u64 {
-        self.writes_to_users
-    }
-
-    pub fn raw_bytes_written(&self) -> u64 {
-        self.raw_bytes_written
-    }
-
-    /// How many streams the guest has accepted or opened, and how many bytes it has read of those that remain.
-    pub fn intake(&self) -> (u64, u64) {
-        let read = self.all.values().map(|it| &it.receiver).map(|it| {
-            let unread = it.unread().len() as u64 + u64::from(it.ending().is_some());
-            it.progress().offset.0.saturating_sub(unread)
-        });
-        (self.last_key.0.saturating_sub(self.backlog.len() as u64), read.fold(0, u64::wrapping_add))
-    }
-
-    pub fn unread_bytes(&self, key: Key) -> usize {
-        self.all.get(&key).map_or(0, |it| it.receiver.unread().len())
-    }
-
-    pub fn is_raw(&self, key: Key) -> bool {
-        self.all.get(&key).is_some_and(|it| matches!(it.opening.as_deref(), Some(Opening::Raw(_))))
-    }
-
-    /// Whether the guest may yet get an answer to an effect.
-    pub fn awaits_effect(&self) -> bool {
-        self.all.values().any(|it| !it.closed && it.summary().key.is_some())
-    }
-
-    /// Leaves only so many `bytes` to read on the stream `key`. This is replayed.
-    pub fn cut_input(&mut self, key: Key, bytes: usize, spares_others: bool) {
-        for (other, stream) in
-            self.all.iter_mut().filter(|(other, it)| **other == key || it.opening.is_none())
-        {
-            if *other == key || !spares_others && !stream.receiver.unread().is_empty() {
-                let mut state = ReceiverState { ending: None, ..stream.receiver.state() };
-                state.unread.truncate(if *other == key { bytes } else { 0 });
-                stream.receiver = Receiver::restore(state);
+    /// What kind of input `arrival` brings, if it is one that begins a turn. A user who only takes a
+    /// connection up again brings none, and nor does another attempt at a parent's call.
+    pub fn cause_of(&self, arrival: Arrival<'_>) -> Option<Cause> {
+        match arrival {
+            Arrival::Connection { .. } => Some(Cause::Request),
+            Arrival::Resumable { claim, .. } if self.resumables.is_first(claim) => {
+                Some(Cause::Request)
             }
+            Arrival::FromParent { key, attempt, .. } if self.parents_calls.is_new(key, attempt) => {
+                Some(Cause::Parent)
+            }
+            Arrival::OvertakenCall { .. } => Some(Cause::Parent),
+            Arrival::Alarm(_) => Some(Cause::Alarm),
+            Arrival::Data(key, bytes) => {
+                let new = &bytes[self.resumables.repeated(key, bytes.len())..];
+                messages_in(self.all.get(&key)?.messages()?, new).next().map(|_| Cause::Message)
+            }
+            _ => None,
         }
+    }
+
+    pub fn has_open_effect(&self) -> bool {
+        self.all.values().any(Stream::is_open_effect)
+    }
+
+    /// Whether an effect is open, or a request unanswered.
+    pub fn has_open_work(&self) -> bool {
+        // Effects are nearly always the newest streams.
+        self.all.values().rev().any(|it| it.is_open_effect() || it.is_unanswered())
+    }
+
+    /// Follows the answer on this new stream, if it brings a request.
+    pub(in crate::host) fn expect_reply(&mut self, key: Key) {
+        if let Some(stream) = self.all.get_mut(&key).filter(|it| it.dialogue.is_some()) {
+            stream.reply = Some(Box::new(Reply::Head(Vec::new())));
+        }
+    }
+
+    pub(in crate::host) fn store_replies(&self) -> BTreeMap<u64, stored::Reply> {
+        let replies = self.all.iter().filter_map(|(key, it)| Some((key.0, it.reply.as_ref()?)));
+        replies.map(|(key, reply)| (key, reply.store())).collect()
+    }
+
+    pub(in crate::host) fn load_replies(
+        &mut self,
+        replies: BTreeMap<u64, stored::Reply>,
+    ) -> Result<(), Malformed> {
+        for (key, reply) in replies {
+            let stream = self.all.get_mut(&Key(key)).ok_or(Malformed("a reply has no stream"))?;
+            stream.reply = Some(Convert::load(reply)?);
+        }
+        Ok(())
     }
 }
 
-fn messages_in(mut input: Messages, mut bytes: &[u8]) -> Vec<usize> {
-    const IS_CONTROL_FRAME: u8 = 0x08;
-    let mut starts = Vec::new();
-    while let Some(first) = bytes.first() {
-        if input.is_between_messages() && first & IS_CONTROL_FRAME == 0 {
-            starts.push(bytes.len());
-        }
-        let (step, rest) = bytes.split_at(input.payload_bytes.clamp(1, bytes.len()));
-        input.push(step);
-        bytes = rest;
+impl Stream {
+    /// An effect is over once its answer has ended, since a guest may never read that or close it. One
+    /// that the guest has closed is open for as long as its stream is kept.
+    fn is_open_effect(&self) -> bool {
+        matches!(self.opening.as_deref(), Some(Opening::Effect { .. }))
+            && !matches!(self.place, Place::Dead { .. })
+            && (self.closed || self.ending().is_none())
     }
-    starts
+
+    /// A message counts while the guest has read all that there is of it, and the rest is to come.
+    fn is_unanswered(&self) -> bool {
+        let awaits_rest = |it: &Messages| {
+            !it.is_between_messages()
+                && self.receiver.unread().is_empty()
+                && self.ending().is_none()
+        };
+        self.sender.is_open() && self.reply.as_ref().is_some_and(|it| it.is_owed())
+            || self.messages().is_some_and(awaits_rest)
+    }
+
+    /// The user's side of a WebSocket that the guest still reads.
+    fn messages(&self) -> Option<&Messages> {
+        let Dialogue::WebSocket { input, .. } = self.dialogue.as_deref()? else { return None };
+        (!self.receiver.is_stopped()).then_some(input)
+    }
+}
+
+/// For each message that begins in the next `bytes` of `input`, how far from their end it does.
+pub(super) fn messages_in(input: &Messages, mut bytes: &[u8]) -> impl Iterator<Item = usize> {
+    const IS_CONTROL_FRAME: u8 = 0x08;
+    let (mut input, mut passed): (_, &[u8]) = (input.clone(), &[]);
+    std::iter::from_fn(move || {
+        loop {
+            if !passed.is_empty() {
+                input.push(passed);
+            }
+            let is_data = bytes.first()? & IS_CONTROL_FRAME == 0;
+            let from_end = bytes.len();
+            (passed, bytes) = bytes.split_at(input.payload_bytes.clamp(1, from_end));
+            if is_data && input.is_between_messages() {
+                return Some(from_end);
+            }
+        }
+    })
 }

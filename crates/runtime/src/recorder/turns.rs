@@ -1,0 +1,162 @@
+//! The one definition of a turn.
+//!
+//! ```text
+//!              a request, a message, a parent's call or an alarm
+//!        ┌────────────────────────────────────────────────────────────┐
+//!        │   a timer, or other news            it calls, answers      ▼
+//!     waiting ───────────────────────▶ awake ───────────────────▶ under way ◀─┐ any input
+//!      ▲   ▲         it waits            │       or fails           │   └─────┘ joins it
+//!      │   └─────────────────────────────┘                          │
+//!      └────────────────────────────────────────────────────────────┘
+//!              it waits with no effect open and no request unanswered
+//! ```
+//!
+//! A program is *idle* unless a turn is under way. A replay cannot tell where its guest waited, so only
+//! a live program decides, and each decision is journaled as a [`Mark`]. It looks at each input and at
+//! the end of each slice, and never at a host call.
+
+use driftwood_protocol::turn::{Cause, Turn};
+
+use super::{Mode, Recorder};
+use crate::host::{Arrival, Mark};
+use crate::record::Record;
+use crate::{Fault, Input, Step};
+
+/// What one incarnation has seen since its guest last waited.
+pub(super) struct Watch {
+    /// When an idle guest began to run.
+    woke_at_ms: Option<u64>,
+    /// Whether something other than a timer may have woken it.
+    has_news: bool,
+    /// How often it had written to users by then.
+    writes_to_users: u64,
+    /// The last turn, as the embedder knows it.
+    told: Option<Turn>,
+}
+
+impl Watch {
+    pub fn new(writes_to_users: u64) -> Self {
+        Self { woke_at_ms: None, has_news: false, writes_to_users, told: None }
+    }
+}
+
+impl Recorder {
+    /// The turn that `input` would begin, were it admitted now.
+    pub fn turn_begun_by(&self, input: &Input) -> Option<Cause> {
+        let Input::Frame(id, frame) = input else { return None };
+        let streams = self.may_begin_turn().then_some(&self.state.host.net.streams)?;
+        streams.cause_of(streams.deduplicate(*id, frame).ok()??)
+    }
+
+    /// The last turn, if it has begun or been finished since the last call.
+    pub fn take_turn(&mut self) -> Option<Turn> {
+        let last = self.state.host.turns.last;
+        last.filter(|_| {
+            self.watch().is_some_and(|it| std::mem::replace(&mut it.told, last) != last)
+        })
+    }
+
+    /// The program has gone live. If its journal has no marks, its turns count from here.
+    pub(super) fn begin_turns(&mut self) {
+        if self.state.host.turns.rested_at.is_none() {
+            self.mark(Mark::Rest { calls: self.state.calls });
+        }
+    }
+
+    /// This record is about to be admitted.
+    pub(super) fn mark_input(&mut self, record: Record<'_>) {
+        let cause = match record {
+            _ if !self.may_begin_turn() => return,
+            Record::Network(Arrival::Route(_) | Arrival::Hold(_)) => return,
+            Record::Network(arrival) => self.state.host.net.streams.cause_of(arrival),
+            Record::Stdin { .. } => None,
+            _ => return,
+        };
+        match cause {
+            Some(cause) => self.begin_turn(cause, self.wall_ms(), self.state.calls),
+            None => self.watch().into_iter().for_each(|it| it.has_news = true),
+        }
+    }
+
+    /// The guest is about to run.
+    pub fn handle_wake(&mut self) {
+        if self.may_begin_turn() && self.watch().is_some_and(|it| it.woke_at_ms.is_none()) {
+            let now_ms = self.wall_ms();
+            self.watch().into_iter().for_each(|it| it.woke_at_ms = Some(now_ms));
+        }
+    }
+
+    /// A slice has ended like this, whether or not the guest ran in it.
+    pub fn handle_slice_end(&mut self, end: Result<Step, &Fault>) {
+        let has_failed = match end {
+            Ok(_) => self.state.host.exit_code().is_some_and(|code| code != 0),
+            Err(Fault::Trap { .. }) => true,
+            // The fault is this machine's, and the slice does not count.
+            Err(_) => return,
+        };
+        self.begin_turn_if_it_acted(has_failed);
+        let host = &self.state.host;
+        let is_over = match end {
+            _ if has_failed => false,
+            Ok(Step::Blocked { .. }) if host.wait.is_deaf() => false,
+            Ok(Step::Blocked { .. }) => {
+                host.turns.under_way().is_none() || !host.net.streams.has_open_work()
+            }
+            _ => host.exit_code().is_some(),
+        };
+        if is_over {
+            self.rest();
+        }
+    }
+
+    fn begin_turn_if_it_acted(&mut self, has_failed: bool) {
+        let Mode::Live(live) = &self.mode else { return };
+        let (Watch { woke_at_ms, has_news, writes_to_users, .. }, host) =
+            (&live.turns, &self.state.host);
+        let (Some(at_ms), Some(calls)) = (*woke_at_ms, host.turns.rested_at) else { return };
+        let streams = &host.net.streams;
+        if has_failed || streams.writes_to_users() != *writes_to_users || streams.has_open_effect()
+        {
+            let cause = match has_news {
+                _ if calls == 0 => Cause::Start,
+                true => Cause::Stream,
+                false => Cause::Timer,
+            };
+            self.begin_turn(cause, at_ms, calls);
+        }
+    }
+
+    /// New code on trial has no turns, since the old code is still using up numbers.
+    fn may_begin_turn(&self) -> bool {
+        let host = &self.state.host;
+        host.turns.under_way().is_none() && host.exit_code().is_none() && self.trial().is_none()
+    }
+
+    fn begin_turn(&mut self, cause: Cause, at_ms: u64, calls: u64) {
+        let number = self.state.host.turns.next_number();
+        self.mark(Mark::Turn(Turn { number, cause, at_ms, calls, took_ms: None }));
+        self.watch().into_iter().for_each(|it| it.woke_at_ms = None);
+    }
+
+    fn rest(&mut self) {
+        let (turns, calls) = (&self.state.host.turns, self.state.calls);
+        if let Some(turn) = turns.under_way() {
+            self.mark(Mark::Finish { calls, took_ms: self.wall_ms().saturating_sub(turn.at_ms) });
+        } else if turns.rested_at != Some(calls) {
+            self.mark(Mark::Rest { calls });
+        }
+        let writes_to_users = self.state.host.net.streams.writes_to_users();
+        if let Some(watch) = self.watch() {
+            *watch = Watch { told: watch.told, ..Watch::new(writes_to_users) };
+        }
+    }
+
+    /// The guest cannot see a mark, so not even a strict one waits for its sync.
+    fn mark(&mut self, mark: Mark) {
+        self.journal(Record::Turn(mark)).expect("every mark fits");
+    }
+
+    fn watch(&mut self) -> Option<&mut Watch> {
+        if let Mode::Live(live) = &mut self.mode { Some(&mut live.turns) } else { None }
+    }
+}
