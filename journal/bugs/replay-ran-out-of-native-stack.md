@@ -14,4 +14,17 @@
 
 **Cost.** Two stores for each host call. No format changes.
 
-**What is left.** A run that came within 1 MiB of the 256 can still overflow in its replay, as can one whose first host call was already deep, or whose frames are larger on another kind of processor.
+## The second fix: the journal says where the stack was empty
+
+**What that left.** A run that came within 1 MiB of the 256 could still overflow in its replay, and so could one whose first host call was already deep.
+
+**The plan** was to give replays a few MiB more than runs. Wasmtime cannot: the limit belongs to the engine, and is fixed when a fiber begins. A replayed guest also goes live on the fiber that it has, so its run would get the larger limit too.
+Nor would it have mended the second case, where the replay needs all that the run had used before its capture.
+
+**The fix.** A run that goes on from an empty native stack journals `EmptyStack`, and a replay empties its own at the same call. That is two bytes and one unwinding for each capture. Older journals lack the record, so the rule of 1 MiB stays for them.
+
+**Two wrong attempts.** The first skipped the unwinding if the replaying guest was parked. But a guest that has not started is parked too, and its first call may be deep. It also unwound any module, and a test replays journals on one that was never prepared.
+
+**Tests.** `a_replay_has_native_stack_for_a_run_whose_first_host_call_was_deep`, and `a_replay_has_native_stack_for_a_run_that_came_to_its_very_edge`, which searches for the deepest run that fits.
+
+**What is left.** Frames may be larger on another kind of processor. A capture in the middle of a replay is not journaled, so a run that follows one has only the rule of 1 MiB until its own first capture.

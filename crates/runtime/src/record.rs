@@ -23,6 +23,9 @@ pub(crate) enum Record<'a> {
     Waiting {
         after_us: u64,
     },
+    /// The guest goes on with an empty native stack, as it does after a capture. A replay empties its own
+    /// here, and so has as much room left as the run had.
+    EmptyStack,
     /// The wall clock was set.
     WallJump {
         ns: i64,
@@ -137,6 +140,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Turn(Mark::Turn(turn)) => Stored::Turn(turn.store()),
             Self::Turn(Mark::Finish { calls, took_ms }) => Stored::FinishTurn { calls, took_ms },
             Self::Turn(Mark::Rest { calls }) => Stored::Rest { calls },
+            Self::EmptyStack => Stored::EmptyStack,
             Self::Elapsed { us } => Stored::Elapsed { us },
             Self::Waiting { after_us } => Stored::Waiting { after_us },
             Self::WallJump { ns } => Stored::WallJump { ns },
@@ -229,6 +233,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 return Ok(Self::Turn(Mark::Finish { calls, took_ms }));
             }
             Stored::Rest { calls } => return Ok(Self::Turn(Mark::Rest { calls })),
+            Stored::EmptyStack => return Ok(Self::EmptyStack),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),
             Stored::WallJump { ns } => return Ok(Self::WallJump { ns }),

@@ -117,6 +117,7 @@ impl Host {
                 self.net.streams.handle_time(self.clock.now());
                 self.net.streams.expire_resumables(self.clock.now());
             }
+            Record::EmptyStack => {}
             Record::KeyTag(tag) => self.net.set_key_tag(tag),
             Record::Waiting { after_us } => {
                 self.wait.since =

@@ -8,7 +8,7 @@ use super::Program;
 use crate::recorder::Surveyor;
 use crate::{Fault, Survey};
 
-/// About how much more native stack a replay may take than its recording did.
+/// About how much more native stack a replay may take than its recording did, if that is of level 3 or earlier.
 const DEEP_STACK_BYTES: usize = 1 << 20;
 
 impl Program {
@@ -56,7 +56,7 @@ impl Program {
     /// If the program is live.
     pub fn begin_replay(&mut self, chunk: &[u8]) -> Result<(), Fault> {
         self.unless_faulted(|program| {
-            // The recorded run may have been saved here, and so have had all of the stack again.
+            // Such a journal does not say where its run was saved, and so had all of the stack again.
             if program.is_stopped_deep() {
                 program.unwind()?;
             }

@@ -128,6 +128,8 @@ pub(crate) struct Recorder {
     pub cut: Option<(Cut, bool)>,
     /// The highest address on the native stack of a host call since that was last emptied, and the latest.
     pub native_stack: (usize, usize),
+    /// Whether a replay must empty that before the guest goes on.
+    pub must_empty_stack: bool,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -174,6 +176,7 @@ impl Recorder {
             surveyor: None,
             cut: None,
             native_stack: (0, 0),
+            must_empty_stack: false,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -190,7 +193,8 @@ impl Recorder {
         Ok(())
     }
 
-    fn journal(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
+    /// The same for a record that the guest cannot see, whose sync not even a strict one waits for.
+    pub fn journal(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
         let Mode::Live(live) = &mut self.mode else { unreachable!("replay admits nothing new") };
         self.state.host.apply(record)?;
         live.writer.push(self.state.boundary, self.state.calls, record);

@@ -6,6 +6,7 @@ use super::{Mode, Pause, Recorder};
 use crate::Fault;
 use crate::chunk::{Reader, Summary};
 use crate::host::Key;
+use crate::record::Record;
 
 impl Recorder {
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Fault> {
@@ -94,6 +95,8 @@ impl Recorder {
     pub(super) fn apply_due(&mut self) {
         let Mode::Replay { reader, has_invalid_record } = &mut self.mode else { return };
         while let Some(record) = reader.poll_due(self.state.calls) {
+            // Another module has other frames, and may be one that cannot be unwound.
+            self.must_empty_stack |= self.compares_steps && matches!(record, Record::EmptyStack);
             let applied = match &mut self.surveyor {
                 Some(surveyor) => surveyor.apply(record, &mut self.state),
                 None => self.state.host.apply(record),

@@ -316,7 +316,7 @@ impl Surveyor {
     fn handle_record(&mut self, record: Record<'_>, state: &State) {
         let streams = &state.host.net.streams;
         match record {
-            Record::Network(Arrival::Ack(..)) | Record::Turn(_) => return,
+            Record::Network(Arrival::Ack(..)) | Record::Turn(_) | Record::EmptyStack => return,
             Record::Network(Arrival::Data(key, _)) if streams.is_raw(key) => {
                 self.note_start(Cause::Raw);
             }

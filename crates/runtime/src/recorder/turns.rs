@@ -151,7 +151,6 @@ impl Recorder {
         }
     }
 
-    /// The guest cannot see a mark, so not even a strict one waits for its sync.
     fn mark(&mut self, mark: Mark) {
         self.journal(Record::Turn(mark)).expect("every mark fits");
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_runtime::{Code, Fault, Step};
+use driftwood_runtime::{Code, Fault, Input, Step};
 
 use crate::guests::{self, ENGINE};
 use crate::rig::{FakeWorld, Rig, spec};
@@ -131,16 +131,50 @@ fn a_replay_has_native_stack_for_all_that_a_run_had_which_was_saved_on_its_way_d
 }
 
 #[test]
-#[should_panic = "a known issue"]
 fn a_replay_has_native_stack_for_a_run_whose_first_host_call_was_deep() {
     // This is the fifth level at which it sleeps.
     let level = "(if (i32.eq (global.get $levels) (i32.const 20494)) (then (call $level))
         (else (global.set $levels (i32.add (global.get $levels) (i32.const 1)))))";
-    replay_of_a_deep_run(level).expect("a known issue");
+    replay_of_a_deep_run(level).expect("the replay");
+}
+
+#[test]
+fn a_replay_has_native_stack_for_a_run_that_came_to_its_very_edge() {
+    // It is saved a few frames down, and then recurses to the depth that its input says.
+    let code = guests::wat(&format!(
+        r#"(module
+            (import "wasi_snapshot_preview1" "fd_read" (func $read (param i32 i32 i32 i32) (result i32)))
+            (import "wasi_snapshot_preview1" "sched_yield" (func $yield (result i32)))
+            (memory (export "memory") 1)
+            (data (i32.const 0) "\08\00\00\00\04\00\00\00\00\00\01\00")
+            (global $levels (mut i32) (i32.const 0))
+            (func (export "_start") (call $down) (drop (call $yield)))
+            {})"#,
+        wide_recursion(
+            "(global.set $levels (i32.add (global.get $levels) (i32.const 1)))
+             (if (i32.eq (global.get $levels) (i32.const 20)) (then
+                (drop (call $read (i32.const 0) (i32.const 0) (i32.const 1) (i32.const 16)))))",
+            "(i32.load (i32.const 8))"
+        )
+    ));
+    let run = |depth: u32| {
+        let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
+        rig.program.deliver(Input::Stdin { bytes: [][..].into(), more: true });
+        rig.run_until_idle();
+        save(&mut rig);
+        rig.program
+            .deliver(Input::Stdin { bytes: depth.to_le_bytes().to_vec().into(), more: false });
+        while rig.step() == Ok(Step::Yielded) {}
+        rig
+    };
+    let depths = Vec::from_iter((20_000..30_000).step_by(8));
+    let fitting = depths.partition_point(|depth| run(*depth).program.exit_code() == Some(0));
+    assert!((1..depths.len()).contains(&fitting), "the edge is elsewhere");
+    run(depths[fitting - 1]).replay_on(&code).expect("the replay");
 }
 
 /// The compiler keeps each product for its second use, so the frame is far larger than its count.
-fn replay_of_a_deep_run(level: &str) -> Result<(), Fault> {
+fn wide_recursion(level: &str, depth: &str) -> String {
     let store = |n: u32| {
         format!(
             "(v128.store (i32.const {}) (i32x4.mul (local.get $x) (v128.const i32x4 {n} 3 5 7)))",
@@ -148,10 +182,14 @@ fn replay_of_a_deep_run(level: &str) -> Result<(), Fault> {
         )
     };
     let products = String::from_iter((0..700).map(store));
-    let code = guests::wat(&source(&format!(
+    format!(
         "(func $down (local $x v128) (local.set $x (v128.load (i32.const 512))) {products} {level}
-            (if (i32.lt_u (global.get $levels) (i32.const 27000)) (then (call $down))) {products})"
-    )));
+            (if (i32.lt_u (global.get $levels) {depth}) (then (call $down))) {products})"
+    )
+}
+
+fn replay_of_a_deep_run(level: &str) -> Result<(), Fault> {
+    let code = guests::wat(&source(&wide_recursion(level, "(i32.const 27000)")));
     let mut rig = Rig::new(&code, spec(), FakeWorld::frozen());
     loop {
         match rig.step().expect("the first run") {

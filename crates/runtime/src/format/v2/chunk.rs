@@ -178,4 +178,6 @@ pub(crate) enum Record<'a> {
     Rest {
         calls: u64,
     },
+    /// From level 4 on.
+    EmptyStack,
 }
