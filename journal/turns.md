@@ -38,7 +38,7 @@ A turn's time is in its mark, and is not the guest's clock. That clock lags whil
 
 The handover now asks whether a turn is under way. It keeps its other conditions, which are about what can be carried: an open event stream ends a turn, but cannot pass to new code.
 
-The survey shares the tests for an open effect, for the start of a message and for a write that answers. It does not use the marks. It must work on journals that have none, and it needs a moment before each *input*, not each turn.
+The survey shares the tests for an open effect, for the start of a message and for a write that answers. It uses the marks only to know that a turn was finished. It must work on journals that have none, and it needs a moment before each *input*, not each turn.
 
 ## Cost
 

@@ -449,6 +449,8 @@ The independent reviews that found these were made by models.
 - [The new rescue still lacked inputs that had been answered](rescue-lacked-answered-inputs.md)
 - [A rescue from the last wait lacked the turns in the journal that was gone](rescue-skipped-the-journal-that-was-gone.md)
 - [Rescues were refused, or lacked answered turns](rescue-took-chunks-for-turns.md)
+- [A rescue lacked the turns after a fatal timer of under a second](rescue-lacked-turns-after-a-short-fatal-timer.md)
+- [A paused rescue began within Go's panic, and answered nobody](paused-rescue-began-within-a-panic.md)
 - [A rescue was refused after a long answer](rescue-was-refused-after-a-long-answer.md)
 - [A restore erased the new cluster's quotas](restore-erased-quotas.md)
 - [A restore merged quotas without a limit](restore-merged-quotas-without-limit.md)

@@ -87,6 +87,11 @@ func carryOut(verb, argument string) (answer string, err error) {
 			}
 			os.Exit(3)
 		}()
+	case "doom-soon":
+		time.AfterFunc(900*time.Millisecond, func() { os.Exit(3) })
+	case "count-slowly":
+		time.Sleep(5 * time.Millisecond)
+		return carryOut("count", "")
 	case "count-after":
 		busy = true
 		defer func() { busy = false }()

@@ -76,6 +76,48 @@ fn a_paused_rescue_of_a_program_with_no_state_handler_does_not_begin_within_its_
     Ok(())
 }
 
+#[test]
+fn a_rescue_has_a_turn_that_was_answered_after_a_fatal_timer_of_under_a_second_was_set()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let name = failed_after(&cluster, |_, user| {
+        Ok(user.ask("doom-soon").and_then(|_| user.ask("count")).ok())
+    })?;
+    assert_eq!(paused_rescue(&cluster, &name, "b")?.ask("count")?, "3");
+    Ok(())
+}
+
+#[test]
+fn a_rescue_has_a_finished_message_that_came_in_one_piece_with_the_one_that_set_a_fatal_timer()
+-> Result<()> {
+    let cluster = cluster("")?;
+    let name = failed_after(&cluster, |_, user| {
+        for command in ["print first", "doom-soon", "count"] {
+            user.0.write(tungstenite::Message::text(command))?;
+        }
+        user.0.flush()?;
+        Ok((0..3).map(|_| user.receive().ok()).fold(None, |_, answer| answer))
+    })?;
+    assert_eq!(paused_rescue(&cluster, &name, "b")?.ask("count")?, "3");
+    Ok(())
+}
+
+#[test]
+fn a_paused_rescue_does_not_begin_within_a_panic_if_the_last_turn_waited_for_a_timer() -> Result<()>
+{
+    let cluster = cluster("")?;
+    let name = failed_after(&cluster, |name, user| {
+        user.ask("doom panic")?;
+        await_last_second(&cluster, name)?;
+        Ok(user.ask("count-slowly").ok())
+    })?;
+    let mut user = paused_rescue(&cluster, &name, "b")?;
+    deploy(&cluster, "")?;
+    cluster.cli(&["upgrade", "b"])?;
+    assert_eq!(user.ask("count")?, "3");
+    Ok(())
+}
+
 /// `paused` has counted once, and fails as soon as it loses a user.
 fn with_a_paused_rescue() -> Result<(Cluster, User)> {
     with_a_paused_rescue_after("", |_| Ok(()))

@@ -10,7 +10,7 @@ use driftwood_protocol::fork::Cut;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::host::{Arrival, InvalidArrival, Key};
+use crate::host::{Arrival, InvalidArrival, Key, Mark};
 use crate::record::Record;
 
 const JUNCTURES_MAX: usize = 16_384;
@@ -32,6 +32,8 @@ pub struct Survey {
     pub intake: [(u64, u64); 2],
     /// The last chunk in which it was released.
     pub released_in: Option<u64>,
+    /// How many chunks it takes to replay the last turn that was finished, if the journal marks any.
+    pub finished_chunks: u64,
     /// Set if it has taken over from old code, before which there is no juncture: whether it has
     /// written to a user or been given a file since.
     pub has_served_since_upgrade: Option<bool>,
@@ -144,6 +146,7 @@ pub(crate) struct Surveyor {
     writes: (u64, u64),
     clock: Duration,
     released_in: Option<u64>,
+    finished_chunks: u64,
     copies: u64,
     answered_pieces: u64,
     written: Written,
@@ -257,6 +260,7 @@ impl Surveyor {
             chunks: self.next_chunk,
             intake: [self.first_intake, state.host.net.streams.intake()],
             released_in: self.released_in,
+            finished_chunks: self.finished_chunks,
             has_served_since_upgrade: self.served_at_upgrade.map(|then| then != served),
             answered_pieces: self.answered_pieces,
             written: self.written,
@@ -316,6 +320,7 @@ impl Surveyor {
     fn handle_record(&mut self, record: Record<'_>, state: &State) {
         let streams = &state.host.net.streams;
         match record {
+            Record::Turn(Mark::Finish { .. }) => return self.finished_chunks = self.next_chunk,
             Record::Network(Arrival::Ack(..)) | Record::Turn(_) | Record::EmptyStack => return,
             Record::Network(Arrival::Data(key, _)) if streams.is_raw(key) => {
                 self.note_start(Cause::Raw);
@@ -383,6 +388,7 @@ impl Surveyor {
     }
 
     /// Of a run of minor inputs, only the first is kept, the latest pieces, and the last time of each kind.
+    /// So is the first time after the last write, since all later ones may lie within the failure.
     fn note(&mut self, new: Juncture) {
         let is_piece = |it: &Juncture| matches!(it.cause, Cause::Raw | Cause::More);
         let is_minor = |it: &Juncture| is_piece(it) || matches!(it.cause, Cause::Time { .. });
@@ -392,7 +398,12 @@ impl Surveyor {
         };
         let end = self.junctures.len();
         let first = end - self.junctures.iter().rev().take_while(|(it, _)| is_minor(it)).count();
-        let mut alike = (first + 1..end).rev().filter(|index| is_alike(&self.junctures[*index].0));
+        let has_all_writes = |index: usize| self.written.is_before(&self.junctures[index].0);
+        let follows_write =
+            |index| !is_piece(&new) && has_all_writes(index) && !has_all_writes(index - 1);
+        let mut alike = (first + 1..end)
+            .rev()
+            .filter(|index| is_alike(&self.junctures[*index].0) && !follows_write(*index));
         if let Some(surplus) = alike.nth(if is_piece(&new) { PIECES_MAX - 1 } else { 0 }) {
             self.junctures[surplus - 1].0.reaches_user |= self.junctures[surplus].0.reaches_user;
             let was_raw = self.junctures.remove(surplus).is_some_and(|it| it.0.cause == Cause::Raw);

@@ -93,6 +93,7 @@ struct Search<'a> {
     /// By the guest's clock.
     failed_at: Duration,
     released_in: Option<u64>,
+    finished_chunks: u64,
     has_served_since_upgrade: Option<bool>,
     /// Those from servers, in the earliest lineage.
     answered_pieces: u64,
@@ -200,6 +201,7 @@ impl<'a> Search<'a> {
             gap: None,
             failed_at,
             released_in,
+            finished_chunks: 0,
             has_served_since_upgrade,
             answered_pieces: 0,
             written: Written::default(),
@@ -218,6 +220,7 @@ impl<'a> Search<'a> {
         let survey = replica.survey().await?;
         self.failed_at = self.failed_at.max(survey.clock);
         self.released_in = self.released_in.max(survey.released_in);
+        self.finished_chunks = self.finished_chunks.max(survey.finished_chunks);
         self.has_served_since_upgrade = survey.has_served_since_upgrade;
         self.answered_pieces = survey.answered_pieces;
         if self.written.amount == 0 {
@@ -283,11 +286,14 @@ impl<'a> Search<'a> {
     }
 
     /// A rescue may lack an input that was answered only if the first that it lacks is shown to be fatal:
-    /// the program fails with it, and does not fail without it.
+    /// the program fails with it, and does not fail without it. It never lacks a later turn that was answered.
     async fn lacks_harmless_input(&self, index: usize) -> Result<bool, NoRescue> {
         let next = |from: usize, is_it: fn(&Juncture) -> bool| {
             (from..self.moments.len()).find(|it| is_it(&self.moments[*it].at))
         };
+        if self.lacks_later_turn(index) {
+            return Ok(true);
+        }
         // A moment in the middle of a turn lacks that too, if the program went on to answer and finish it.
         if !self.is_turn(index)
             && let Some(end) = next(index, |it| it.is_between_turns)
@@ -316,6 +322,17 @@ impl<'a> Search<'a> {
             return Ok(false);
         };
         Ok(!self.is_shown_to_fail(after).await?)
+    }
+
+    /// Of messages that were read in one call, the last counts as answered if any was. So that shows
+    /// nothing, unless the program went on to finish its turn.
+    fn lacks_later_turn(&self, index: usize) -> bool {
+        let call = |at: &Juncture| at.cut.map(|cut| cut.calls);
+        let first = call(&self.moments[index].at);
+        let later = self.moments[index + 1..].iter().map(|it| &it.at);
+        later
+            .filter(|it| it.cause == Cause::Turn && it.is_answered)
+            .any(|it| first.is_none() || call(it) != first || it.chunks <= self.finished_chunks)
     }
 
     /// Whether the program is not seen to outlive its failure from that moment, with no more input.
