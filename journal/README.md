@@ -47,6 +47,8 @@ is written when its decision is made, so its figures are of that day. Current on
 - [How a program ends](how-a-program-ends.md)
 - [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), [taking a model's answer up again](resuming-a-models-answer.md), and [when it is whole](when-an-answer-is-whole.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
+- [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), and [taking a model's answer up again](resuming-a-models-answer.md)
+- [Effects](effects.md), [those that are written and closed](closed-requests.md), and [who may share a connection to a server](sharing-upstream-connections.md)
 - [Naming an SDK's calls](naming-calls.md), and [holding a program's effects](held-programs.md)
 - [TLS under a plain rule](tls-under-a-plain-rule.md), and [ALPN under a `tls://` rule](alpn-for-raw-tls.md)
 - [Slow readers](slow-readers.md)

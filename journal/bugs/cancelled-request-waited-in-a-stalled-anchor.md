@@ -18,3 +18,5 @@ Only the receiver can refuse the late one, as with `If-Match`, and a foreign ser
 A child's host could fence its parent's calls, if they said which earlier ones had been closed. That is not built.
 
 `a_cancelled_request_is_not_sent_after_a_pause_of_the_anchor` is expected to fail.
+
+**Later.** For children it is fixed, with no fence: [a call that has timed out is delivered before any later one](../closed-requests.md), and the child knows the late copy by its key. It stays open for foreign servers.

@@ -27,3 +27,6 @@ Each of the first three has a test that is expected to fail.
 - Beyond 3,840 calls, or the program's share of memory, the newest is refused. The anchor logs and counts that, but a program that does not read sees no 503.
 - Under `retry = "never"` the child is given no key, so a call whose refusal is lost is in doubt, and is not offered again.
 - A call that is on offer holds no other back. So if its refusal is held up while 512 others are taken, a restored host or one below level 3 still takes it for a repeat. That has not been seen.
+
+**Later.** The queue at the anchor [was deleted](../closed-requests.md), and all four went with it. Keeping calls in the host had been rejected because they would use up its streams, and delay its upgrade and its exit.
+They now have a limit of their own, at which a write blocks, and the delays are what it costs not to lose them.

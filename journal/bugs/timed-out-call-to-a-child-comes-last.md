@@ -33,3 +33,5 @@ Binding only at the close would not do: two open calls at two anchors could both
 
 **Cost, and what is left.** After a closed call, a turn that calls a child may depend on two anchors, its user's and this one. The fix waits for `raise-format`.
 A closed call that still waits at an anchor which has been left can come late, [as one to a server can](cancelled-request-waited-in-a-stalled-anchor.md).
+
+**Later.** The pinning was deleted. [The host now keeps the order itself](../closed-requests.md), across anchors.

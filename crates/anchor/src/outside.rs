@@ -48,7 +48,7 @@ impl OutsideTcp {
     ///
     /// All use one listener. A port that has been listened on is kept from every dial, to any server,
     /// until a minute after the close.
-    pub(crate) fn pair() -> io::Result<(Socket, Socket)> {
+    fn loopback_pair() -> io::Result<(Socket, Socket)> {
         static LISTENER: Mutex<Option<std::net::TcpListener>> = Mutex::new(None);
         let mut kept = LISTENER.lock();
         if let Some(Ok(pair)) = kept.as_ref().map(Self::pair_on) {
@@ -92,6 +92,10 @@ impl Network for OutsideTcp {
         let listener = TcpListener::bind(address).await?;
         SockRef::from(&listener).listen(BACKLOG)?;
         Ok(Self::listener(listener))
+    }
+
+    fn pair(&self) -> io::Result<(Socket, Socket)> {
+        Self::loopback_pair()
     }
 }
 
@@ -225,11 +229,11 @@ mod tests {
 
     #[tokio::test]
     async fn calls_to_children_take_no_listening_port_each_and_survive_a_stranger() {
-        let port = || OutsideTcp::pair().unwrap().0.peer.unwrap();
+        let port = || OutsideTcp.pair().unwrap().0.peer.unwrap();
         let first = port();
         assert_eq!([port(), port()], [first; 2]);
         let _stranger = std::net::TcpStream::connect(first).unwrap();
-        let (mut near, mut far) = OutsideTcp::pair().unwrap();
+        let (mut near, mut far) = OutsideTcp.pair().unwrap();
         near.writer.write_u8(7).await.unwrap();
         assert_eq!(far.reader.read_u8().await.unwrap(), 7);
     }

@@ -296,7 +296,7 @@ fn limit(stream: &Stream, session: &Session, writing: Writing, reading: bool) ->
         _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,
-        _ if !stream.is_announced() && !stream.is_patient => Limit::Attach,
+        _ if !stream.is_announced() => Limit::Attach,
         _ => Limit::None,
     }
 }

@@ -107,6 +107,10 @@ impl Network for FilteredTcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         OutsideTcp.listen(address).await
     }
+
+    fn pair(&self) -> io::Result<(Socket, Socket)> {
+        OutsideTcp.pair()
+    }
 }
 
 #[cfg(test)]

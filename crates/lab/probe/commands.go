@@ -165,7 +165,10 @@ func carryOut(verb, argument string) (answer string, err error) {
 	case "notify":
 		host, path, _ := strings.Cut(strings.TrimPrefix(argument, "http://"), "/")
 		var call net.Conn
-		if call, err = net.Dial("tcp", host+":80"); err == nil {
+		if !strings.Contains(host, ":") {
+			host += ":80"
+		}
+		if call, err = net.Dial("tcp", host); err == nil {
 			_, err = fmt.Fprintf(call, "POST /%s HTTP/1.1\r\nContent-Length: 0\r\n\r\n", path)
 			call.Close()
 		}

@@ -33,6 +33,11 @@ pub trait Network: Send + Sync + 'static {
     /// Listens on `host:port`.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
+    /// Both ends of a connection within this process.
+    fn pair(&self) -> io::Result<(Socket, Socket)> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Makes a listener of plain TCP into one of this network.
     fn protect(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         listener

@@ -17,6 +17,11 @@ struct PipeListener(u16, mpsc::UnboundedReceiver<Socket>);
 
 #[async_trait]
 impl Network for Pipes {
+    fn pair(&self) -> io::Result<(Socket, Socket)> {
+        let (near, far) = tokio::io::duplex(64 << 10);
+        Ok((Socket::new(near), Socket::new(far)))
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Socket> {
         let (near, far) = tokio::io::duplex(64 << 10);
         let answered = self.0.lock().get(address).is_some_and(|d| d.send(Socket::new(far)).is_ok());

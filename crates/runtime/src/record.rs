@@ -55,8 +55,13 @@ pub(crate) enum Record<'a> {
     /// The streams that the program opens have room of their own from now on, and calls to children keep to one anchor.
     /// An answer is not shown before its head is whole.
     OutgoingApart,
-    /// The next call to a child chooses that anchor anew.
+    /// The next call to a child chooses that anchor anew. Only level 3 wrote it.
     LeaveChildrensAnchor,
+    /// A request that the guest closes stays an effect from now on, and calls to children follow the route.
+    /// They may be repeated under any rule.
+    KeepClosedRequests,
+    /// The guest has blocked to read this connection. If it now closes it, it gives its request up.
+    Awaited(SocketId),
     /// What a request of `driftwood cp` writes, encoded.
     Copy {
         id: u64,
@@ -154,6 +159,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::FileDetails => Stored::FileDetails,
             Self::OutgoingApart => Stored::OutgoingApart,
             Self::LeaveChildrensAnchor => Stored::LeaveChildrensAnchor,
+            Self::KeepClosedRequests => Stored::KeepClosedRequests,
+            Self::Awaited(socket) => Stored::Awaited { socket: socket.store() },
             Self::Copy { id, changes } => Stored::Copy { id, changes },
             Self::Egress(rules) => Stored::Rules(rules),
             Self::LastAttempts(rules) => Stored::LastAttempts(rules),
@@ -222,6 +229,8 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Stored::FileDetails => return Ok(Self::FileDetails),
             Stored::OutgoingApart => return Ok(Self::OutgoingApart),
             Stored::LeaveChildrensAnchor => return Ok(Self::LeaveChildrensAnchor),
+            Stored::KeepClosedRequests => return Ok(Self::KeepClosedRequests),
+            Stored::Awaited { socket } => return Convert::load(socket).map(Self::Awaited),
             Stored::Copy { id, changes } => return Ok(Self::Copy { id, changes }),
             Stored::LastAttempts(rules) => return Ok(Self::LastAttempts(rules)),
             Stored::Rules(rules) => return Ok(Self::Egress(rules)),

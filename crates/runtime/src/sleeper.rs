@@ -25,6 +25,7 @@ pub struct Sleeper {
     streams: RestingStreams,
     has_outdated_streams: bool,
     movable_answers: Vec<Boot>,
+    has_closed_requests: bool,
     console: RestingConsole,
     last_turn: Option<Turn>,
 }
@@ -41,7 +42,11 @@ impl Sleeper {
             timer: idle.timer_ns.map(Duration::from_nanos),
             alarm: host.next_alarm().map(|(_, alarm)| Duration::from_millis(alarm.due_ms)),
             has_outdated_streams: host.has_outdated_streams(spec),
-            movable_answers: host.net.movable_answers().map(|(anchor, _)| anchor).collect(),
+            movable_answers: (host.net.movable_answers())
+                .chain(host.net.streams.movable_closed_requests())
+                .map(|(anchor, _)| anchor)
+                .collect(),
+            has_closed_requests: host.net.streams.closed_requests() > 0,
             last_turn: host.turns.last,
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
@@ -94,9 +99,14 @@ impl Sleeper {
         self.streams.anchors()
     }
 
-    /// The anchors through which it awaits the rest of an answer that another could bring.
+    /// The anchors through which it awaits the rest of an answer, or a receipt, that another could bring.
     pub fn movable_answers(&self) -> &[Boot] {
         &self.movable_answers
+    }
+
+    /// Whether a request that it has closed has yet to reach its peer.
+    pub fn has_closed_requests(&self) -> bool {
+        self.has_closed_requests
     }
 
     /// Whether it has a stream that waits for an anchor to be opened at.

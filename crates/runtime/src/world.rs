@@ -31,10 +31,8 @@ pub enum Input {
     /// keep waiting.
     AnchorAway(Boot),
     /// This anchor seems dead, or has been silent for some seconds. Answers that can be taken up
-    /// again go on through the present route.
+    /// again go on through the present route, and so do closed calls to children.
     AnchorInDoubt(Boot),
-    /// This anchor should get no new streams, so calls to children keep to it no longer.
-    AnchorUnfit(Boot),
     /// Whether its effects and outgoing connections must wait. A hold overtakes all other input, so
     /// none of that can set one off first. A release keeps its place.
     Hold(Hold),

@@ -108,19 +108,23 @@ pub struct Build {
     pub flawed_artifact: Bytes,
 }
 
-pub static BUILD: LazyLock<Build> = LazyLock::new(|| {
-    let wasm = wat::parse_str(include_str!("guest.wat")).expect("the guest is well formed");
-    let module = prepare(&wasm, &Files::default()).expect("the guest can be prepared");
-    let (hash, engine) = (module_hash(&module), engine().with_key(vault().code_key().clone()));
-    let artifact = engine.compile(&module).expect("the guest compiles");
-    Build {
-        artifact_key: hash.artifact_key(&engine.fingerprint()),
-        hash,
-        module: module.into(),
-        flawed_artifact: miscompile(&artifact).into(),
-        artifact: artifact.into(),
+pub static BUILD: LazyLock<Build> = LazyLock::new(|| Build::of(include_str!("guest.wat")));
+
+impl Build {
+    pub fn of(source: &str) -> Self {
+        let wasm = wat::parse_str(source).expect("the guest is well formed");
+        let module = prepare(&wasm, &Files::default()).expect("the guest can be prepared");
+        let (hash, engine) = (module_hash(&module), engine().with_key(vault().code_key().clone()));
+        let artifact = engine.compile(&module).expect("the guest compiles");
+        Self {
+            artifact_key: hash.artifact_key(&engine.fingerprint()),
+            hash,
+            module: module.into(),
+            flawed_artifact: miscompile(&artifact).into(),
+            artifact: artifact.into(),
+        }
     }
-});
+}
 
 /// Every controller's key.
 pub fn vault() -> Vault {

@@ -15,6 +15,7 @@
 //! could see.
 
 mod changes;
+mod closed_requests;
 mod cluster;
 mod faults;
 mod guest;

@@ -90,6 +90,8 @@ pub enum Scenario {
     ResumingAnswers,
     /// Any of the usual faults, or upgrades and forks, among programs that are put away again and again.
     LongSleeps,
+    /// A parent writes and closes requests to its child and to a server, while anchors and others fail.
+    ClosedRequests,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -209,6 +211,7 @@ impl FromStr for Scenario {
             Self::OutageInUpgrade,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
+            Self::ClosedRequests,
         ];
         let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -240,6 +243,9 @@ pub async fn play(scenario: Option<Scenario>) {
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     let operator = Operator::new(cluster, may_block);
+    if scenario == Scenario::ClosedRequests {
+        return crate::closed_requests::play(&operator).await;
+    }
     server::start(&operator.cluster);
     if lulls != Lulls::None {
         operator.tasks.spawn(long_sleeps::watch(operator.clone()));
@@ -258,6 +264,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => {
             unreachable!("another has been drawn in its place")
         }
+        Scenario::ClosedRequests => unreachable!("it has programs of its own"),
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,
         Scenario::RandomOf(fault) => random_faults(operator, Some(fault)).await,

@@ -112,11 +112,6 @@ impl Attachments {
         self.anchors.get(&anchor).is_some_and(Anchor::is_in_doubt)
     }
 
-    /// Whether calls to children must leave it. To have lost its link is not enough: one that is replaced does.
-    pub fn is_unfit(&self, anchor: Boot) -> bool {
-        self.anchors.get(&anchor).is_none_or(|it| it.draining || it.is_in_doubt())
-    }
-
     pub fn is_away(&self, anchor: Boot) -> bool {
         self.anchors.get(&anchor).is_some_and(|anchor| anchor.is_away)
     }
@@ -234,16 +229,6 @@ mod tests {
         attachments.handle_anchors(anchors([(A, &a)]));
         assert_eq!(attachments.poll_route(attachments.deadline().unwrap()), Some(Some(A)));
         assert_eq!(attachments.deadline(), None);
-    }
-
-    #[test]
-    fn calls_to_children_stay_with_an_anchor_that_is_being_replaced() {
-        let (mut attachments, unlinked) = (Attachments::new(0), Anchor::default());
-        for unfit in [Anchor { draining: true, ..linked() }, Anchor { is_silent: true, ..unlinked }]
-        {
-            attachments.handle_anchors(anchors([(A, &unlinked), (B, &unfit)]));
-            assert_eq!([A, B, Boot(3)].map(|it| attachments.is_unfit(it)), [false, true, true]);
-        }
     }
 
     #[test]

@@ -17,21 +17,20 @@ use driftwood_http::{Malformed, Notice, Request, StatusCode};
 use driftwood_protocol::control::{ChildAction, ChildAnswer, ChildRequest};
 use driftwood_protocol::errand::Errand;
 use driftwood_protocol::stream::Opening;
-use driftwood_protocol::{ProgramId, Target, egress};
+use driftwood_protocol::{ProgramId, egress};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::offers::{self, AtChild};
-use super::unsent::{Reach, WAITING_MAX};
+use super::offers::AtChild;
 use crate::handover::Stage;
 use crate::hub::Port;
 use crate::questions::run_errand;
 use crate::session::Session;
 use crate::switchboard::Refusal;
 use crate::wire::Wire;
-use crate::{OutsideTcp, ingress, relay};
+use crate::{ingress, relay};
 
 /// The controller answers only once there is something to say, so it is asked again and again.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -88,15 +87,13 @@ struct Start {
 }
 
 /// Cancel safe. After a refusal, this attempt has done nothing. A call opens its child's stream with
-/// `opening`, unless it is sent only once. The child has turned it away `refusals` times.
+/// `opening`.
 pub async fn handle(
     port: &Port,
-    to: &Target,
     app: &str,
     key: &str,
-    opening: Option<Opening>,
+    opening: Opening,
     request: &[u8],
-    refusals: u8,
 ) -> Result<Handled, Notice> {
     let (mut head, length) = Request::parse(request)?.ok_or(Malformed::LONG_HEAD)?;
     let (body, target) = (&request[length..], head.target.clone());
@@ -105,57 +102,27 @@ pub async fn handle(
         return Err(Malformed("servers could read its path in different ways").into());
     }
     let (name, rest) = path[1..].split_at(path[1..].find('/').unwrap_or(path.len() - 1));
-    let reach = if refusals > 0 { Reach::FullChild } else { Reach::Child };
-    port.hub.upstreams.unsent.narrow(port, reach(name.into()));
-    if refusals > 0 {
-        offers::pause(port, refusals).await;
-    } else if is_one_too_many(port, &FullName::new(port, app, name), key) {
-        let message = "too many of this program's requests wait for a controller";
-        return Err(Notice::new(StatusCode::SERVICE_UNAVAILABLE, message));
-    }
-    let is_next = port.hub.upstreams.unsent.wait_for_closed(port, to, Some(name)).await;
     let full_name = FullName::new(port, app, name);
     let action = match (&*head.method, rest) {
-        ("PUT", "") => {
-            // It changes nothing for a child that runs, so calls need not wait for a controller with it.
-            if port.hub.children.remembered(&full_name, key).is_some() {
-                port.hub.upstreams.unsent.narrow(port, Reach::None);
-            }
-            ChildAction::Start(read_start(body)?.env)
-        }
+        ("PUT", "") => ChildAction::Start(read_start(body)?.env),
         ("DELETE", "") => ChildAction::Remove,
         (_, "") => {
             let message =
                 "PUT /NAME starts a program, DELETE /NAME removes it, and /NAME/ calls it";
             return Err(Notice::new(StatusCode::METHOD_NOT_ALLOWED, message));
         }
-        // Calls can undo neither a start nor a removal, so a child that stays full holds up only other calls.
-        _ if !is_next => return Err(offers::stays_full()),
         _ => {
             head.target = target[1 + name.len()..].to_owned();
             ingress::refuse_host_paths(&head)?;
             head.headers.set("Connection", "close");
             ingress::remove_own_headers(&mut head.headers);
-            if !port.hub.upstreams.unsent.wait_for_older(port, to, name, key).await {
-                return Err(offers::too_many_wait());
-            }
-            let (wire, at_child) = connect(port, &full_name, key, opening).await?;
-            let rewritten = [&head.encode(), body].concat().into();
+            let rewritten = Bytes::from([&head.encode(), body].concat());
+            let (wire, at_child) = connect(port, &full_name, key, opening, rewritten.len()).await?;
             return Ok(Handled::Call { wire, rewritten, at_child });
         }
     };
     port.hub.children.ask(port, &full_name, key, action).await?;
     Ok(Handled::Done(b"HTTP/1.1 204 No Content\r\n\r\n"))
-}
-
-/// Whether a request would have to wait for a controller, and too many do.
-fn is_one_too_many(port: &Port, full_name: &FullName, key: &str) -> bool {
-    let (for_room, others) = port.hub.upstreams.unsent.counts(port);
-    let Some(child) = port.hub.children.remembered(full_name, key) else {
-        return others > WAITING_MAX;
-    };
-    let switchboard = port.hub.switchboard();
-    !switchboard.is_attached(child) && switchboard.dials(port.slot()) > WAITING_MAX + for_room
 }
 
 fn read_start(body: &[u8]) -> Result<Start, Notice> {
@@ -176,19 +143,12 @@ async fn connect(
     port: &Port,
     full_name: &FullName,
     key: &str,
-    opening: Option<Opening>,
+    opening: Opening,
+    request_bytes: usize,
 ) -> Result<(Wire, AtChild), Notice> {
     let (hub, ended) = (&port.hub, || ingress::explain(Refusal::Ended));
     let mut remembered = hub.children.remembered(full_name, key);
-    let mut is_crowded = false;
     let (slot, at_child) = loop {
-        if std::mem::take(&mut is_crowded) {
-            sleep(offers::PAUSE).await;
-            let is_awaited = !port.with(|stream| stream.is_closed_by_program());
-            if is_awaited || hub.upstreams.unsent.is_full(port) {
-                return Err(ingress::explain(Refusal::TooManyConnections));
-            }
-        }
         let find = hub.children.ask(port, full_name, key, ChildAction::Find);
         let child = match remembered {
             Some(child) if hub.switchboard().is_attached(child) => Some(child),
@@ -199,17 +159,18 @@ async fn connect(
         let child = child.ok_or_else(ended)?;
         hub.gate.until(Stage::Open).await;
         let mut switchboard = hub.switchboard();
-        match hub.gate.is_open().then(|| switchboard.connect(child, opening.clone())) {
+        match hub.gate.is_open().then(|| switchboard.connect(child, Some(opening.clone()))) {
             None => {}
-            Some(Ok(slot)) => break (slot, switchboard.with(slot, AtChild::watch)),
+            Some(Ok(slot)) => {
+                break (slot, switchboard.with(slot, |it| AtChild::watch(it, request_bytes)));
+            }
             // The name may have been given to another since.
             Some(Err(Refusal::Ended)) if remembered.take().is_some() => {}
-            Some(Err(Refusal::TooManyConnections)) => is_crowded = true,
             Some(Err(refusal)) => return Err(ingress::explain(refusal)),
         }
     };
     let child = Port::new(hub.clone(), slot);
-    let (near, far) = OutsideTcp::pair().map_err(|error| {
+    let (near, far) = hub.upstreams.network.pair().map_err(|error| {
         Notice::new(StatusCode::SERVICE_UNAVAILABLE, format!("cannot connect: {error}"))
     })?;
     relay::start(child, Wire::plain(far), Session::raw());

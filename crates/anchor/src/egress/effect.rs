@@ -23,39 +23,34 @@ use driftwood_protocol::{EgressRule, FormatLevel, Retry};
 use driftwood_tasks::yield_turn;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
-use super::offers::{Offer, Offers};
+use super::offers::{self, AtChild, OFFERS_MAX, Offer};
 use super::reply::Reply;
 use super::request::{Grant, Outgoing};
 use super::resuming::{
     self, ASKED_PAUSE_MAX, Break, Cursor, Events, Includes, Next, Protocol, Retries, Setback, Wait,
 };
 use super::secrets::Secrets;
-use super::unsent::Turn;
 use super::upload::{SLICE_BYTES, Upload};
-use super::{dial_once, log_refusal, own_ticket, upstreams};
+use super::{closed, dial_once, log_refusal, own_ticket, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
 use crate::metrics::FAILED_EFFECTS;
-use crate::outside;
-use crate::switchboard::{Demand, Output, Stream, Unseen};
+use crate::switchboard::{Close, Demand, Output, Refusal, Stream};
 use crate::wire::Wire;
+use crate::{ingress, outside};
 
 /// A dial that fails reaches no server, so the anchor repeats it without telling the program.
 const DIALS_MAX: u8 = 8;
 /// Doubles each time, so that all the dials, or all the attempts, outlast a server's restart.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-/// How long a server has to read a request whose answer nobody waits for any more.
+/// How long a server may take nothing of a request whose answer nobody waits for any more.
 const ABANDONED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// Servers drop a request whose sender has already gone, so a guest's last one gets a moment.
 const ABANDONED_GRACE: Duration = Duration::from_secs(1);
-/// The kernel has no event for a send queue that has emptied.
-const DELIVERY_CHECK_EVERY: Duration = Duration::from_millis(100);
-/// A guest that closes this soon after its request never meant to wait for an answer.
-const SENT_AND_CLOSED_WITHIN: Duration = Duration::from_millis(20);
 /// How long a first dial goes on whatever the guest does. It ends before TCP repeats a lost SYN.
 const FIRST_DIAL_GRACE: Duration = Duration::from_millis(800);
 const READS_PER_TURN: usize = 4;
@@ -69,7 +64,8 @@ pub struct Effect {
     interface: FormatLevel,
     follow_up: Option<FollowUp>,
     stage: Stage,
-    pub offers: Offers,
+    /// The latest, if it is a call to a child.
+    pub offer: Option<Box<Offer>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,18 +83,8 @@ enum Stage {
     },
     Asking(Question),
     Answering(Reply),
-    /// The attempt has failed, and the program is to make another after a pause. After an [`Offer`],
-    /// the anchor may.
+    /// The attempt has failed, and the program is to make another after a pause.
     BackingOff,
-}
-
-impl Stage {
-    fn key_if_unsent(&self) -> Option<&str> {
-        match self {
-            Self::Receiving { key, .. } | Self::Dialling { key, .. } => Some(key),
-            Self::Asking(_) | Self::Answering(_) | Self::BackingOff => None,
-        }
-    }
 }
 
 /// A request whose answer has not begun.
@@ -124,7 +110,7 @@ impl Effect {
             interface,
             follow_up,
             stage: Stage::Receiving { key, outgoing: Box::default() },
-            offers: Offers::default(),
+            offer: None,
         }
     }
 
@@ -135,11 +121,8 @@ impl Effect {
 
 /// Carries the effect on from its present stage.
 pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
-    // Before the task starts, since tasks start in any order. A follow-up can undo nothing.
-    let key = effect.stage.key_if_unsent().filter(|_| effect.follow_up.is_none());
-    let turn = key.map(|key| port.hub.upstreams.unsent.add(&port, effect.rule.to.clone(), key));
     port.hub.clone().scheduler.spawn(async move {
-        let Effect { rule, attempt, interface, follow_up, stage, offers } = &mut effect;
+        let Effect { rule, attempt, interface, follow_up, stage, offer } = &mut effect;
         let attempt = Attempt {
             port: &port,
             rule,
@@ -147,16 +130,20 @@ pub fn resume(port: Port, mut wire: Option<Wire>, mut effect: Effect) {
             interface: *interface,
             follow_up: follow_up.as_ref(),
             server: Mutex::default(),
-            offers: Mutex::new(offers),
+            offer: Mutex::new(offer),
         };
         // What an earlier stream or process has seen of the server is not known here.
         if attempt.number > 1 || !matches!(stage, Stage::Receiving { .. }) {
             attempt.server.lock().may_have_accepted = true;
         }
-        let ended = port.hub.gate.unless_frozen(pin!(attempt.run(stage, &mut wire, turn))).await;
-        if stage.key_if_unsent().is_some() {
-            port.hub.upstreams.unsent.remove(&port);
-        }
+        let child = || attempt.at_child().map(|it| it.child());
+        let ended = port.hub.gate.unless_frozen(pin!(async {
+            tokio::select! {
+                biased;
+                ended = attempt.run(stage, &mut wire) => ended,
+                never = closed::report_child_behind(&port, child), if rule.to.app().is_some() => never,
+            }
+        })).await;
         if ended.is_none() {
             port.park(wire, Task::Effect(Box::new(effect)));
         }
@@ -170,7 +157,7 @@ struct Attempt<'a> {
     interface: FormatLevel,
     follow_up: Option<&'a FollowUp>,
     server: Mutex<Observed>,
-    offers: Mutex<&'a mut Offers>,
+    offer: Mutex<&'a mut Option<Box<Offer>>>,
 }
 
 /// What this process has seen of the server.
@@ -193,12 +180,7 @@ enum AttemptError {
 
 /// Each step returns the next stage, or nothing once the effect is over. All are cancel safe.
 impl Attempt<'_> {
-    async fn run(
-        &self,
-        stage: &mut Stage,
-        wire: &mut Option<Wire>,
-        mut turn: Option<Turn>,
-    ) -> Option<()> {
+    async fn run(&self, stage: &mut Stage, wire: &mut Option<Wire>) -> Option<()> {
         loop {
             *stage = match stage {
                 Stage::Receiving { key, outgoing } => self.receive(key, outgoing).await?,
@@ -214,7 +196,6 @@ impl Attempt<'_> {
                         }
                         None => self.unless_cut(self.dial(*info, failures)).await?,
                     });
-                    self.port.hub.upstreams.unsent.remove(self.port);
                     self.server.lock().resumption =
                         self.resumed().map(|_| (request.clone(), *info));
                     let dialect = self.rule.resume.filter(|_| info.is_resumable);
@@ -227,25 +208,9 @@ impl Attempt<'_> {
                         includes,
                     })
                 }
-                Stage::Asking(question) => {
-                    let next = self.unless_cut(self.ask(question, wire)).await?;
-                    let call = &mut self.offers.lock().open;
-                    call.take_if(|_| !matches!(next, Stage::BackingOff));
-                    if call.as_ref().is_none_or(|it| it.unseen().is_none()) {
-                        drop(turn.take());
-                    }
-                    next
-                }
+                Stage::Asking(question) => self.unless_cut(self.ask(question, wire)).await?,
                 Stage::Answering(reply) => self.finish(reply, wire).await?,
-                Stage::BackingOff => {
-                    let call = self.offers.lock().open.clone();
-                    match call {
-                        Some(call) => {
-                            self.unless_cut(Box::pin(self.offer_again(*call, &mut turn))).await?
-                        }
-                        None => self.unless_cut(self.ask_for_another()).await?,
-                    }
-                }
+                Stage::BackingOff => self.unless_cut(self.ask_for_another()).await?,
             };
         }
     }
@@ -315,23 +280,24 @@ impl Attempt<'_> {
         info: &mut RequestInfo,
         failures: u8,
     ) -> Option<Wire> {
-        let attempt = self.number.saturating_add(self.offers.lock().are_repeats.into());
-        let opening = self.is_keyed().then(|| Opening::FromParent {
-            key: key.to_owned(),
-            attempt,
-            interface: self.interface,
-        });
+        let (attempt, interface) = (self.number, self.interface);
+        let opening = Opening::FromParent { key: key.to_owned(), attempt, interface };
+        let handling = async {
+            if failures > 0 {
+                sleep(offers::pause(failures)).await;
+            }
+            children::handle(self.port, app, key, opening, request).await
+        };
         let handled = tokio::select! {
             biased;
-            // A child is never down. The wait is Driftwood's own, and must not lose a request.
-            () = self.until_cancelled(false), if self.number > 1 => return None,
-            handled = children::handle(self.port, &self.rule.to, app, key, opening, request, failures) => handled,
+            () = self.until_cancelled(attempt == 1 && failures == 0) => return None,
+            handled = handling => handled,
         };
         match handled {
             Ok(Handled::Call { wire, rewritten, at_child }) => {
                 let (key, number) = (key.to_owned(), failures.saturating_add(1));
                 let offer = Offer { key, request: request.clone(), info: *info, number, at_child };
-                self.offers.lock().open = Some(Box::new(offer));
+                **self.offer.lock() = Some(Box::new(offer));
                 (*request, info.in_isolation) = (rewritten, true);
                 Some(wire)
             }
@@ -340,46 +306,28 @@ impl Attempt<'_> {
         }
     }
 
-    /// Whether a child's host is given the call's key, by which it knows a repeat.
-    fn is_keyed(&self) -> bool {
-        self.rule.retry != Retry::Never || self.number > 1
+    fn at_child(&self) -> Option<AtChild> {
+        self.offer.lock().as_ref().map(|it| it.at_child.clone())
     }
 
-    /// Lets a call that has been closed wait for its child.
-    fn keep_closed_call(&self) {
-        if self.port.with(|stream| stream.is_closed_by_program())
-            && let Some(call) = &self.offers.lock().open
-        {
-            call.at_child.be_patient(&self.port.hub);
+    /// A parent that awaits the answer is told in the end. One that has closed the call cannot be.
+    fn offer_again(&self, Offer { key, request, info, number, .. }: Offer) -> Option<Stage> {
+        let is_awaited = self.port.with(|stream| stream.close().is_none());
+        // A host that has journaled a call turns it away only if its guest ends without accepting it.
+        if request.is_empty() {
+            return self.refuse(&ingress::explain(Refusal::Ended), info.for_head);
         }
-    }
-
-    async fn offer_again(&self, mut call: Offer, turn: &mut Option<Turn>) -> Option<Stage> {
-        self.keep_closed_call();
-        let is_needed = call.needs_another(self.port, self.is_keyed()).await;
-        self.offers.lock().open = None;
-        match is_needed {
-            Ok(true) => self.offers.lock().are_repeats |= call.unseen() == Some(Unseen::Forgotten),
-            Ok(false) if self.is_last() => {
-                let message = format!("{} gave no answer to attempt {}", self.rule.to, self.number);
-                return self.explain(&bad_gateway(message), self.in_doubt(), call.info.for_head);
-            }
-            Ok(false) => return Some(Stage::BackingOff),
-            Err(notice) => return self.refuse(&notice, call.info.for_head),
+        if is_awaited && number >= OFFERS_MAX || !self.port.charge(request.len()) {
+            return self.refuse(&offers::stays_full(), info.for_head);
         }
-        let unsent = &self.port.hub.upstreams.unsent;
-        *turn = Some(unsent.put_back(self.port, self.rule.to.clone(), &call.key, turn.take()));
-        let Offer { key, request, info, number, .. } = call;
         Some(Stage::Dialling { key, request, info, failures: number })
     }
 
     /// Lets go of the copy of a call once its child has taken it, since the answer may take hours.
     async fn forget_taken_call<T>(&self) -> T {
-        let at_child = self.offers.lock().open.as_ref().map(|it| it.at_child.clone());
-        if let Some(mut at_child) = at_child
-            && Box::pin(at_child.verdict()).await.is_none()
-        {
-            self.offers.lock().open = None;
+        if let Some(mut at_child) = self.at_child() {
+            Box::pin(at_child.until_journaled()).await;
+            self.offer.lock().iter_mut().for_each(|it| it.request = Bytes::new());
         }
         pending().await
     }
@@ -393,7 +341,6 @@ impl Attempt<'_> {
 
     async fn connect(&self, info: RequestInfo, is_first_dial: bool) -> io::Result<Wire> {
         let upstreams = &self.port.hub.upstreams;
-        upstreams.unsent.wait_for_closed(self.port, &self.rule.to, None).await;
         // A server may close an idle connection just as we write. Only a request that can be
         // repeated takes that risk, and only once.
         let may_risk = self.rule.retry != Retry::Never && is_first_dial;
@@ -433,23 +380,20 @@ impl Attempt<'_> {
     }
 
     /// Ready once a request that has no connection yet must not be sent: the guest has given it up,
-    /// and it could undo what the guest has done since.
+    /// or its host has.
     ///
-    /// A guest's own `connect` never waits, so it may also close a request that it takes for sent.
-    /// The first dial stands for that `connect`.
+    /// A guest's own `connect` never waits, so a short timeout may end where it would natively have
+    /// sent the request. The first dial stands for that `connect`.
     async fn until_cancelled(&self, is_first_dial: bool) {
-        let is_closed = |stream: &mut Stream| stream.is_closed_by_program();
         if matches!(self.follow_up, Some(FollowUp::Cancel { .. })) {
             return pending().await;
         }
         if is_first_dial {
-            sleep(SENT_AND_CLOSED_WITHIN).await;
-            if self.port.with(is_closed) {
-                return pending().await;
-            }
             sleep(FIRST_DIAL_GRACE).await;
         }
-        self.port.until(|stream| is_closed(stream).then_some(())).await;
+        let is_cancelled =
+            |it: &Stream| it.close() == Some(Close::GivenUp) || it.is_closed_by_program();
+        self.port.until(|stream| is_cancelled(stream).then_some(())).await;
     }
 
     async fn ask(&self, question: &mut Question, wire: &mut Option<Wire>) -> Option<Stage> {
@@ -499,7 +443,17 @@ impl Attempt<'_> {
         if self.resumed().is_some() {
             return self.handle_setback(setback, &message);
         }
-        if self.is_last() && self.offers.lock().open.is_none() {
+        if self.at_child().is_some_and(|it| it.is_journaled()) {
+            self.port.with(closed::confirm);
+        }
+        if self.port.with(|stream| closed::is_confirmed(stream)) {
+            return None;
+        }
+        let turned_away = self.offer.lock().clone().filter(|it| it.at_child.is_turned_away());
+        if let Some(offer) = turned_away {
+            return self.offer_again(*offer);
+        }
+        if self.is_last() {
             return self.explain(&bad_gateway(message), self.in_doubt(), for_head);
         }
         Some(Stage::BackingOff)
@@ -507,8 +461,13 @@ impl Attempt<'_> {
 
     /// The program would give up by itself after this attempt, but could not say what went wrong.
     fn is_last(&self) -> bool {
-        self.number >= self.rule.retry.attempts_max()
-            || self.port.with(|stream| stream.is_closed_by_program())
+        let has_run_out = self.number >= self.rule.retry.attempts_max();
+        self.port.with(|stream| match stream.close() {
+            _ if stream.is_closed_by_program() => true,
+            Some(Close::GivenUp) => true,
+            Some(Close::Sent) if self.rule.to.app().is_some() => false,
+            Some(Close::Sent) | None => has_run_out,
+        })
     }
 
     fn begin_reply(
@@ -622,24 +581,37 @@ impl Attempt<'_> {
         tokio::select! {
             biased;
             head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
-            () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
+            () = self.port.until(|stream| closed::is_unawaited(stream).then_some(())) => {}
         }
-        // A child is never down, and the kernel would not keep the rest for long after a close.
-        let is_for_child = self.rule.to.app().is_some();
-        self.keep_closed_call();
-        while is_for_child && !question.upload.has_failed() && !question.upload.is_delivered(wire) {
-            let head = poll_fn(|cx| self.poll_head(question, wire, cx));
-            if let Ok(head) = timeout(DELIVERY_CHECK_EVERY, head).await {
-                return Some(head);
+        if let Some(mut at_child) = self.at_child() {
+            tokio::select! {
+                biased;
+                head = poll_fn(|cx| self.poll_head(question, wire, cx)) => return Some(head),
+                () = Box::pin(at_child.until_journaled()) => self.port.with(closed::confirm),
+                () = self.port.until(|stream| stream.is_closed_by_program().then_some(())) => {}
             }
         }
-        let uploading = poll_fn(|cx| match self.poll_head(question, wire, cx) {
-            Poll::Pending if question.upload.is_over() => Poll::Ready(None),
-            head => head.map(Some),
-        });
-        if let Ok(Some(head)) = timeout(ABANDONED_UPLOAD_TIMEOUT, uploading).await {
-            return Some(head);
+        // Later requests wait for this one, but not for long if it has been given up.
+        let is_given_up = self.port.with(|stream| stream.close() == Some(Close::GivenUp));
+        let (began, mut progress) = (Instant::now(), (Instant::now(), usize::MAX));
+        while !(is_given_up && question.upload.is_delivered(wire)) {
+            let head = poll_fn(|cx| self.poll_head(question, wire, cx));
+            if let Ok(head) = timeout(closed::DELIVERY_CHECK_EVERY, head).await {
+                return Some(head);
+            }
+            let bytes_left = question.upload.bytes_left(wire);
+            if question.upload.is_delivered(wire) {
+                break;
+            } else if bytes_left != progress.1 {
+                progress = (Instant::now(), bytes_left);
+            } else if progress.0.elapsed() >= ABANDONED_UPLOAD_TIMEOUT {
+                return None;
+            }
+            if is_given_up && began.elapsed() >= ABANDONED_GRACE {
+                self.port.with(closed::confirm);
+            }
         }
+        self.port.with(closed::confirm);
         timeout(ABANDONED_GRACE, poll_fn(|cx| self.poll_head(question, wire, cx))).await.ok()
     }
 
@@ -739,6 +711,7 @@ impl Attempt<'_> {
     ) -> Poll<Result<(), Break>> {
         let mut demand = self.port.with(|stream| {
             stream.watch(cx.waker());
+            closed::confirm(stream);
             stream.demand(read_ahead_bytes)
         });
         for _ in 0..READS_PER_TURN {
@@ -797,6 +770,11 @@ impl Attempt<'_> {
         if self.follow_up.is_some() {
             return self.handle_setback(Setback::Refusal, &notice.message).and(None);
         }
+        // Nobody would read that it may try again later. So its host does that.
+        let is_kept = self.port.with(|stream| stream.close() == Some(Close::Sent));
+        if is_kept && notice.status == StatusCode::SERVICE_UNAVAILABLE {
+            return self.cut(Failure::Unreachable).and(None);
+        }
         self.count_failure(outcome);
         self.answer(&notice.to_guest(outcome, !for_head))
     }
@@ -829,7 +807,7 @@ fn bad_gateway(message: String) -> Notice {
 }
 
 fn backoff(failures: u8) -> Duration {
-    FIRST_BACKOFF * (1 << failures.saturating_sub(1))
+    FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(DIALS_MAX - 1))
 }
 
 /// A date is taken by the server's own clock.

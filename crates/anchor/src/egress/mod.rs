@@ -3,6 +3,7 @@
 mod alpn;
 mod answer;
 mod children;
+mod closed;
 mod effect;
 mod local_ports;
 mod offers;
@@ -14,7 +15,6 @@ mod request;
 mod resuming;
 mod secrets;
 mod smuggling;
-mod unsent;
 mod upload;
 mod upstreams;
 
@@ -28,7 +28,6 @@ use driftwood_protocol::stream::{Failure, Opening};
 use driftwood_protocol::{EgressRule, Retry};
 pub use effect::{Effect, resume};
 pub use local_ports::{LOCAL_PORTS_DEFAULT, Lease};
-pub use offers::Offers;
 pub use smuggling::has_override;
 pub use upstreams::Upstreams;
 
@@ -51,6 +50,8 @@ pub fn open(port: Port, opening: Opening) {
         {
             rule.retry = match follow_up {
                 Some(FollowUp::Resume { .. }) => Retry::Idempotent,
+                // A child's host takes each call once, however often it is sent.
+                None if rule.to.app().is_some() => Retry::Default,
                 None if !is_only_attempt => rule.retry,
                 Some(FollowUp::Cancel { .. }) | None => Retry::Never,
             };

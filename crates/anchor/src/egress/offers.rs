@@ -1,49 +1,31 @@
 //! A call that its child has yet to take.
 //!
 //! A host turns away the calls that it has no room for. The guest has not seen them, so the anchor offers them again,
-//! as the same attempt. A parent that awaits the answer is told in the end. One that has closed the call cannot be,
-//! so that call is offered for as long as the child lives.
+//! as the same attempt. Whatever else goes wrong is for the parent's host to repeat.
 
+use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_http::{Notice, StatusCode};
-use driftwood_protocol::{ProgramId, Serial};
+use driftwood_protocol::{Offset, ProgramId, Serial};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
 use super::answer::RequestInfo;
-use crate::hub::{Hub, Port};
-use crate::relay::ATTACH_TIMEOUT;
-use crate::switchboard::{Stream, Unseen};
+use crate::hub::Hub;
+use crate::switchboard::{Admission, Stream};
 
-/// How long a request that is awaited waits for a full child, or behind closed calls that do.
-pub const FULL_FOR_MAX: Duration = PAUSE.saturating_mul(QUICK_OFFERS as u32);
-pub const PAUSE: Duration = Duration::from_millis(500);
+/// A call that is awaited is offered so often, which takes about [`FULL_FOR_MAX`].
+pub const OFFERS_MAX: u8 = 50;
+pub const FULL_FOR_MAX: Duration = PAUSE_MAX.saturating_mul(OFFERS_MAX as u32);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
-/// So many offers come a `PAUSE` apart at most, and later ones a `LONG_PAUSE`.
-const QUICK_OFFERS: u8 = 50;
-const LONG_PAUSE: Duration = Duration::from_secs(4);
-/// Each offer costs a connection and a record, so one program's are this far apart, however many calls wait.
-const SPACING: Duration = Duration::from_millis(2);
-/// A host says nothing of a call that it has taken until the guest reads or answers it. Only time for which
-/// the child is attached counts.
-const VERDICT_TIMEOUT: Duration = ATTACH_TIMEOUT.saturating_add(Duration::from_secs(10));
-
-/// What an effect knows of its call to a child.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Offers {
-    /// The latest, unless it is known to be taken.
-    pub open: Option<Box<Offer>>,
-    /// The guest may have had an earlier one, so the others must not pass for a first attempt.
-    pub are_repeats: bool,
-}
+pub const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Offer {
     pub key: String,
-    /// As the parent made it.
+    /// As the parent made it. It is dropped once the child has all of it.
     pub request: Bytes,
     pub info: RequestInfo,
     /// Which of the call's offers this is, from 1.
@@ -55,96 +37,69 @@ pub struct Offer {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AtChild {
     stream: (ProgramId, Serial),
-    verdict: Verdict,
+    /// Where the request ends on that stream.
+    end: Offset,
+    admission: Watched,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Option<Unseen>", into = "Option<Unseen>")]
-struct Verdict(watch::Receiver<Option<Unseen>>);
+#[serde(from = "Admission", into = "Admission")]
+struct Watched(watch::Receiver<Admission>);
 
-impl From<Option<Unseen>> for Verdict {
-    fn from(so_far: Option<Unseen>) -> Self {
+impl From<Admission> for Watched {
+    fn from(so_far: Admission) -> Self {
         Self(watch::channel(so_far).1)
     }
 }
 
-impl From<Verdict> for Option<Unseen> {
-    fn from(verdict: Verdict) -> Self {
-        *verdict.0.borrow()
+impl From<Watched> for Admission {
+    fn from(watched: Watched) -> Self {
+        *watched.0.borrow()
     }
 }
 
 impl AtChild {
-    pub fn watch(stream: &mut Stream) -> Self {
-        let verdict = Verdict(stream.watch_admission());
-        Self { stream: (stream.program(), stream.serial()), verdict }
+    pub fn watch(stream: &mut Stream, request_bytes: usize) -> Self {
+        let admission = Watched(stream.watch_admission(Admission::Journaled(Offset(0))));
+        let end = Offset(0).after(request_bytes);
+        Self { stream: (stream.program(), stream.serial()), end, admission }
     }
 
     /// For one that another process has handed over.
     pub fn watch_again(&mut self, hub: &Hub) {
-        hub.switchboard().with_serial(self.stream, |stream| *self = Self::watch(stream));
+        let so_far = *self.admission.0.borrow();
+        let again = hub.switchboard().with_serial(self.stream, |it| it.watch_admission(so_far));
+        again.into_iter().for_each(|it| self.admission.0 = it);
     }
 
-    /// The parent has closed the call, and so cannot be told that the child is away.
-    pub fn be_patient(&self, hub: &Hub) {
-        hub.switchboard().with_serial(self.stream, |stream| stream.is_patient = true);
+    pub fn child(&self) -> ProgramId {
+        self.stream.0
     }
 
-    /// Nothing once the host has taken it, or has ended. Cancel safe.
-    pub async fn verdict(&mut self) -> Option<Unseen> {
-        *self.verdict.0.wait_for(Option::is_some).await.ok()?
+    pub fn is_turned_away(&self) -> bool {
+        *self.admission.0.borrow() == Admission::TurnedAway
     }
 
-    async fn verdict_in_time(&mut self, hub: &Hub) -> Option<Unseen> {
-        let (child, _) = self.stream;
-        loop {
-            let was_attached = hub.switchboard().is_attached(child);
-            match timeout(VERDICT_TIMEOUT, self.verdict()).await {
-                Ok(verdict) => return verdict,
-                Err(_) if was_attached && hub.switchboard().is_attached(child) => return None,
-                Err(_) => {}
+    /// Whether the child has the whole request, whatever becomes of this anchor or of its executor.
+    pub fn is_journaled(&self) -> bool {
+        matches!(*self.admission.0.borrow(), Admission::Journaled(upto) if upto >= self.end)
+    }
+
+    /// Cancel safe.
+    pub async fn until_journaled(&mut self) {
+        while !self.is_journaled() {
+            if self.admission.0.changed().await.is_err() && !self.is_journaled() {
+                pending().await
             }
         }
     }
-}
-
-impl Offer {
-    pub fn unseen(&self) -> Option<Unseen> {
-        *self.at_child.verdict.0.borrow()
-    }
-
-    /// Waits to hear whether the child's host has taken it. Fails if it has not, and the call can wait no longer.
-    pub async fn needs_another(&mut self, port: &Port, may_repeat: bool) -> Result<bool, Notice> {
-        let is_charged = port.charge(self.request.len());
-        let verdict =
-            if is_charged { self.at_child.verdict_in_time(&port.hub).await } else { self.unseen() };
-        let Some(unseen) = verdict else { return Ok(false) };
-        let is_awaited = !port.with(|stream| stream.is_closed_by_program());
-        if is_awaited && unseen != Unseen::NoRoom || unseen == Unseen::Forgotten && !may_repeat {
-            Ok(false)
-        } else if is_awaited && self.number >= QUICK_OFFERS {
-            Err(stays_full())
-        } else if !is_charged || self.number == 1 && port.hub.upstreams.unsent.is_full(port) {
-            Err(too_many_wait())
-        } else {
-            Ok(true)
-        }
-    }
-}
-
-pub fn too_many_wait() -> Notice {
-    let message = "the child is full, and too many of this program's requests wait";
-    Notice::new(StatusCode::SERVICE_UNAVAILABLE, message)
 }
 
 pub fn stays_full() -> Notice {
     Notice::new(StatusCode::SERVICE_UNAVAILABLE, "the child has no room for another connection")
 }
 
-/// Waits until a call that has been turned away so many `times` may be offered again. Cancel safe.
-pub async fn pause(port: &Port, times: u8) {
-    let growing = FIRST_PAUSE.saturating_mul(u32::from(times).pow(2));
-    sleep(growing.min(if times < QUICK_OFFERS { PAUSE } else { LONG_PAUSE })).await;
-    let _turn = port.hub.upstreams.offering.acquire(port.with(|stream| stream.program())).await;
-    sleep(SPACING).await;
+/// How long a call waits once it has been turned away so many `times`.
+pub fn pause(times: u8) -> Duration {
+    FIRST_PAUSE.saturating_mul(u32::from(times).pow(2)).min(PAUSE_MAX)
 }

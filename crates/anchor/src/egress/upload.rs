@@ -51,6 +51,11 @@ impl Upload {
         self.is_done() && wire.socket.send_queue.iter().all(|it| it.undelivered_bytes() == 0)
     }
 
+    /// How much the server's machine has yet to take.
+    pub fn bytes_left(&self, wire: &Wire) -> usize {
+        self.unsent.len() + wire.queued_bytes()
+    }
+
     /// Writes the rest, and returns whether it was all delivered. Cancel safe.
     pub async fn deliver(&mut self, wire: &mut Wire, port: &Port) -> bool {
         loop {

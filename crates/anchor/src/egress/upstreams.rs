@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use super::local_ports::LocalPorts;
 use super::pool::Pool;
 use super::public;
-use super::unsent::Unsent;
 use crate::fallback::dial_any;
 use crate::resolver::{Asker, Resolver};
 use crate::wire::Wire;
@@ -25,15 +24,12 @@ use crate::{Trust, outside};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Upstreams {
-    network: Arc<dyn Network>,
+    pub(super) network: Arc<dyn Network>,
     trust: Trust,
     /// For the names that wildcards allow. The network looks up all others.
     resolver: Resolver,
     ports: LocalPorts,
     idle: Mutex<Pool<Idle>>,
-    pub(super) unsent: Unsent,
-    /// Spaces out the calls that each program offers again to full children.
-    pub(super) offering: driftwood_net::KeyedSemaphore<ProgramId>,
 }
 
 struct Idle {
@@ -50,15 +46,7 @@ impl Upstreams {
         idle_max: usize,
     ) -> Self {
         let (ports, idle) = (LocalPorts::new(local_ports), Mutex::new(Pool::new(idle_max)));
-        Self {
-            network,
-            trust,
-            resolver: Resolver::default(),
-            ports,
-            idle,
-            unsent: Unsent::default(),
-            offering: driftwood_net::KeyedSemaphore::new(1),
-        }
+        Self { network, trust, resolver: Resolver::default(), ports, idle }
     }
 
     /// Waits for as long as the asker has used up its share of the ports to that server.

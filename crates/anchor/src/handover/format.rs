@@ -37,13 +37,6 @@ pub enum Task {
 }
 
 impl Task {
-    pub fn offers(&mut self) -> Option<&mut egress::Offers> {
-        match self {
-            Self::Effect(effect) => Some(&mut effect.offers),
-            Self::Relay(_) | Self::Dial(_) => None,
-        }
-    }
-
     pub fn needs_socket(&self) -> bool {
         match self {
             Self::Relay(_) => true,

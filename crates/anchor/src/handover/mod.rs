@@ -80,7 +80,9 @@ impl Handover {
         settings.into_iter().for_each(|settings| self.0.adopt(settings));
         let mut sockets = sockets.into_iter();
         let park = |Connection { slot, has_socket, tls, mut task }| {
-            if let Some(offer) = task.offers().and_then(|it| it.open.as_mut()) {
+            if let Task::Effect(effect) = &mut task
+                && let Some(offer) = &mut effect.offer
+            {
                 offer.at_child.watch_again(&self.0);
             }
             let socket = if has_socket { sockets.next() } else { None };

@@ -100,7 +100,7 @@ impl Switchboard {
                     self.announce(link, slot);
                     continue;
                 }
-                None => self.streams[slot.0].handle_forgotten(),
+                None => self.streams[slot.0].orphan(),
             }
             self.after_change(slot);
         }

@@ -36,7 +36,7 @@ use program::{Program, Standing};
 use search::Search;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
-pub use stream::{Demand, Output, Stream, Unseen};
+pub use stream::{Admission, Close, Demand, Output, Stream};
 use turned_away::TurnedAway;
 use witness::Unreported;
 

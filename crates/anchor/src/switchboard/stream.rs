@@ -37,13 +37,22 @@ pub enum Demand {
     Gone,
 }
 
-/// Why a stream has ended before the guest could see it.
+/// How far a child's host has got with its parent's call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Unseen {
-    NoRoom,
-    NotAttached,
-    /// What the host said of it was lost with a link. Most likely that was a refusal.
-    Forgotten,
+pub enum Admission {
+    /// It has journaled all that it wants of the request up to here.
+    Journaled(Offset),
+    /// It had no room, and its guest has seen nothing.
+    TurnedAway,
+}
+
+/// How a guest has closed an effect. Its host then waits only to hear that the peer has the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Close {
+    /// The request must arrive.
+    Sent,
+    /// It gets no second try to connect.
+    GivenUp,
 }
 
 /// What becomes of a user's connection when its socket is lost.
@@ -107,10 +116,8 @@ pub struct Stream {
     pub(super) is_admitted: bool,
     /// Only one task waits for this, so the order in which Tokio wakes them does not matter.
     #[serde(skip)]
-    turned_away: Option<watch::Sender<Option<Unseen>>>,
-    /// Whether it is a parent's closed call, which waits for its program to attach however long that takes.
-    #[serde(skip)]
-    pub is_patient: bool,
+    admission: Option<watch::Sender<Admission>>,
+    close: Option<Close>,
     is_draining: bool,
     pub(super) orphaned: bool,
     pub(super) hung_up: bool,
@@ -140,11 +147,9 @@ impl Stream {
         }
     }
 
-    /// Says so if the stream ends unseen, and closes once that cannot happen.
-    pub fn watch_admission(&mut self) -> watch::Receiver<Option<Unseen>> {
-        let (sender, receiver) = watch::channel(None);
-        self.turned_away = (!self.is_admitted).then_some(sender);
-        receiver
+    /// For a parent's call, of which this much is known `so_far`.
+    pub fn watch_admission(&mut self, so_far: Admission) -> watch::Receiver<Admission> {
+        self.admission.insert(watch::channel(so_far).0).subscribe()
     }
 
     /// Whether there is room for input, if `limit_bytes` may await acknowledgement.
@@ -327,9 +332,8 @@ impl Stream {
         self.orphaned || (self.input.is_stopped() && (output_ended || output_may_have_ended))
     }
 
-    /// Whether the program wants no answer. Unlike the close, that shows while a long request is on its way.
-    pub fn is_given_up_by_program(&self) -> bool {
-        self.input.is_stopped()
+    pub fn close(&self) -> Option<Close> {
+        self.close
     }
 
     /// Whether any incarnation may have been told of it.
@@ -367,8 +371,8 @@ impl Stream {
             is_silent: false,
             first_asked: None,
             is_admitted: false,
-            turned_away: None,
-            is_patient: false,
+            admission: None,
+            close: None,
             is_draining: false,
             orphaned: false,
             hung_up: false,
@@ -407,9 +411,11 @@ impl Stream {
 
     pub(super) fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         self.is_admitted |= !matches!(frame, Frame::Reset(_) | Frame::Release);
-        if let Some(turned_away) = self.turned_away.take() {
-            let is_full = matches!(frame, Frame::Reset(Failure::Unreachable));
-            turned_away.send_replace(is_full.then_some(Unseen::NoRoom));
+        match frame {
+            Frame::Journaled(offset) => self.note_admission(Admission::Journaled(offset)),
+            Frame::Stop => self.note_admission(Admission::Journaled(Offset(u64::MAX))),
+            Frame::Reset(Failure::Unreachable) => self.note_admission(Admission::TurnedAway),
+            _ => {}
         }
         match frame {
             Frame::Data { offset, bytes } => {
@@ -434,7 +440,10 @@ impl Stream {
                 self.orphan();
             }
             Frame::Release => self.orphan(),
-            Frame::Open(_) => {}
+            Frame::Closed { is_given_up } => {
+                self.close = Some(if is_given_up { Close::GivenUp } else { Close::Sent });
+            }
+            Frame::Open(_) | Frame::Journaled(_) => {}
         }
         self.wake();
         Ok(())
@@ -443,6 +452,7 @@ impl Stream {
     /// Goes on over `link`, from where the program is.
     pub(super) fn resume(&mut self, link: LinkId, theirs: Progress) -> Result<(), Violation> {
         self.input.rewind(theirs)?;
+        self.note_admission(Admission::Journaled(theirs.offset));
         // That wait counts as a stall.
         self.probe = None;
         self.hurry_input();
@@ -476,12 +486,8 @@ impl Stream {
         self.wake();
     }
 
-    /// The program has attached again, and no longer has it.
-    pub(super) fn handle_forgotten(&mut self) {
-        if let Some(turned_away) = self.turned_away.take() {
-            turned_away.send_replace(Some(Unseen::Forgotten));
-        }
-        self.orphan();
+    fn note_admission(&self, admission: Admission) {
+        self.admission.iter().for_each(|it| _ = it.send_replace(admission));
     }
 
     pub(super) fn has_pending_frames(&self) -> bool {
@@ -531,9 +537,6 @@ impl Stream {
 
     pub(super) fn hang_up(&mut self) {
         (self.hung_up, self.waker, self.unwritten_bytes) = (true, None, 0);
-        if let Some(turned_away) = self.turned_away.take_if(|_| self.link.is_none()) {
-            turned_away.send_replace(Some(Unseen::NotAttached));
-        }
         self.suspend();
         self.cut(Failure::PeerLost);
     }

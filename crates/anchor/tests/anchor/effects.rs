@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{AnchorOrder, AnchorReport, ChildAnswer};
 use driftwood_protocol::stream::{Ending, Failure, Opening};
-use driftwood_protocol::{EgressRule, FormatLevel, ProgramId, Retry, Serial};
+use driftwood_protocol::{EgressRule, FormatLevel, Retry, Serial};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -512,82 +511,10 @@ async fn a_request_that_is_cancelled_while_its_server_is_down_is_never_sent() {
         let serial = post(&mut executor, &rule);
         executor.during(sleep(Duration::from_secs(1))).await;
         if is_cancelled {
-            executor.close(serial);
+            executor.give_up(serial);
         }
         let (mut server, _) = rig.server(HTTP).await;
         assert_eq!(server.gets_no_connection().await, is_cancelled);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_request_does_not_overtake_a_closed_one_that_has_no_connection_yet() {
-    let rig = Rig::on_pipes().await;
-    let mut executor = rig.executor().await;
-    let (mut server, rule) = rig.server("https://127.0.0.1").await;
-    let (mut other_server, other_rule) = rig.server(HTTP).await;
-    let closed = post(&mut executor, &rule);
-    executor.close(closed);
-    // The dial lasts for as long as the server leaves the handshake unanswered.
-    let handshake = executor.during(server.accept()).await;
-    post(&mut executor, &rule);
-    post(&mut executor, &other_rule);
-    let limit = Duration::from_secs(3);
-    assert!(executor.during(timeout(limit, other_server.accept())).await.is_ok());
-    assert!(executor.during(timeout(limit, server.accept())).await.is_err());
-    drop(handshake);
-    assert!(executor.during(timeout(limit, server.accept())).await.is_ok());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_request_does_not_overtake_a_closed_one_that_is_still_on_its_way_to_the_anchor() {
-    let rig = Rig::on_pipes().await;
-    let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
-    let long = open(&mut executor, &rule, 1);
-    executor.write(long, "PUT /long HTTP/1.1\r\nContent-Length: 2\r\n\r\n{");
-    executor.stop_reading(long);
-    post(&mut executor, &rule);
-    assert!(executor.during(timeout(Duration::from_secs(3), server.accept())).await.is_err());
-    executor.write(long, "}");
-    executor.end(long);
-    for line in ["PUT /long", "POST /pay"] {
-        assert!(read_request(&mut executor.during(server.accept()).await).await.starts_with(line));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_closed_request_to_a_child_outlasts_an_outage_and_holds_up_only_what_it_could_undo() {
-    for (closed, holds_up) in [("PUT /a", false), ("POST /b/", false), ("DELETE /a", true)] {
-        let mut rig = Rig::on_pipes().await;
-        let mut executor = rig.executor().await;
-        let rule = EgressRule::new("http://kid.app.driftwood".parse().unwrap());
-        let request = |executor: &mut Executor, line| {
-            let serial = open(executor, &rule, 1);
-            executor.write(serial, format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n"));
-            executor.end(serial);
-            serial
-        };
-        let start = request(&mut executor, "PUT /a");
-        executor.during(sleep(Duration::from_millis(1))).await;
-        rig.order(AnchorOrder::Child(1, ChildAnswer::Is(ProgramId(99))));
-        executor.read_to_end(start).await;
-
-        let serial = request(&mut executor, closed);
-        executor.during(sleep(Duration::from_millis(50))).await;
-        executor.close(serial);
-        request(&mut executor, "POST /a/");
-        let (mut repeats, mut has_called) = (0, false);
-        while repeats < 30 {
-            let report = executor.during(timeout(Duration::from_secs(5), async {
-                loop {
-                    if let AnchorReport::Child(it) = rig.next_report().await {
-                        break it.id;
-                    }
-                }
-            }));
-            let id = report.await.expect("the closed request was dropped");
-            (repeats, has_called) = (repeats + usize::from(id == 2), has_called || id == 3);
-        }
-        assert_eq!(has_called, !holds_up, "{closed}");
     }
 }
 
@@ -599,7 +526,7 @@ async fn a_cancelled_request_is_not_sent_after_a_pause_of_the_anchor() {
     let rig = Rig::on_pipes().await;
     let (mut executor, (mut server, rule)) = (rig.executor().await, rig.server(HTTP).await);
     let closed = post(&mut executor, &rule);
-    executor.close(closed);
+    executor.give_up(closed);
     tokio::time::advance(Duration::from_secs(5)).await;
     assert!(timeout(Duration::from_secs(10), server.accept()).await.is_err(), "it came late");
 }

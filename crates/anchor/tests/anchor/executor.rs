@@ -162,6 +162,11 @@ impl Executor {
         self.stop_reading(serial);
     }
 
+    /// The guest closes an effect whose answer it has waited for in vain.
+    pub fn give_up(&self, serial: Serial) {
+        self.send(ToAnchor::Frame(self.program, serial, Frame::Closed { is_given_up: true }));
+    }
+
     pub fn stop_reading(&mut self, serial: Serial) {
         self.change(serial, |stream| stream.receiver.stop());
     }
@@ -215,7 +220,7 @@ impl Executor {
                 Frame::End { offset, ending } => receiver.handle_end(offset, ending).unwrap(),
                 Frame::Ack(offset) => sender.handle_ack(offset).unwrap(),
                 Frame::Stop => sender.handle_stop(),
-                Frame::Open(_) => {}
+                Frame::Open(_) | Frame::Closed { .. } | Frame::Journaled(_) => {}
                 Frame::Reset(_) | Frame::Release => panic!("{serial:?} got {frame:?}"),
             }
             read.extend(receiver.unread());

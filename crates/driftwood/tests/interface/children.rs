@@ -108,22 +108,3 @@ fn a_rescue_takes_over_its_parents_child_and_a_retried_parent_no_longer_reaches_
     assert!(refusal.starts_with("409"), "{refusal}");
     Ok(())
 }
-
-#[test]
-fn calls_stay_with_the_anchor_that_knows_the_child_though_the_user_and_the_code_change()
--> Result<()> {
-    let cluster = cluster_with_helpers()?;
-    let parent = cluster.start("probe", "a", &[])?;
-    let start = format!("send PUT {HELPERS}/kid");
-    let mut first = User::connect(&parent, "anchor-0")?;
-    assert_eq!(first.ask(&start)?, "204 ");
-    first.ask(&format!("notify {HELPERS}/kid/show"))?;
-    drop(first);
-    let mut user = User::connect(&parent, "anchor-1")?;
-    deploy(&cluster, &format!("env.VERSION = '2'\n[[egress]]\nto = '{HELPERS}'"))?;
-    cluster.cli(&["upgrade", "a"])?;
-    // The other anchor could find the child only through a controller.
-    cluster.kill("controller-0")?;
-    assert!(user.ask(&format!("post {HELPERS}/kid/show"))?.starts_with("200"));
-    Ok(())
-}

@@ -8,6 +8,7 @@ mod backups;
 mod calls;
 mod children;
 mod cleaning_up;
+mod closed_requests;
 mod commands;
 mod egress;
 mod endings;

@@ -63,9 +63,10 @@ impl Asleep {
         self.wanted.entry(anchor).or_default();
     }
 
-    /// Whether an anchor that holds one of its streams has yet to say that it has all their output.
+    /// Whether an anchor or a closed request's peer has yet to say that it has all its output.
     pub fn may_owe_output(&self) -> bool {
-        self.sleeper.anchors().any(|anchor| !self.attached.contains(&anchor))
+        self.sleeper.has_closed_requests()
+            || self.sleeper.anchors().any(|anchor| !self.attached.contains(&anchor))
     }
 
     /// The anchors that it has yet to be checked against.

@@ -42,6 +42,9 @@ pub const ACK_BYTES: usize = 32 << 10;
 /// it has before it waits for more than [`ACK_BYTES`].
 pub const WINDOW_BYTES_MIN: usize = 2 * ACK_BYTES;
 
+/// What an anchor writes on a [closed](Frame::Closed) call, now and then, while the child lives and does not take it.
+pub const CHILD_IS_BEHIND: &[u8] = b"HTTP/1.1 102 Processing\r\n\r\n";
+
 /// Names a stream among those between one program and one anchor.
 ///
 /// Each side numbers the streams that it opens from 1 upwards and opens them in that order, so
@@ -90,6 +93,13 @@ pub enum Frame {
     Reset(Failure),
     /// The program has forgotten the stream, durably, so the anchor may too.
     Release,
+    /// The guest has closed this effect. Its host waits only for a first byte, which says that the peer has the request.
+    Closed {
+        /// Whether it gets no second try to connect, since the guest has stopped waiting for it.
+        is_given_up: bool,
+    },
+    /// A child has journaled its parent's call up to here, though its guest may not have read it.
+    Journaled(Offset),
 }
 
 /// What a stream is for.

@@ -142,6 +142,8 @@ impl Host {
             Record::FileDetails => self.fs.keep_details()?,
             Record::OutgoingApart => self.net.streams.set_outgoing_apart(),
             Record::LeaveChildrensAnchor => self.net.streams.set_childrens_anchor(None),
+            Record::KeepClosedRequests => self.net.keep_closed_requests(),
+            Record::Awaited(socket) => self.net.handle_wait(socket),
             Record::FileLimits(limits) => self.fs.set_limits(limits)?,
             Record::Copy { id, changes } => self.fs.copy_in(id, changes, self.clock.wall())?,
             Record::Egress(rules) => self.grant::<stored::EgressRule>(rules)?,
@@ -156,7 +158,22 @@ impl Host {
             Record::Predecessor(bytes) => self.succeed(bytes)?,
             Record::Files { piece, more } => self.fs.import(piece, more)?,
         }
+        self.log_notes();
         Ok(())
+    }
+
+    /// Nobody reads the answer to a closed request, so its failure goes into the guest's own log.
+    fn log_notes(&mut self) {
+        for note in self.net.streams.take_notes() {
+            let line = format!("driftwood: {note}\n");
+            self.console.write(Channel::Stderr, line.as_bytes(), self.console_time());
+        }
+    }
+
+    /// Only for a program that is ending, since it makes no record.
+    pub fn log_unsettled_requests(&mut self) {
+        self.net.streams.note_unsettled_requests();
+        self.log_notes();
     }
 
     /// Adapters add each finished call's arguments and result.
@@ -178,6 +195,7 @@ impl Host {
             self.net.streams.note_change_to_tmp();
         }
         self.net.handle_call(self.clock.now());
+        self.log_notes();
     }
 
     pub fn args(&self) -> Vec<String> {

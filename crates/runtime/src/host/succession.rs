@@ -54,14 +54,10 @@ impl Host {
             self.console.since(Offset(0));
         let serials = self.net.streams.stored_serials();
         let times: Vec<(u64, u64)> = times.store();
-        let mut encoded = format::encode(&(
+        format::encode(&(
             stored::Predecessor { serials, console_start, console: bytes.into() },
             times,
-        ));
-        if let Some(Boot(anchor)) = self.net.streams.closed_calls_anchor() {
-            encoded.extend(format::encode(&anchor));
-        }
-        encoded
+        ))
     }
 
     /// Comes after the streams have been inherited, as those may follow rules that are gone.

@@ -120,6 +120,16 @@ impl Host {
             || self.wait.interests.iter().any(|&interest| self.is_ready(interest))
     }
 
+    /// A connection that the blocked call is the first to wait for since its last request.
+    pub fn newly_awaited(&self) -> Option<SocketId> {
+        self.wait.interests.iter().find_map(|interest| match *interest {
+            Interest::Read(socket) | Interest::More(socket, _) => {
+                self.net.is_unawaited(socket).then_some(socket)
+            }
+            _ => None,
+        })
+    }
+
     fn is_ready(&self, interest: Interest) -> bool {
         match interest {
             Interest::Read(socket) => self.net.readable(socket) != Err(Error::WouldBlock),

@@ -1,6 +1,7 @@
 //! The output of a program that is ending.
 //!
-//! It makes no more records, so what anchors say stays in its inbox, and is only looked at there.
+//! It makes no more records, except for its closed requests. So all else that anchors say stays in its inbox,
+//! and is only looked at there.
 
 use driftwood_protocol::{Boot, Frame, StreamId};
 
@@ -8,6 +9,22 @@ use super::Program;
 use crate::Input;
 
 impl Program {
+    /// How many requests it has closed that have yet to reach their peers. Those of a held program never will.
+    pub fn closed_requests(&self) -> usize {
+        let streams = &self.recorder.lock().state.host.net.streams;
+        if streams.is_held() { 0 } else { streams.closed_requests() }
+    }
+
+    /// Goes on with those, though the guest has been stopped or has trapped.
+    pub fn advance_closed_requests(&mut self) {
+        self.recorder.lock().admit_for_closed_requests();
+    }
+
+    /// Names in its log those that are left. No record may follow.
+    pub fn log_unsettled_requests(&mut self) {
+        self.recorder.lock().state.host.log_unsettled_requests();
+    }
+
     /// Like [`Self::poll_output`], with the rest of long requests, and all that resuming users are owed.
     pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
         self.poll_output().or_else(|| {

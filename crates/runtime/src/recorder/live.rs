@@ -59,6 +59,9 @@ impl Recorder {
         }
         self.keep_file_details();
         self.set_outgoing_apart();
+        if !self.state.host.net.streams.keeps_closed_requests() {
+            self.admit_own(Record::KeepClosedRequests);
+        }
         self.state.host.net.streams.handle_going_live();
         if let Some(rules) = self.state.host.new_egress() {
             if self.state.calls > 0 {
@@ -113,6 +116,32 @@ impl Recorder {
 
     /// Admits queued inputs, as many as one chunk should hold.
     pub fn admit_inputs(&mut self) {
+        self.admit_inbox();
+        self.keep_waiting_users();
+        self.admit_due_losses();
+        self.serve_own_host();
+        self.set_outgoing_apart();
+        // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
+        // guest could read a time from before these inputs, and set a timer that fires early.
+        if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
+            self.refresh_clock(true);
+        }
+    }
+
+    /// The same for a guest that will never run again. All other input stays in the inbox.
+    pub fn admit_for_closed_requests(&mut self) {
+        let streams = &self.state.host.net.streams;
+        let (wanted, others) = self.inbox.drain(..).partition(|input| match input {
+            Input::Frame(id, _) => streams.is_closed_request(*id),
+            Input::MemoryLimit(_) | Input::Stdin { .. } => false,
+            _ => true,
+        });
+        self.inbox = wanted;
+        self.admit_inbox();
+        self.inbox.extend(others);
+    }
+
+    fn admit_inbox(&mut self) {
         while self.has_room()
             && let Some(input) = self.next_input()
         {
@@ -139,8 +168,6 @@ impl Recorder {
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))
                 }
-                Input::AnchorUnfit(anchor) => Ok((streams.childrens_anchor() == Some(*anchor))
-                    .then_some(Record::LeaveChildrensAnchor)),
                 Input::AnchorAway(anchor) => {
                     self.divert_effects(*anchor);
                     continue;
@@ -148,6 +175,11 @@ impl Recorder {
                 Input::AnchorInDoubt(anchor) => {
                     while let Some(moved) = self.state.host.net.withdraw_answer(*anchor) {
                         self.admit_own(Record::Network(moved));
+                    }
+                    while let Some(reset) =
+                        self.state.host.net.streams.withdraw_closed_request(*anchor)
+                    {
+                        self.admit_own(Record::Network(reset));
                     }
                     continue;
                 }
@@ -184,15 +216,6 @@ impl Recorder {
                 tracing::warn!(stream = ?id, "an anchor sent a frame that does not fit its stream");
                 self.admit_own(Record::Network(reset));
             }
-        }
-        self.keep_waiting_users();
-        self.admit_due_losses();
-        self.serve_own_host();
-        self.set_outgoing_apart();
-        // Waiting for a sync leaves the guest's clock stale (see `synced`). Refresh it, or the
-        // guest could read a time from before these inputs, and set a timer that fires early.
-        if matches!(&self.mode, Mode::Live(live) if live.unsynced && live.writer.len() > 0) {
-            self.refresh_clock(true);
         }
     }
 

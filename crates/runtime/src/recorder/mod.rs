@@ -258,6 +258,11 @@ impl Recorder {
     fn block(&mut self) {
         self.pause = Some(Pause::Blocked);
         self.state.host.wait.block();
+        while self.is_live()
+            && let Some(socket) = self.state.host.newly_awaited()
+        {
+            self.admit_own(Record::Awaited(socket));
+        }
         if let Mode::Live(live) = &self.mode
             && self.state.host.wait.lacks_start()
         {

@@ -322,20 +322,6 @@ fn a_stream_whose_head_takes_two_frames_is_not_held_back() {
     });
 }
 
-/// No safe fix exists: see `journal/bugs/a-closed-request-dies-with-its-anchor.md`.
-#[test]
-#[should_panic(expected = "it was never sent")]
-fn a_closed_request_outlives_an_anchor_that_never_got_it() {
-    let guest = &mut ScriptedGuest::new();
-    let fd = guest.connect("model:80").unwrap();
-    guest.write(fd, REQUEST).unwrap();
-    guest.close(fd);
-    guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-    guest.lose_anchor(ANCHOR);
-    guest.run_until_idle();
-    assert!(guest.peers.contains_key(&egress(OTHER_ANCHOR, 1)), "it was never sent");
-}
-
 #[test]
 fn what_may_be_a_stream_is_not_held_back() {
     for (request, begun) in [
@@ -459,39 +445,20 @@ fn unfinished_requests_cannot_fill_the_executors_memory() {
 
 #[test]
 fn abandoned_requests_cannot_fill_the_executors_memory() {
-    let mut guest = ScriptedGuest::new();
+    let rule = |host| EgressRule::new(format!("http://{host}").parse().unwrap());
+    let egress = ["a", "b", "c"].map(rule).into();
+    let mut guest = ScriptedGuest::with(Spec { egress, ..spec() }, DISRUPTIONS[0]);
     guest.program.deliver(Input::Route(None));
-    let [_, second, third] = [(); 3].map(|()| {
-        let fd = guest.connect("model:80").unwrap();
-        guest
-            .write(fd, &format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", 50 << 20))
-            .unwrap();
+    let head = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", 50 << 20);
+    let mut upload = |address| {
+        let fd = guest.connect(address).unwrap();
+        guest.write(fd, &head)?;
         (0..50).for_each(|_| assert_eq!(guest.write_zeros(fd, 1 << 20), Some(Ok(1 << 20))));
         let answer = guest.read(fd);
         guest.close(fd);
-        answer
-    });
-    assert_eq!(second, Err(AGAIN));
-    assert_error(third, "503");
-}
-
-#[test]
-fn a_closed_request_is_not_dropped_because_a_later_one_is_answered_through_another_anchor() {
-    under_every_disruption(|guest| {
-        let mut request = |address| {
-            let fd = guest.connect(address).unwrap();
-            guest.write(fd, REQUEST).unwrap();
-            fd
-        };
-        let [closed, elsewhere, _open] = ["model:80", "bank:443", "model:80"].map(&mut request);
-        guest.close(closed);
-        guest.close(elsewhere);
-        guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));
-        let later = guest.connect("model:80").unwrap();
-        guest.write(later, REQUEST).unwrap();
-        answer(guest, egress(OTHER_ANCHOR, 1));
-        assert_eq!(guest.read(later), Ok(ANSWER.into()));
-        let ends = [1, 2, 3].map(|it| guest.peer(egress(ANCHOR, it)).final_frame.is_some());
-        assert_eq!(ends, [false; 3]);
-    });
+        Ok(answer)
+    };
+    assert_eq!([upload("a:80"), upload("b:80")], [Ok(Err(AGAIN)), Ok(Err(AGAIN))]);
+    assert_eq!(upload("a:80"), Err(AGAIN), "the write must block");
+    assert_error(upload("c:80").unwrap(), "503");
 }

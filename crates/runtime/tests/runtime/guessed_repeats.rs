@@ -7,7 +7,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, REQUEST, answer, assert_error, chunked, effect};
-use crate::repeats::{ask, sdk_try, time_out};
+use crate::repeats::{ask, give_receipts, sdk_try, time_out};
 use crate::rig::{ANCHOR, DISRUPTIONS, Disruption, egress, spec};
 use crate::scripted::ScriptedGuest;
 
@@ -32,6 +32,7 @@ fn a_call_that_an_sdk_repeats_while_there_is_no_anchor_arrives_once_and_is_answe
             let fd = ask(guest, address, &sdk_try(2, "pay"));
             guest.program.deliver(Input::Route(Some(ANCHOR)));
             assert_eq!(effect(guest, egress(ANCHOR, 1)).1, REQUEST, "nobody has repeated this one");
+            give_receipts(guest);
             assert_eq!(effect(guest, egress(ANCHOR, 2)).1, sdk_try(2, "pay"));
             answer(guest, egress(ANCHOR, 2));
             assert_eq!((guest.read(fd), guest.peers.len()), (Ok(ANSWER.into()), 2));
@@ -132,7 +133,10 @@ fn a_repeat_follows_its_own_try_and_not_that_of_a_like_call_that_was_cancelled_b
         sender.end(Ending::Clean);
         guest.read(fd).unwrap();
     };
-    let hang_up = |guest: &mut ScriptedGuest| time_out(guest, "model:80", &sdk_try(0, "pay"));
+    let hang_up = |guest: &mut ScriptedGuest| {
+        time_out(guest, "model:80", &sdk_try(0, "pay"));
+        give_receipts(guest);
+    };
     let break_off = |guest: &mut ScriptedGuest| {
         let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
         let sender = &mut guest.peer(egress(ANCHOR, 2)).sender;
@@ -163,6 +167,7 @@ fn a_repeat_follows_its_own_try_and_not_that_of_a_like_call_that_was_cancelled_b
 fn a_repeat_after_an_unread_answer_takes_no_cancelled_calls_place() {
     under_every_disruption(|guest| {
         time_out(guest, "model:80", &sdk_try(0, "pay"));
+        give_receipts(guest);
         let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
         answer(guest, egress(ANCHOR, 2));
         guest.close(fd);
@@ -183,6 +188,7 @@ fn repeat_after_a_like_call(guest: &mut ScriptedGuest, busy: Option<&str>, secon
         guest.run_until_idle();
     }
     guest.close(fd);
+    give_receipts(guest);
     let fd = ask(guest, "model:80", &sdk_try(0, "pay"));
     guest.world.advance(Duration::from_secs(seconds));
     answer(guest, egress(ANCHOR, 2));

@@ -27,7 +27,7 @@ fn a_release_sends_what_waits_but_nothing_that_was_abandoned_or_refused() {
         let [closed, open] = ["cache:6379"; 2].map(|address| guest.connect(address).unwrap());
         guest.write(closed, "DEL a").unwrap();
         guest.write(open, "GET a").unwrap();
-        guest.close(abandoned);
+        guest.give_up(abandoned);
         guest.close(closed);
         assert!(guest.peers.is_empty(), "something has left");
 
@@ -52,7 +52,7 @@ fn a_refused_effect_that_was_made_again_under_a_new_key_is_refused_too() {
         set_hold(guest, Hold::Held);
         let [_, first] = ["/earlier", "/pay"].map(|it| post(guest, "model:80", it, ""));
         let refused = vec![guest.program.streams()[1].key.clone().unwrap()];
-        guest.close(first);
+        guest.give_up(first);
         let second = post(guest, "model:80", "/pay", "");
         set_hold(guest, Hold::Released { refused });
 
@@ -71,7 +71,7 @@ fn an_sdk_that_times_out_for_ever_while_it_is_held_fills_nothing_and_its_last_tr
         let fd = post(guest, "bank:443", "/pay", &header);
         assert_eq!(guest.read(fd), Err(AGAIN), "try {number} is not waiting");
         if number < 300 {
-            guest.close(fd);
+            guest.give_up(fd);
         }
     };
     (0..=300).for_each(&mut attempt);
@@ -120,7 +120,7 @@ fn a_refused_request_stays_refused_after_the_release() {
             let first = post(guest, "model:80", "/pay", "");
             let refused = vec![guest.program.streams()[0].key.clone().unwrap()];
             if is_between_tries {
-                guest.close(first);
+                guest.give_up(first);
             }
             set_hold(guest, Hold::Released { refused });
             let again = post(guest, "model:80", "/pay", "X-Trace: 2\r\n");

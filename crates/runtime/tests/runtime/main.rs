@@ -2,6 +2,7 @@
 
 mod alarms;
 mod clocks;
+mod closed_requests;
 mod components;
 mod effects;
 mod encryption;

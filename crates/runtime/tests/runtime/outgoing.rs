@@ -45,30 +45,6 @@ fn users_cannot_take_the_streams_that_an_alarms_handler_needs() {
 }
 
 #[test]
-fn calls_to_children_keep_to_the_anchor_at_which_a_closed_one_may_wait() {
-    const KID: &str = "kid.app.driftwood:80";
-    for disruption in DISRUPTIONS {
-        let mut spec = spec();
-        spec.egress.push(EgressRule::new("http://kid.app.driftwood".parse().unwrap()));
-        let guest = &mut ScriptedGuest::with(spec, disruption);
-        let notify_by = |guest: &mut ScriptedGuest, route, address| {
-            guest.program.deliver(Input::Route(Some(route)));
-            notify(guest, address).unwrap()
-        };
-        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
-        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), ANCHOR);
-        assert_eq!(notify_by(guest, OTHER_ANCHOR, "model:80"), OTHER_ANCHOR);
-
-        guest.program.deliver(Input::AnchorUnfit(ANCHOR));
-        assert_eq!(notify_by(guest, OTHER_ANCHOR, KID), OTHER_ANCHOR);
-        assert_eq!(notify_by(guest, ANCHOR, KID), OTHER_ANCHOR);
-        guest.lose_anchor(OTHER_ANCHOR);
-        assert_eq!(notify_by(guest, ANCHOR, KID), ANCHOR);
-        guest.replay_on(&guest.code).unwrap();
-    }
-}
-
-#[test]
 fn calls_to_children_follow_the_user_while_all_have_been_answered() {
     for disruption in DISRUPTIONS {
         let mut spec = spec();

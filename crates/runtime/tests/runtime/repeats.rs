@@ -4,7 +4,7 @@ use driftwood_protocol::stream::{Ending, Failure, Opening};
 use driftwood_runtime::Input;
 
 use crate::effects::{ANSWER, REQUEST, answer, assert_error, chunked, effect};
-use crate::rig::{ANCHOR, Disruption, egress};
+use crate::rig::{ANCHOR, Disruption, Peer, egress};
 use crate::scripted::*;
 
 /// A model SDK's request, after so many tries of the same call.
@@ -23,7 +23,17 @@ pub fn ask(guest: &mut ScriptedGuest, address: &str, request: &str) -> u64 {
 
 pub fn time_out(guest: &mut ScriptedGuest, address: &str, request: &str) {
     let fd = ask(guest, address, request);
-    guest.close(fd);
+    guest.give_up(fd);
+}
+
+/// The anchor says that its server has each request that has been closed, so later ones may go.
+pub fn give_receipts(guest: &mut ScriptedGuest) {
+    guest.run_until_idle();
+    let wants_one = |peer: &Peer| peer.final_frame.is_none() && !peer.notices.is_empty();
+    while let Some((&stream, _)) = guest.peers.iter().find(|(_, peer)| wants_one(peer)) {
+        answer(guest, stream);
+        guest.run_until_idle();
+    }
 }
 
 /// The same from an SDK that names its calls. All have one prompt.
@@ -33,6 +43,7 @@ fn named(call: u64, count: u8) -> String {
 
 /// Makes a request, which the server answers with `status` and any headers after it. Returns its key.
 fn exchange(guest: &mut ScriptedGuest, request: &str, status: &str) -> String {
+    give_receipts(guest);
     let (sent, fd) = (guest.peers.len() as u64, ask(guest, "model:80", request));
     let stream = egress(ANCHOR, sent + 1);
     let (key, _) = effect(guest, stream);
@@ -237,6 +248,7 @@ fn without_a_name_a_forgotten_calls_repeat_takes_no_place_of_a_like_call() {
 fn a_repeat_with_neither_a_name_nor_a_count_keeps_its_key() {
     under_every_disruption(|guest| {
         time_out(guest, "model:80", REQUEST);
+        give_receipts(guest);
         ask(guest, "model:80", REQUEST);
         let [first, second] = [1, 2].map(|serial| effect(guest, egress(ANCHOR, serial)).0);
         assert_eq!(first, second, "a known issue");

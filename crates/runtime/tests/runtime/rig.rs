@@ -114,6 +114,8 @@ pub struct Peer {
     pub opening: Option<Opening>,
     pub sender: Sender,
     pub receiver: Receiver,
+    /// Each `Closed` or `Journaled` that it has had.
+    pub notices: Vec<Frame>,
     /// The `Release` or `Reset` with which the program forgot it.
     pub final_frame: Option<Frame>,
 }
@@ -318,6 +320,7 @@ impl Rig {
             Frame::End { offset, ending } => peer.receiver.handle_end(offset, ending).unwrap(),
             Frame::Ack(offset) => peer.sender.handle_ack(offset).unwrap(),
             Frame::Stop => peer.sender.handle_stop(),
+            Frame::Closed { .. } | Frame::Journaled(_) => peer.notices.push(frame),
             Frame::Open(_) | Frame::Reset(_) | Frame::Release => peer.final_frame = Some(frame),
         }
     }

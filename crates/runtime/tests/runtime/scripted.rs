@@ -210,6 +210,22 @@ impl ScriptedGuest {
         self.finish_read().expect("the read blocked")
     }
 
+    /// Waits to read until a timeout of a millisecond expires.
+    pub fn time_out_reading(&mut self, fd: u64) {
+        let words: [u64; 12] = [0, 1, fd, 0, 0, 0, 0, 0, 1, 1_000_000, 0, 0];
+        let subscriptions = Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
+        self.queue_call("poll_oneoff", &[DATA, DATA + 128, 2, OUT], (0, 0), &subscriptions);
+        assert!(self.outcome().is_none(), "it has not blocked");
+        self.world.advance(std::time::Duration::from_millis(2));
+        self.outcome().expect("the timeout has expired").unwrap();
+    }
+
+    /// As a guest does whose timeout expires.
+    pub fn give_up(&mut self, fd: u64) {
+        self.time_out_reading(fd);
+        self.close(fd);
+    }
+
     pub fn close(&mut self, fd: u64) {
         self.call("fd_close", &[fd], b"").unwrap();
     }

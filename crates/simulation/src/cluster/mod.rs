@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::deletions::Unproved;
 use self::workers::Workers;
-use crate::guest::BUILD;
+use crate::guest::Build;
 use crate::history::{History, Impairment};
 use crate::stores::{CacheDisk, Catalog, Disk, Metadata, Objects, Service};
 use crate::world::{self, Host, Pid, chance, net, now};
@@ -160,13 +160,13 @@ impl Cluster {
     }
 
     /// Puts the guest in the store, as the API would. Some controller must have led by now.
-    pub async fn store_build(&self) {
+    pub async fn store(&self, build: &Build) {
         let led = self.controller_keys.lock().iter().find_map(|keys| keys.for_writing().ok());
-        let (write_key, module_key) = (led.expect("a leader has keys"), BUILD.hash.key());
+        let (write_key, module_key) = (led.expect("a leader has keys"), build.hash.key());
         for (stored_as, read_as, object) in [
-            (module_key.as_str(), &module_key, &BUILD.module),
-            (&BUILD.artifact_key, &BUILD.artifact_key, &BUILD.artifact),
-            (FLAWED_ARTIFACT_KEY, &BUILD.artifact_key, &BUILD.flawed_artifact),
+            (module_key.as_str(), &module_key, &build.module),
+            (&build.artifact_key, &build.artifact_key, &build.artifact),
+            (FLAWED_ARTIFACT_KEY, &build.artifact_key, &build.flawed_artifact),
         ] {
             let object = write_key.encrypt_to_vec(Place::Object(read_as), object).await;
             self.objects.insert(stored_as, object.into());

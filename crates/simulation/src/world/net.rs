@@ -223,8 +223,11 @@ impl Stream {
     fn new(out: Pipe, back: Pipe) -> Self {
         // Anchors set their outside sockets to reset, and so do we.
         let is_outside = out.from == Pid::OUTSIDE || out.to == Pid::OUTSIDE;
-        let ends =
-            Ends { out, back, when_dropped: if is_outside { End::Reset } else { End::Close } };
+        Self::ending(if is_outside { End::Reset } else { End::Close }, out, back)
+    }
+
+    fn ending(when_dropped: End, out: Pipe, back: Pipe) -> Self {
+        let ends = Ends { out, back, when_dropped };
         NETWORK.with_borrow_mut(|network| {
             network.opened += 1;
             network.ends.insert(network.opened, ends.clone());
@@ -345,6 +348,13 @@ impl Network for Tcp {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         Ok(Box::new(listen(address)))
+    }
+
+    /// Each end resets when it is dropped, as an anchor's does.
+    fn pair(&self) -> io::Result<(Socket, Socket)> {
+        let (out, back) = (Pipe::new(current(), current()), Pipe::new(current(), current()));
+        let end = |out, back| Socket::new(Stream::ending(End::Reset, out, back));
+        Ok((end(out.clone(), back.clone()), end(back, out)))
     }
 
     fn datagram_sender(&self, address: &str) -> io::Result<Box<dyn DatagramSender>> {

@@ -14,6 +14,8 @@ const READER_PAUSE_MAX: Duration = Duration::from_secs(600);
 pub struct Backlog {
     /// Whether anchors have acknowledged all its output.
     pub is_drained: bool,
+    /// Whether a request that its guest has closed has yet to reach its peer.
+    pub has_closed_requests: bool,
     pub has_absent_users: bool,
     /// How much output users who can resume have yet to confirm.
     pub unconfirmed_bytes: u64,
@@ -46,6 +48,11 @@ impl Grace {
 
     /// A connection lasts while it makes progress, and for its window after.
     pub fn is_over(&mut self, backlog: Backlog, now: Duration) -> bool {
+        // Each is delivered or logged in the end, unless its child stays full. An operator can stop that wait.
+        if self.awaits_users && backlog.has_closed_requests {
+            self.stalled_since = None;
+            return false;
+        }
         let Backlog { unconfirmed_bytes, has_absent_users, window, .. } = backlog;
         let users =
             if self.awaits_users { (unconfirmed_bytes, has_absent_users) } else { (0, false) };
@@ -69,6 +76,7 @@ mod tests {
     fn owing(unconfirmed_bytes: u64, is_absent: bool) -> Backlog {
         Backlog {
             is_drained: is_absent,
+            has_closed_requests: false,
             has_absent_users: is_absent,
             unconfirmed_bytes,
             has_unsent_output: !is_absent && unconfirmed_bytes > 1 << 20,
@@ -92,6 +100,16 @@ mod tests {
     #[test]
     fn a_reader_may_pause_for_as_long_as_a_standard_one() {
         assert_eq!(seconds_until_over(0, |_| owing(3 << 20, false)), Some(600));
+    }
+
+    #[test]
+    fn a_program_that_has_ended_well_waits_for_its_closed_requests() {
+        let closed = |second| {
+            let has_closed_requests = second < 5_000;
+            Backlog { has_closed_requests, is_drained: !has_closed_requests, ..owing(0, false) }
+        };
+        assert_eq!(seconds_until_over(0, closed), Some(5_000));
+        assert_eq!(seconds_until_over(1, closed), Some(30));
     }
 
     #[test]

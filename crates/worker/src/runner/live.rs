@@ -198,13 +198,31 @@ impl Live {
                 // Go's panics and Python's and JavaScript's uncaught exceptions are all exits with an error.
                 (_, Some(code)) => Outcome::Failed(format!("the program exited with code {code}")),
             }));
-            Box::new(program.exit_code().map(Grace::new).map_or(Parting::Due, Parting::Serving))
+            Box::new(program.exit_code().map(Grace::new).map_or(Parting::HURRIED, Parting::Serving))
         })
+    }
+
+    /// Goes on with the requests that the guest has closed, which only its host has.
+    fn settle(&mut self, program: &mut Program, world: &dyn World) {
+        if !self.parting.as_deref().is_some_and(Parting::is_settling) {
+            return;
+        }
+        if program.closed_requests() > 0 {
+            self.capture = None;
+            self.release_input(program);
+            self.deliver_routes(program, world.uptime());
+            program.advance_closed_requests();
+        }
+        let parting = self.parting.as_mut().expect("it is settling");
+        if parting.has_settled(program.closed_requests(), world.uptime()) {
+            program.log_unsettled_requests();
+        }
     }
 
     fn deliver(&mut self, program: &mut Program, world: &dyn World, outbox: &mut Outbox) {
         let is_live = !matches!(self.phase, Phase::Replayed | Phase::Agreeing | Phase::Agreed);
         if is_live && !self.is_serving() {
+            self.settle(program, world);
             self.pass_on(program, Program::poll_last_output, outbox);
             let Self { parting, attachments, .. } = self;
             let news =
@@ -235,8 +253,11 @@ impl Live {
     }
 
     pub fn activity(&self) -> Activity {
-        let parting =
-            Activity::Parting { until: self.parting.as_ref().and_then(|it| it.deadline()) };
+        let deadlines = self.parting.iter().flat_map(|it| {
+            let has_routes = it.is_serving() || it.is_settling();
+            [it.deadline(), self.attachments.deadline().filter(|_| has_routes)]
+        });
+        let parting = Activity::Parting { until: deadlines.flatten().min() };
         match self.phase {
             _ if !self.is_serving() => parting,
             Phase::Replayed | Phase::Agreeing | Phase::Agreed | Phase::Frozen => {
@@ -316,8 +337,8 @@ impl Live {
         program: &mut Program,
         world: &dyn World,
     ) {
-        if let Frame::End { ending: Ending::Broken(Failure::AnchorLost), .. }
-        | Frame::Reset(Failure::AnchorLost) = frame
+        if let Frame::End { ending: Ending::Broken(failure), .. } | Frame::Reset(failure) = frame
+            && matches!(failure, Failure::AnchorLost | Failure::Unreachable)
         {
             self.attachments.handle_turned_away(world.uptime());
         }
@@ -401,6 +422,10 @@ impl Live {
         }
         self.phase = match step? {
             Step::Yielded => Phase::Runnable,
+            // It has just closed one, and nothing else may ever wake it to move that.
+            Step::Blocked { .. } | Step::Exited(_) if self.has_request_to_move(program) => {
+                Phase::Runnable
+            }
             step => Phase::Resting(step),
         };
         self.answer_probes(program, outbox);
@@ -417,6 +442,11 @@ impl Live {
             let (anchor, link) = (probe.stream.anchor, self.attachments.link(probe.stream.anchor));
             outbox.events.extend(link.map(|link| Event::Probe(anchor, link, probe.at)));
         }
+    }
+
+    fn has_request_to_move(&self, program: &Program) -> bool {
+        let is_in_doubt = |anchor| self.attachments.is_in_doubt(anchor);
+        !self.is_withholding() && program.anchors_of_movable_requests().into_iter().any(is_in_doubt)
     }
 
     /// Passes on the program's records, and then its output.
@@ -443,11 +473,6 @@ impl Live {
     fn deliver_routes(&mut self, program: &mut Program, now: Duration) {
         if let Some(anchor) = program.newest_users_anchor() {
             self.attachments.handle_user(anchor);
-        }
-        if let Some(anchor) = program.childrens_anchor()
-            && self.attachments.is_unfit(anchor)
-        {
-            program.deliver(Input::AnchorUnfit(anchor));
         }
         if let Some(route) = self.attachments.poll_route(now) {
             program.deliver(Input::Route(route));

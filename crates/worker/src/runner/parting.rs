@@ -1,14 +1,14 @@
 //! The last output of a guest that has exited, has trapped or has been stopped. Its host has the only copy of
 //! what anchors lack, so it stays until they have that, or are dead. No clock ends that wait.
 //!
-//! Acknowledgements cannot show that it has arrived: they are records, a journal must end at its trap, and a user
+//! Acknowledgements cannot show that it has arrived: they are records, a guest that has trapped must get no more input, and a user
 //! who does not read gives none. So the program attaches once more behind its last frame, and waits for the answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::LAG_MAX;
+use driftwood_protocol::timeouts::{AWAY_AFTER, LAG_MAX};
 use driftwood_runtime::Program;
 
 use super::grace::{Backlog, Grace};
@@ -18,6 +18,11 @@ use crate::{Event, LinkId};
 pub enum Parting {
     /// The guest has exited. Its host goes on making records, so that its peers can still come back.
     Serving(Grace),
+    /// It makes records only for the requests that its guest has closed, for as long as those get through.
+    Settling {
+        left: usize,
+        until: Option<Duration>,
+    },
     /// It makes no more, and [`Self::poll`] has yet to see what it owes.
     Due,
     Delivering {
@@ -30,6 +35,26 @@ pub enum Parting {
 }
 
 impl Parting {
+    pub const HURRIED: Self = Self::Settling { left: usize::MAX, until: None };
+
+    pub fn is_settling(&self) -> bool {
+        matches!(self, Self::Settling { .. })
+    }
+
+    /// Goes on once no closed request is left, or none has got through for a while. A full child may never
+    /// take its call, and the program's users wait meanwhile.
+    pub fn has_settled(&mut self, closed_requests: usize, now: Duration) -> bool {
+        let Self::Settling { left, until } = self else { return false };
+        if closed_requests < std::mem::replace(left, closed_requests) {
+            *until = Some(now + AWAY_AFTER);
+        }
+        let is_over = closed_requests == 0 || until.is_some_and(|at| at <= now);
+        if is_over {
+            *self = Self::Due;
+        }
+        is_over
+    }
+
     pub fn is_serving(&self) -> bool {
         matches!(self, Self::Serving(_))
     }
@@ -37,13 +62,14 @@ impl Parting {
     /// It waits for no peer any more.
     pub fn hurry(&mut self) {
         if self.is_serving() {
-            *self = Self::Due;
+            *self = Self::HURRIED;
         }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
         match self {
             Self::Serving(grace) => grace.deadline(),
+            Self::Settling { until, .. } => *until,
             Self::Delivering { dismiss_at, .. } => *dismiss_at,
             Self::Due | Self::Over => None,
         }
@@ -54,6 +80,7 @@ impl Parting {
         let Self::Serving(grace) = self else { return };
         let backlog = Backlog {
             is_drained: program.is_drained(),
+            has_closed_requests: program.closed_requests() > 0,
             has_absent_users: program.has_absent_users(),
             unconfirmed_bytes: program.unconfirmed_bytes(),
             has_unsent_output: program.has_unsent_output(),
@@ -61,7 +88,7 @@ impl Parting {
             is_attached: program.anchors().all(|it| attachments.link(it).is_some()),
         };
         if grace.is_over(backlog, now) {
-            *self = Self::Due;
+            *self = Self::HURRIED;
         }
     }
 
@@ -96,5 +123,21 @@ impl Parting {
         let is_due = dismiss_at.take_if(|at| *at <= now).is_some();
         let is_news = is_due || dismiss_at.is_none() && owed.len() < count;
         is_news.then(|| Event::HeldUpBy(owed.keys().copied().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closed_requests_are_waited_for_while_they_get_through() {
+        let seconds_until_settled = |left: fn(usize) -> usize| {
+            let mut parting = Parting::HURRIED;
+            (0..1_000).find(|it| parting.has_settled(left(*it), Duration::from_secs(*it as u64)))
+        };
+        assert_eq!(seconds_until_settled(|_| 0), Some(0));
+        assert_eq!(seconds_until_settled(|second| 30 - second / 10), Some(300));
+        assert_eq!(seconds_until_settled(|second| 200 - second.min(100)), Some(100 + 17));
     }
 }

@@ -72,7 +72,7 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         carried: &'a [u8],
     },
-    /// Holds a `Predecessor`, and from level 2 on the `times` of its `Console`. From level 3 on, the anchor of its
+    /// Holds a `Predecessor`, and from level 2 on the `times` of its `Console`. At level 3, the anchor of its
     /// calls to children follows, if it has one.
     Predecessor(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The pieces together hold the `tmp` of a `FileSystem`.
@@ -180,4 +180,10 @@ pub(crate) enum Record<'a> {
     },
     /// From level 4 on.
     EmptyStack,
+    /// From level 4 on.
+    KeepClosedRequests,
+    /// From level 4 on.
+    Awaited {
+        socket: u64,
+    },
 }

@@ -27,8 +27,9 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::host::{Alarm, Alarms, Console, Host};
 pub(crate) use self::net::{
-    Claim, EndedCalls, EndedName, KeptAnswer, Net, OpenCall, Opening, OutgoingStreams,
-    ParentsCalls, Pings, Place, ResumableUser, Resumables, Socket, Stream, Streams,
+    Claim, ClosedRequest, ClosedRequests, EndedCalls, EndedName, KeptAnswer, Net, OpenCall,
+    Opening, OutgoingStreams, ParentsCalls, Pings, Place, ResumableUser, Resumables, Socket,
+    Stream, Streams,
 };
 pub(crate) use self::spec::{EgressRule, Grants, Resume, Retry, RuleWithoutResume, Spec};
 use super::v1;

@@ -35,6 +35,8 @@ pub(crate) enum Socket {
     Http(HttpConnection),
     /// From level 3 on: a stream whose guest waits to hear that it is connected.
     Dialling(u64),
+    /// From level 4 on: a connection whose guest has not waited for an answer since its last request.
+    Unawaited(HttpConnection),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +67,24 @@ pub(crate) enum OutgoingStreams {
         route: Option<u64>,
         anchor: u64,
     },
+    /// From level 4 on, after the record `KeepClosedRequests`.
+    Keeping {
+        route: Option<u64>,
+        closed: ClosedRequests,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClosedRequests {
+    pub all: BTreeMap<u64, ClosedRequest>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClosedRequest {
+    pub request: Bytes,
+    pub is_given_up: bool,
+    pub is_final: bool,
+    pub newest_behind: u64,
 }
 
 impl From<v1::Streams> for Streams {

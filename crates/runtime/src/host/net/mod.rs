@@ -42,6 +42,8 @@ pub(crate) struct Net {
     pub streams: Streams,
     sockets: BTreeMap<SocketId, Socket>,
     to_own_host: BTreeSet<SocketId>,
+    /// The connections whose guest has not waited for an answer since it wrote its last request.
+    unawaited: BTreeSet<SocketId>,
     last_socket: SocketId,
     keys: EffectKeys,
 }
@@ -53,8 +55,9 @@ enum Socket {
 
 impl Net {
     pub(super) fn new(uid: &str, interface: FormatLevel) -> Self {
-        let (streams, sockets, to_own_host, last_socket) = Default::default();
-        Self { streams, sockets, to_own_host, last_socket, keys: EffectKeys::new(uid, interface) }
+        let (streams, sockets, to_own_host, unawaited, last_socket) = Default::default();
+        let keys = EffectKeys::new(uid, interface);
+        Self { streams, sockets, to_own_host, unawaited, last_socket, keys }
     }
 
     pub(super) fn set_interface(&mut self, interface: FormatLevel) {
@@ -73,6 +76,24 @@ impl Net {
                 connection.call_off_second_attempt(&mut self.streams, &mut self.keys);
             }
         }
+    }
+
+    pub(super) fn keep_closed_requests(&mut self) {
+        for socket in self.sockets.values_mut() {
+            if let Socket::Http(connection) = socket {
+                connection.end_unkeyed_call(&self.streams, &self.keys);
+            }
+        }
+        self.streams.keep_closed_requests();
+    }
+
+    pub(super) fn is_unawaited(&self, socket: SocketId) -> bool {
+        self.unawaited.contains(&socket)
+    }
+
+    /// The guest has blocked to read it.
+    pub(super) fn handle_wait(&mut self, socket: SocketId) {
+        self.unawaited.remove(&socket);
     }
 
     pub(super) fn connect(&mut self, rule: &EgressRule) -> Result<SocketId, Error> {
@@ -149,6 +170,9 @@ impl Net {
     pub fn room(&self, socket: SocketId) -> Result<usize, Error> {
         match self.sockets.get(&socket).ok_or(Error::Invalid)? {
             Socket::Stream(key) => self.streams.room(*key),
+            Socket::Http(it) if self.streams.has_too_many_closed(&it.rule().to) => {
+                Err(Error::WouldBlock)
+            }
             // A partial request is never sent, so its buffer never drains, and blocking the writer
             // would deadlock.
             Socket::Http(_) => Ok(MAX_WRITE_BYTES),
@@ -171,6 +195,9 @@ impl Net {
             return Err(Error::Invalid);
         };
         connection.write(bytes, room)?;
+        if self.streams.keeps_closed_requests() && !connection.rule().to.is_own_host() {
+            self.unawaited.insert(socket);
+        }
         if let Some(raw) = grants.raw_twin(connection.rule())
             && !self.streams.is_full()
             && let Some(handshake) = connection.lone_upgrade()
@@ -179,6 +206,7 @@ impl Net {
             let key = self.streams.open(Opening::Raw(raw), None);
             self.streams.touch(key).sender.write(handshake);
             self.sockets.insert(socket, Socket::Stream(key));
+            self.unawaited.remove(&socket);
         } else {
             connection.advance(&mut self.streams, &mut self.keys);
         }
@@ -186,7 +214,14 @@ impl Net {
     }
 
     pub fn shut_read(&mut self, socket: SocketId) {
-        self.with(socket, |stream| stream.receiver.stop(), Connection::abandon);
+        self.abandon(socket, |stream| stream.receiver.stop());
+    }
+
+    fn abandon(&mut self, socket: SocketId, on_stream: impl FnOnce(&mut stream::Stream)) {
+        let is_given_up = !self.unawaited.remove(&socket);
+        self.with(socket, on_stream, |http, streams, keys| {
+            http.abandon(is_given_up, streams, keys)
+        });
     }
 
     pub fn shut_write(&mut self, socket: SocketId) {
@@ -199,10 +234,11 @@ impl Net {
 
     pub fn close(&mut self, socket: SocketId) {
         self.to_own_host.remove(&socket);
+        let is_given_up = !self.unawaited.remove(&socket);
         match self.sockets.remove(&socket) {
             Some(Socket::Stream(key)) => self.streams.close(key),
             Some(Socket::Http(mut connection)) => {
-                connection.abandon(&mut self.streams, &mut self.keys)
+                connection.abandon(is_given_up, &mut self.streams, &mut self.keys)
             }
             None => {}
         }
@@ -214,7 +250,7 @@ impl Net {
             self.streams.cut_parents_calls();
         }
         while let Some((&socket, _)) = self.sockets.first_key_value() {
-            self.with(socket, |stream| stream.sender.end(ending), Connection::abandon);
+            self.abandon(socket, |stream| stream.sender.end(ending));
             self.close(socket);
         }
     }
@@ -238,6 +274,9 @@ impl Net {
                 }
             }
         }
+        if self.streams.has_child_behind() {
+            self.refuse_calls_to_children_behind();
+        }
         if let Arrival::RefuseContent(content) = arrival {
             self.keys.repeats.refuse(content);
         }
@@ -251,6 +290,18 @@ impl Net {
             self.gather(key);
         }
         Ok(())
+    }
+
+    /// A call that may yet be closed at once is left alone, since its guest would not see the refusal.
+    fn refuse_calls_to_children_behind(&mut self) {
+        for (id, socket) in &mut self.sockets {
+            if let Socket::Http(connection) = socket
+                && !self.unawaited.contains(id)
+            {
+                connection.refuse_if_waiting_in_vain(&mut self.streams, &mut self.keys);
+            }
+        }
+        self.streams.forget_children_behind();
     }
 
     /// Whether the host has opened `socket` to ask for the guest's state, or to give it one.
@@ -326,6 +377,7 @@ impl Net {
                 connection.end_attempts(next, &mut self.streams);
             }
         }
+        self.streams.end_closed_attempts(next);
     }
 
     pub(super) fn regrant(&mut self, grants: &Grants) {
@@ -411,15 +463,16 @@ convert!(struct SocketId(u64));
 
 impl Convert<stored::Net> for Net {
     fn store(&self) -> stored::Net {
-        let Self { streams, sockets, last_socket, keys, to_own_host: _ } = self;
-        let store = |socket: &Socket| match socket {
+        let Self { streams, sockets, last_socket, keys, unawaited, to_own_host: _ } = self;
+        let store = |id, socket: &Socket| match socket {
+            Socket::Http(it) if unawaited.contains(id) => stored::Socket::Unawaited(it.store()),
             Socket::Stream(key) if streams.get(*key).is_dialling => {
                 stored::Socket::Dialling(key.store())
             }
             Socket::Stream(key) => stored::Socket::Stream(key.store()),
             Socket::Http(connection) => stored::Socket::Http(connection.store()),
         };
-        let sockets = sockets.iter().map(|(id, socket)| (id.store(), store(socket))).collect();
+        let sockets = sockets.iter().map(|(id, socket)| (id.store(), store(id, socket))).collect();
         stored::Net {
             streams: streams.store(),
             sockets,
@@ -432,9 +485,13 @@ impl Convert<stored::Net> for Net {
         stored::Net { streams, sockets, last_socket, keys }: stored::Net,
     ) -> Result<Self, Malformed> {
         let mut streams = Streams::load(streams)?;
+        let unawaited = sockets.iter().filter(|(_, it)| matches!(it, stored::Socket::Unawaited(_)));
+        let unawaited = unawaited.map(|(id, _)| SocketId(*id)).collect();
         let mut load = |socket| match socket {
             stored::Socket::Stream(key) => Ok(Socket::Stream(Key(key))),
-            stored::Socket::Http(connection) => Convert::load(connection).map(Socket::Http),
+            stored::Socket::Http(connection) | stored::Socket::Unawaited(connection) => {
+                Convert::load(connection).map(Socket::Http)
+            }
             stored::Socket::Dialling(key) => {
                 streams.await_dial(Key(key));
                 Ok(Socket::Stream(Key(key)))
@@ -443,7 +500,8 @@ impl Convert<stored::Net> for Net {
         let sockets = sockets.into_iter().map(|(id, socket)| Ok((SocketId(id), load(socket)?)));
         let sockets = sockets.collect::<Result<_, Malformed>>()?;
         let (last_socket, keys) = (SocketId(last_socket), Convert::load(keys)?);
-        Self { streams, sockets, to_own_host: BTreeSet::new(), last_socket, keys }.checked()
+        Self { streams, sockets, to_own_host: BTreeSet::new(), unawaited, last_socket, keys }
+            .checked()
     }
 }
 

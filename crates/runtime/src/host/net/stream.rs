@@ -35,6 +35,8 @@ pub(super) struct Stream {
     pub announced: bool,
     /// Whether the guest waits to hear that the connection is made. It is stored with the socket.
     pub is_dialling: bool,
+    /// A `Closed` or a `Journaled` that has yet to be sent on the current link.
+    pub notice: Option<Frame>,
     /// Only a user's connection has one.
     pub dialogue: Option<Box<Dialogue>>,
     /// Only a request that came in a turn has one. It is stored in the checkpoint's appendix.
@@ -74,6 +76,7 @@ impl Stream {
             closed: false,
             announced: false,
             is_dialling: false,
+            notice: None,
             dialogue: None,
             reply: None,
         }
@@ -127,13 +130,19 @@ impl Stream {
         self.receiver.progress().offset.0 == self.receiver.unread().len() as u64 + end
     }
 
-    /// Whether it is an effect that may be sent again, and whose answer is wanted but has not begun.
+    pub fn is_for_child(&self) -> bool {
+        matches!(self.opening.as_deref(), Some(Opening::Effect { rule, .. }) if rule.to.app().is_some())
+    }
+
+    /// Whether it is an effect that may be sent again, and whose answer has not begun.
     pub fn is_repeatable(&self) -> bool {
         let Some(Opening::Effect { rule, is_only_attempt: false, .. }) = self.opening.as_deref()
         else {
             return false;
         };
-        rule.retry != Retry::Never && !self.has_received() && self.ending().is_none()
+        (rule.retry != Retry::Never || self.is_for_child())
+            && !self.has_received()
+            && self.ending().is_none()
     }
 
     /// What a read would return. Empty at a clean end.
@@ -201,7 +210,8 @@ impl Stream {
             self.announced = true;
             return Some(Frame::Open(opening.clone()));
         }
-        self.sender.poll_frame().or_else(|| self.receiver.poll_frame())
+        let notice = self.notice.take();
+        notice.or_else(|| self.sender.poll_frame()).or_else(|| self.receiver.poll_frame())
     }
 }
 
@@ -211,7 +221,7 @@ fn error_of(failure: Failure) -> Error {
 
 convert!(struct Stream as stored::Stream {
     place, opening, sender, receiver, closed, dialogue,
-} without { announced, is_dialling, reply });
+} without { announced, is_dialling, notice, reply });
 convert!(enum Place as stored::Place {
     Unrouted { avoid }, At(id), Dead { anchor, failure }, Local, Parked, Absent, Alarm,
 });

@@ -4,6 +4,7 @@
 //! order. So an idle keep-alive connection depends on no anchor, a partial request is never sent,
 //! and an effect whose anchor dies can be sent through another without the guest noticing.
 
+mod closing;
 mod resumable;
 
 use std::collections::VecDeque;
@@ -18,7 +19,7 @@ use driftwood_protocol::{Boot, EgressRule, Frame, Retry};
 use self::resumable::{Next, Resumable};
 use super::gathering;
 use super::keys::{EffectKeys, doubt};
-use super::repeats::{Abandoned, Fate, Try, content_of};
+use super::repeats::{Fate, Try, content_of};
 use super::request::{Request, Splitter};
 use super::stream::Place;
 use super::streams::{Key, Streams};
@@ -312,45 +313,6 @@ impl Connection {
         self.top_up(streams);
     }
 
-    /// Cancels the answer, and the requests behind it. One that is on its way is still delivered.
-    pub fn abandon(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
-        let is_unread = |stream| streams.get(stream).is_unread();
-        let mut fate =
-            if self.stream().is_some_and(is_unread) { Fate::Interrupted } else { Fate::Taken };
-        match std::mem::replace(&mut self.answer, Answer::Idle) {
-            Answer::Awaited(Effect { request, key, stream, sends: 1 })
-                if streams.is_holding(streams.get(stream)) =>
-            {
-                fate = Fate::Declined;
-                if let Some(content) = content_of(&request.bytes, &self.rule) {
-                    keys.note_given_up(key, content);
-                }
-                streams.close(stream);
-            }
-            Answer::Awaited(Effect { request, key, stream, sends }) => {
-                let unanswered = self.sdk_try.filter(|_| !streams.get(stream).has_received());
-                let abandoned = unanswered
-                    .and_then(|it| Abandoned::new(it, &request.bytes, key, stream, sends));
-                fate = abandoned.map_or(Fate::Interrupted, Fate::Abandoned);
-                streams.close(stream);
-            }
-            Answer::Streaming(stream) if streams.get(stream).ending().is_some() => {
-                streams.forget(stream, Frame::Release)
-            }
-            Answer::Streaming(stream) => streams.forget(stream, Frame::Reset(Failure::Aborted)),
-            Answer::Resumable(answer) => {
-                if !answer.has_begun() {
-                    fate = Fate::Interrupted;
-                }
-                answer.abandon(&self.rule, keys.interface, streams);
-            }
-            Answer::Idle | Answer::Local(_) | Answer::Asked(_) | Answer::Broken => {}
-        }
-        self.settle(fate, keys);
-        self.drop_unsent();
-        (self.gathered, self.refusal) = Default::default();
-    }
-
     /// Answers the effect on `refused`, if that is this connection's, without sending it.
     pub fn refuse_held(&mut self, refused: Key, streams: &mut Streams, keys: &mut EffectKeys) {
         if let Answer::Awaited(Effect { request, key, stream, sends }) = &self.answer
@@ -564,11 +526,20 @@ impl Connection {
             let notice = Notice::new(StatusCode::SERVICE_UNAVAILABLE, reason);
             return Some(Answer::local(&notice, Outcome::NotSent, &request));
         }
+        self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
+        Some(Answer::Awaited(self.begin_effect(request, streams, keys)))
+    }
+
+    fn begin_effect(
+        &self,
+        request: Request,
+        streams: &mut Streams,
+        keys: &mut EffectKeys,
+    ) -> Effect {
         let key = keys.issue();
         keys.watched.iter_mut().for_each(|watched| watched.push(self.describe(&request, &key)));
-        self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
         let stream = self.send(&request, &key, 1, None, streams, keys);
-        Some(Answer::Awaited(Effect { request, key, stream, sends: 1 }))
+        Effect { request, key, stream, sends: 1 }
     }
 
     /// An SDK repeats a call that may have been carried out. That is one more attempt at the same
@@ -582,8 +553,7 @@ impl Connection {
     ) -> Answer {
         self.sdk_try.into_iter().for_each(|it| keys.repeats.add(it, Fate::Taken));
         if let Fate::Abandoned(earlier) = earlier
-            && earlier.sends < self.rule.retry.attempts_max()
-            && !self.is_sent_once(&request, keys)
+            && earlier.sends < self.attempts_max(&request, streams, keys)
             && !streams.is_full()
             && let Some(bytes) = earlier.request_from(&request.bytes)
         {
@@ -597,6 +567,20 @@ impl Connection {
         Answer::in_doubt(reason, &request, keys)
     }
 
+    fn attempts_max(&self, request: &Request, streams: &Streams, keys: &EffectKeys) -> u8 {
+        let retry = match () {
+            () if self.is_repeated_safely(streams) => Retry::Default,
+            () if self.is_sent_once(request, keys) => Retry::Never,
+            () => self.rule.retry,
+        };
+        retry.attempts_max()
+    }
+
+    /// A child's host takes each call once, whatever the rule. Anchors of level 3 did not always give it the key.
+    fn is_repeated_safely(&self, streams: &Streams) -> bool {
+        self.rule.to.app().is_some() && streams.keeps_closed_requests()
+    }
+
     /// Whether the request gets one attempt, although its rule allows more. Journals of level 1 were
     /// made without this, and only they have no tag.
     fn is_sent_once(&self, request: &Request, keys: &EffectKeys) -> bool {
@@ -608,6 +592,7 @@ impl Connection {
         if let Answer::Awaited(Effect { request, stream, sends: 2.., .. }) = &self.answer
             && matches!(streams.get(*stream).place, Place::Unrouted { .. })
             && self.is_sent_once(request, keys)
+            && !self.is_repeated_safely(streams)
         {
             streams.sever(*stream);
             self.advance(streams, keys);
@@ -627,7 +612,7 @@ impl Connection {
             rule: self.rule.clone(),
             key: key.to_owned(),
             attempt,
-            is_only_attempt: self.is_sent_once(request, keys),
+            is_only_attempt: self.is_sent_once(request, keys) && !self.is_repeated_safely(streams),
             interface: keys.interface,
             follow_up: None,
         };
@@ -654,10 +639,7 @@ impl Connection {
             _ => (false, None),
         };
         streams.forget(effect.stream, Frame::Release);
-        if in_doubt
-            && effect.sends < self.rule.retry.attempts_max()
-            && !self.is_sent_once(&effect.request, keys)
-        {
+        if in_doubt && effect.sends < self.attempts_max(&effect.request, streams, keys) {
             let sends = effect.sends + 1;
             let stream = self.send(&effect.request, &effect.key, sends, avoid, streams, keys);
             return Answer::Awaited(Effect { stream, sends, ..effect });

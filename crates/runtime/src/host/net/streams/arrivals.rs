@@ -63,7 +63,7 @@ impl Streams {
             Frame::Stop if sender.is_stopped() => None,
             Frame::Stop => Some(Arrival::Stop(key)),
             Frame::Reset(failure) => Some(Arrival::Reset(key, failure)),
-            Frame::Open(_) | Frame::Release => None,
+            Frame::Open(_) | Frame::Release | Frame::Closed { .. } | Frame::Journaled(_) => None,
         })
     }
 
@@ -98,7 +98,8 @@ impl Streams {
 
     /// Takes one effect away from `anchor`, if it can go through another without the guest knowing.
     pub fn withdraw_effect(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
-        let (_, key) = self.placed_at(anchor).find(|(_, key)| self.get(*key).is_repeatable())?;
+        let is_movable = |key| self.get(key).is_repeatable() || self.is_given_up(key);
+        let (_, key) = self.placed_at(anchor).find(|(_, key)| is_movable(*key))?;
         self.withdraw(key)
     }
 
@@ -106,11 +107,14 @@ impl Streams {
     pub(in crate::host::net) fn withdraw(&mut self, key: Key) -> Option<Arrival<'static>> {
         let Place::At(id) = self.get(key).place else { return None };
         self.has_route_around(id.anchor).then_some(())?;
-        self.final_frames.push_back((id, Frame::Reset(Failure::Aborted)));
+        // A child that is left with half a call would refuse the next attempt.
+        let is_for_child = self.get(key).is_for_child();
+        let frame = if is_for_child { Frame::Release } else { Frame::Reset(Failure::Aborted) };
+        self.final_frames.push_back((id, frame));
         Some(Arrival::Reset(key, Failure::AnchorLost))
     }
 
-    pub(in crate::host::net) fn has_route_around(&self, anchor: Boot) -> bool {
+    pub fn has_route_around(&self, anchor: Boot) -> bool {
         self.outgoing.route.is_some_and(|route| route != anchor)
     }
 
@@ -155,6 +159,7 @@ impl Streams {
                 receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
                 dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
                 self.skip_repeated(key, before, bytes);
+                self.outgoing.closed.handle_change(key);
             }
             Arrival::End(key, ending) => {
                 let receiver = &mut self.touch_existing(key)?.receiver;
@@ -162,6 +167,7 @@ impl Streams {
                     .handle_end(receiver.progress().offset, ending)
                     .map_err(|_| InvalidArrival)?;
                 self.note_hang_up(key);
+                self.outgoing.closed.handle_change(key);
             }
             Arrival::Ack(key, offset) => {
                 let stream = self.touch_existing(key)?;
@@ -220,6 +226,9 @@ impl Streams {
             Arrival::Hold(is_held) => self.set_held(is_held),
             Arrival::Refuse(key) => {
                 self.all.get(&key).filter(|it| self.is_holding(it)).ok_or(InvalidArrival)?;
+                if self.outgoing.closed.contains(key) {
+                    self.forget(key, Frame::Release);
+                }
             }
             Arrival::RefuseContent(_) | Arrival::MoveAnswer(_) => {}
             Arrival::CondenseNames => self.resumables.condense().ok_or(InvalidArrival)?,
@@ -232,6 +241,7 @@ impl Streams {
             Arrival::Inherit { call, carried } => self.inherit(call, carried)?,
         }
         self.close_answered();
+        self.advance_closed();
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! A held program's effects and outgoing connections, which wait here until it is released.
 //!
-//! While it is held, no stream is given to an anchor, whatever the route. One that the guest closes is
-//! dropped at once, so that it is never sent and takes up no room.
+//! While it is held, no stream is given to an anchor, whatever the route. One that the guest gives up is
+//! dropped at once, so that it is never sent and takes up no room. A request that it has closed at once waits.
 
 use driftwood_protocol::egress::is_earlier_key;
 use driftwood_protocol::stream::Opening;
@@ -65,7 +65,8 @@ impl Streams {
     }
 
     pub(super) fn drop_if_abandoned(&mut self, key: Key) {
-        if self.all.get(&key).is_some_and(|it| it.closed && self.is_holding(it)) {
+        let is_wanted = self.outgoing.closed.contains(key) && !self.is_given_up(key);
+        if !is_wanted && self.all.get(&key).is_some_and(|it| it.closed && self.is_holding(it)) {
             self.forget(key, Frame::Release);
         }
     }
@@ -75,8 +76,12 @@ impl Stream {
     /// The method and path of an effect that has not left, without the query.
     pub(super) fn request_line(&self) -> Option<String> {
         self.opening.as_deref().filter(|it| matches!(it, Opening::Effect { .. }))?;
-        let (head, _) = driftwood_http::Request::parse(self.sender.kept()).ok()??;
-        let target = head.path_and_query().ok()?;
-        Some(format!("{} {}", head.method, target.split('?').next()?))
+        request_line(self.sender.kept())
     }
+}
+
+pub(super) fn request_line(request: &[u8]) -> Option<String> {
+    let (head, _) = driftwood_http::Request::parse(request).ok()??;
+    let target = head.path_and_query().ok()?;
+    Some(format!("{} {}", head.method, target.split('?').next()?))
 }

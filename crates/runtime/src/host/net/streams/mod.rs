@@ -7,6 +7,7 @@
 mod alarm_calls;
 mod arrivals;
 mod cancels;
+mod closed;
 mod condensed_names;
 mod departures;
 mod dials;
@@ -158,13 +159,17 @@ impl Streams {
     }
 
     pub(super) fn open(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
+        let key = self.insert_outgoing(opening, avoid);
+        self.place(key);
+        key
+    }
+
+    fn insert_outgoing(&mut self, opening: Opening, avoid: Option<Boot>) -> Key {
         self.outdate_answer();
         if !self.are_outgoing_apart() {
             self.make_way();
         }
-        let key = self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))));
-        self.place(key);
-        key
+        self.insert(Stream::new(Place::Unrouted { avoid }, Some(Box::new(opening))))
     }
 
     pub(super) fn send_request(
@@ -173,10 +178,11 @@ impl Streams {
         request: &[u8],
         avoid: Option<Boot>,
     ) -> Key {
-        let stream = self.open(opening, avoid);
+        let stream = self.insert_outgoing(opening, avoid);
         let sender = &mut self.touch(stream).sender;
         sender.write(request);
         sender.end(Ending::Clean);
+        self.place(stream);
         stream
     }
 
@@ -193,12 +199,11 @@ impl Streams {
     pub(super) fn orphaned_request_bytes(&self) -> usize {
         let is_effect =
             |stream: &&Stream| matches!(stream.opening.as_deref(), Some(Opening::Effect { .. }));
-        let orphans = self
-            .all
-            .values()
-            .filter(is_effect)
-            .filter(|stream| stream.closed || stream.has_received());
-        orphans.map(|stream| stream.sender.kept_bytes()).sum()
+        let closed = &self.outgoing.closed;
+        let orphans = (self.all.iter())
+            .filter(|(_, stream)| is_effect(stream) && (stream.closed || stream.has_received()))
+            .filter(|(key, _)| !closed.contains(**key));
+        orphans.map(|(_, stream)| stream.sender.kept_bytes()).sum::<usize>() + closed.bytes()
     }
 
     pub(super) fn has_connection(&self) -> bool {
@@ -279,7 +284,14 @@ impl Streams {
     pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
         self.parents_calls.handle_end(key);
         self.resumables.handle_end(key);
-        if let Some(Stream { place: Place::At(id), .. }) = self.all.remove(&key) {
+        self.remove_closed(key);
+        if let Some(stream) = self.all.remove(&key) {
+            self.leave_anchor(stream.place, final_frame);
+        }
+    }
+
+    fn leave_anchor(&mut self, place: Place, final_frame: Frame) {
+        if let Place::At(id) = place {
             self.placed.remove(&id);
             self.touched.remove(&id);
             self.final_frames.push_back((id, final_frame));
@@ -288,7 +300,11 @@ impl Streams {
 
     /// Whether no anchor has ever been chosen for this stream, which the guest has closed.
     pub(super) fn was_never_placed(&self, key: Key) -> bool {
-        self.all.get(&key).is_some_and(|it| it.closed && matches!(it.place, Place::Unrouted { .. }))
+        self.all.get(&key).is_some_and(|it| {
+            let is_first =
+                matches!(it.opening.as_deref(), Some(Opening::Effect { attempt: 1, .. }));
+            it.closed && is_first && matches!(it.place, Place::Unrouted { .. })
+        })
     }
 
     /// Calls off a stream that the guest has closed, if its output is still on its way.
@@ -305,11 +321,8 @@ impl Streams {
     }
 
     fn collect(&mut self, key: Key) {
-        if self
-            .all
-            .get(&key)
-            .is_some_and(|stream| stream.closed && !stream.has_unacknowledged_output())
-        {
+        let is_over = |stream: &Stream| stream.closed && !stream.has_unacknowledged_output();
+        if !self.outgoing.closed.handle_change(key) && self.all.get(&key).is_some_and(is_over) {
             self.forget(key, Frame::Release);
         }
     }
@@ -357,6 +370,7 @@ impl Streams {
                 self.placed.insert(id, *key);
             }
         }
+        self.index_closed_requests()?;
         self.check_resumables()?;
         self.check_parents_calls().map(|()| self)
     }

@@ -1,12 +1,14 @@
 //! The streams that a program opens: how many there may be, and which anchor gets each.
 //!
 //! From format level 3 on they are set apart from users' connections, by a record, since both answers are replayed.
-//! They then have room of their own. And calls to children stop following users from anchor to anchor once
-//! one has been closed unanswered. That may wait at its anchor long after the host has forgotten it, and only that anchor can keep later ones behind it.
+//! They then have room of their own.
+//!
+//! Level 3 also kept calls to children at one anchor once one had been closed unanswered. That is here only for the replay
+//! of its journals, and ends with the record that has the host keep [closed requests](super::closed).
 
-use driftwood_protocol::stream::Opening;
 use driftwood_protocol::{Boot, Serial, StreamId};
 
+use super::closed::ClosedRequests;
 use super::{Key, MAX_STREAMS, Streams};
 use crate::format::{Convert, Malformed, stored};
 use crate::host::net::stream::{Place, Stream};
@@ -16,6 +18,8 @@ pub(super) struct Outgoing {
     /// Where new streams are opened.
     pub route: Option<Boot>,
     is_apart: bool,
+    pub keeps_closed: bool,
+    pub closed: ClosedRequests,
     /// Where the last request to a child went, unless that anchor has since been left.
     childrens_anchor: Option<Boot>,
     /// Whether a closed one may still wait there.
@@ -23,6 +27,10 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
+    pub fn keep_closed(&mut self) {
+        (self.is_apart, self.keeps_closed, self.childrens_anchor) = (true, true, None);
+    }
+
     fn closed_calls_anchor(&self) -> Option<Boot> {
         self.childrens_anchor.filter(|_| self.has_closed_call)
     }
@@ -31,10 +39,6 @@ impl Outgoing {
         self.route.take_if(&is_lost);
         self.childrens_anchor.take_if(is_lost);
     }
-}
-
-fn is_for_child(stream: &Stream) -> bool {
-    matches!(stream.opening.as_deref(), Some(Opening::Effect { rule, .. }) if rule.to.app().is_some())
 }
 
 impl Streams {
@@ -46,17 +50,14 @@ impl Streams {
         self.outgoing.is_apart = true;
     }
 
-    pub fn childrens_anchor(&self) -> Option<Boot> {
+    fn childrens_anchor(&self) -> Option<Boot> {
         self.outgoing.childrens_anchor
     }
 
     pub(in crate::host) fn set_childrens_anchor(&mut self, anchor: Option<Boot>) {
-        self.outgoing.childrens_anchor = anchor.filter(|_| self.outgoing.is_apart);
+        let is_level_3 = self.outgoing.is_apart && !self.outgoing.keeps_closed;
+        self.outgoing.childrens_anchor = anchor.filter(|_| is_level_3);
         self.outgoing.has_closed_call = false;
-    }
-
-    pub(in crate::host) fn closed_calls_anchor(&self) -> Option<Boot> {
-        self.outgoing.closed_calls_anchor()
     }
 
     pub(in crate::host) fn inherit_closed_calls(&mut self, anchor: Option<Boot>) {
@@ -70,7 +71,9 @@ impl Streams {
     }
 
     fn is_unanswered_call(&self, stream: &Stream) -> bool {
-        is_for_child(stream) && !stream.has_received() && stream.anchor() == self.childrens_anchor()
+        stream.is_for_child()
+            && !stream.has_received()
+            && stream.anchor() == self.childrens_anchor()
     }
 
     /// The anchor that the next call to a child must keep to. An open call may yet be closed there.
@@ -84,9 +87,9 @@ impl Streams {
         self.load(false)
     }
 
-    /// Whether the guest may open no more.
+    /// Whether the guest may open no more. Closed requests have a limit of their own.
     pub(in crate::host::net) fn is_full(&self) -> bool {
-        self.load(true) >= MAX_STREAMS
+        self.load(true) - self.outgoing.closed.len() >= MAX_STREAMS
     }
 
     fn load(&self, is_outgoing: bool) -> usize {
@@ -97,7 +100,10 @@ impl Streams {
     }
 
     pub(super) fn place(&mut self, key: Key) {
-        let is_for_child = self.all.get(&key).is_some_and(is_for_child);
+        if !self.is_unrouted(key) || self.is_behind_closed(key) {
+            return;
+        }
+        let is_for_child = self.all.get(&key).is_some_and(Stream::is_for_child);
         let kept = is_for_child.then(|| self.kept_anchor()).flatten();
         let route = self.outgoing.route.filter(|_| !self.is_held);
         let (Some(route), Some(stream)) = (route, self.all.get_mut(&key)) else { return };
@@ -111,6 +117,7 @@ impl Streams {
         stream.place = Place::At(id);
         self.placed.insert(id, key);
         self.touched.insert(id);
+        self.outgoing.closed.handle_placed(key, self.last_key);
         if is_for_child && kept != Some(anchor) {
             self.set_childrens_anchor(Some(anchor));
         }
@@ -120,6 +127,10 @@ impl Streams {
 
 impl Convert<stored::OutgoingStreams> for Outgoing {
     fn store(&self) -> stored::OutgoingStreams {
+        if self.keeps_closed {
+            let (route, closed) = (self.route.store(), self.closed.store());
+            return stored::OutgoingStreams::Keeping { route, closed };
+        }
         if let Some(Boot(anchor)) = self.closed_calls_anchor() {
             return stored::OutgoingStreams::WithClosedCalls { route: self.route.store(), anchor };
         }
@@ -136,6 +147,12 @@ impl Convert<stored::OutgoingStreams> for Outgoing {
     fn load(stored: stored::OutgoingStreams) -> Result<Self, Malformed> {
         let has_closed_call = matches!(stored, stored::OutgoingStreams::WithClosedCalls { .. });
         let (is_apart, route, children) = match stored {
+            stored::OutgoingStreams::Keeping { route, closed } => {
+                let (route, closed) = (route.map(Boot), Convert::load(closed)?);
+                let mut outgoing = Self { route, closed, ..Self::default() };
+                outgoing.keep_closed();
+                return Ok(outgoing);
+            }
             stored::OutgoingStreams::WithClosedCalls { route, anchor } => {
                 (true, route, Some(anchor))
             }
@@ -150,6 +167,7 @@ impl Convert<stored::OutgoingStreams> for Outgoing {
             is_apart,
             childrens_anchor: children.map(Boot),
             has_closed_call,
+            ..Self::default()
         })
     }
 }

@@ -57,7 +57,7 @@ impl Streams {
     pub fn is_drained(&self) -> bool {
         let mut held =
             self.all.values().filter(|it| !matches!(it.place, Place::Local | Place::Absent));
-        held.all(|stream| !stream.has_unacknowledged_output())
+        held.all(|stream| !stream.has_unacknowledged_output()) && self.closed_requests() == 0
     }
 
     pub fn may_owe_output_to(&self, anchor: Boot) -> bool {
@@ -105,7 +105,9 @@ impl Streams {
         let mut theirs: BTreeMap<_, _> =
             seen.iter().map(|seen| (seen.serial, seen.progress)).collect();
         for (serial, key) in Vec::from_iter(self.placed_at(anchor)) {
+            let notice = self.closed_notice(key);
             let stream = self.touch(key);
+            stream.notice = notice;
             stream.receiver.repeat();
             if let Some(progress) = theirs.remove(&serial) {
                 stream.announced = true;

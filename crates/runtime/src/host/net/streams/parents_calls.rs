@@ -231,6 +231,7 @@ impl Streams {
         (call.attempt, call.parked_at) = (attempt, None);
 
         let has_ended = !stream.sender.is_open();
+        stream.notice = None;
         stream.sender = Sender::default();
         stream.sender.write(call.answer.as_deref().unwrap_or_default());
         if has_ended {
@@ -287,6 +288,9 @@ impl Streams {
             call.skip_bytes -= count;
             self.touch(key).receiver.consume(count);
         }
+        // The parent may have closed the call, and keeps it until this passes the gate.
+        let stream = self.touch(key);
+        stream.notice = Some(Frame::Journaled(stream.receiver.progress().offset));
     }
 
     /// The peer has hung up, or is about to be found gone.

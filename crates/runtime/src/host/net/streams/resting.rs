@@ -7,7 +7,6 @@ use driftwood_protocol::stream::{Progress, Summary};
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
 use super::{Serials, Streams};
-use crate::host::net::stream::Place;
 
 pub(crate) struct RestingStreams {
     placed: BTreeMap<StreamId, Resting>,
@@ -23,7 +22,7 @@ struct Resting {
     sent: Option<Progress>,
     acknowledged: Offset,
     is_dialling: bool,
-    /// The `Ack` or `Stop` that it would say on a new link.
+    /// The `Ack`, `Stop` or `Closed` that it would say on a new link.
     reminder: Option<Frame>,
 }
 
@@ -32,7 +31,10 @@ impl Streams {
         let summaries = self.summaries();
         let is_held = self.is_held;
         let awaits_route =
-            !is_held && self.all.values().any(|it| matches!(it.place, Place::Unrouted { .. }));
+            !is_held && self.unrouted().into_iter().any(|key| !self.is_behind_closed(key));
+        let notices =
+            self.placed.values().filter_map(|key| Some((*key, self.closed_notice(*key)?)));
+        let mut notices = BTreeMap::from_iter(notices);
         let placed = self.placed.iter().filter_map(|(id, key)| {
             let stream = self.all.get_mut(key)?;
             let resting = Resting {
@@ -40,7 +42,7 @@ impl Streams {
                 sent: stream.sender.progress(),
                 acknowledged: stream.sender.acknowledged(),
                 is_dialling: stream.is_dialling,
-                reminder: stream.receiver.poll_frame(),
+                reminder: notices.remove(key).or_else(|| stream.receiver.poll_frame()),
             };
             Some((*id, resting))
         });

@@ -30,12 +30,15 @@ impl Streams {
             }
         }
         revoked.into_iter().for_each(|key| self.sever(key));
+        self.advance_closed();
     }
 
     /// Breaks every stream, and forgets all that anchors know, which is of the parent. In a fork that `is_paused`
     /// they wait instead, for a release that never comes.
     pub(in crate::host::net) fn fork(&mut self, is_paused: bool) {
         self.is_held |= is_paused;
+        // They are the parent's to deliver.
+        self.outgoing.closed = Default::default();
         while let Some(key) = self.accept() {
             self.forget(key, Frame::Release);
         }
@@ -63,6 +66,7 @@ impl Streams {
     pub(in crate::host::net) fn sever_effects(&mut self) {
         let effects = self.all.iter().filter(|(_, it)| it.summary().key.is_some());
         Vec::from_iter(effects.map(|(key, _)| *key)).into_iter().for_each(|key| self.sever(key));
+        self.advance_closed();
     }
 
     /// An effect that is broken in this way is not sent again.
