@@ -9,6 +9,9 @@ use anyhow::Result;
 
 use crate::Cluster;
 
+/// How a successor names its format level. An anchor refuses any other at once.
+pub const FORMATS: &str = r#"{"oldest":4,"newest":4}"#;
+
 /// How far a successor gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "each names the last thing that it has done")]
@@ -50,7 +53,7 @@ impl Cluster {
         for step in Progress::ALL.into_iter().filter(|step| *step <= last) {
             match step {
                 Progress::Connected => {}
-                Progress::Requested => send(old, 1, br#"{"oldest":1,"newest":1}"#)?,
+                Progress::Requested => send(old, 1, FORMATS.as_bytes())?,
                 Progress::ReadOffer => skip(old, read_header(old)?)?,
                 Progress::AskedToFreeze => send(old, 3, b"")?,
                 Progress::ReadPartOfState => unread_bytes = read_header(old)?,

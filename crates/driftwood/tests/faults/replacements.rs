@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use driftwood_lab::certificate::CERTIFICATE;
-use driftwood_lab::replacement::Progress;
+use driftwood_lab::replacement::{FORMATS, Progress};
 use driftwood_lab::{Cluster, Load, Options, Range, Workload, guest, wait};
 use rustix::process::Signal;
 use rustls::{ClientConnection, StreamOwned};
@@ -63,7 +63,7 @@ import os, socket, struct, sys, time
 os.chdir(sys.argv[1])
 old = socket.socket(socket.AF_UNIX)
 old.connect("handover.sock")
-levels = b'{"oldest":1,"newest":1}'
+levels = sys.argv[2].encode()
 old.sendall(struct.pack("<BIQ", 1, 0, len(levels)) + levels + struct.pack("<BIQ", 3, 0, 0))
 time.sleep(60)
 "#;
@@ -76,7 +76,7 @@ fn the_old_process_goes_on_when_the_new_one_fails_at_any_step() -> Result<()> {
         cluster.abandon_replacement("anchor-0", last)?;
         load.wait_until_served()?;
     }
-    let hung = Command::new("python3").args(["-c", HANGS]).arg(&old.dir).status()?;
+    let hung = Command::new("python3").args(["-c", HANGS]).arg(&old.dir).arg(FORMATS).status()?;
     assert_eq!(hung.signal(), Some(libc::SIGKILL));
 
     for (variable, value, complaint) in [

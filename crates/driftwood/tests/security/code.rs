@@ -14,6 +14,7 @@ use driftwood_checkpoint::Store;
 use driftwood_controller::Vault;
 use driftwood_encryption::Keys;
 use driftwood_lab::{Cluster, wait};
+use driftwood_protocol::FormatLevel;
 use driftwood_protocol::control::CodeKey;
 use driftwood_runtime::{Engine, Files, prepare};
 use memchr::memmem;
@@ -95,7 +96,8 @@ fn put_encrypted(cluster: &Cluster, key: &str, contents: &[u8]) -> Result<()> {
     block_on(async {
         let record = driftwood_metadata::open(&url("metadata"), None)?.get("cluster/keys").await?;
         let record = record.context("the cluster has no keys")?.value;
-        let ring = record.strip_prefix(b"v3 ").and_then(|ring| vault.decrypt(ring));
+        let level = format!("v{} ", FormatLevel::CURRENT);
+        let ring = record.strip_prefix(level.as_bytes()).and_then(|ring| vault.decrypt(ring));
         let keys = Keys::for_tests();
         keys.set(&serde_json::from_slice(&ring.context("bad keys")?)?);
         Ok(Store::open(&url("store"), None, keys)?.put(key, contents.to_vec().into()).await?)
