@@ -258,8 +258,12 @@ impl Switchboard {
                 self.links.notify(link, known);
             }
             ToAnchor::Retire(Retirement { program, epoch }) => {
+                // A program that is still ending answers each inquiry with another of these.
+                let is_news = self.programs.get(&program).is_some_and(|it| !it.fences(epoch));
                 self.end(program, epoch, Standing::Ended);
-                self.search.hurry(program);
+                if is_news {
+                    self.search.hurry(program);
+                }
             }
             ToAnchor::Fates(fates) => {
                 fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))

@@ -105,6 +105,17 @@ impl Incarnation {
         }
     }
 
+    /// The anchor may have users who came after the others were dismissed. The leader cannot turn them away,
+    /// since the program has not ended yet.
+    pub(super) fn dismiss_latecomer(&mut self, anchor: Boot) {
+        if let State::Live(Live { parting: Some(parting), .. }) = &self.state
+            && !parting.held_up_by.is_empty()
+            && !parting.held_up_by.contains(&anchor)
+        {
+            self.actions.push_back(Action::Sync(Awaiting::Dismissal));
+        }
+    }
+
     pub(super) fn dismiss_others(&mut self) {
         let State::Live(Live { parting: Some(parting), .. }) = &self.state else { return };
         for (anchor, link) in self.contacts.links(&self.anchors) {
@@ -301,6 +312,22 @@ mod tests {
                 assert!(matches!(incarnation.state, State::Ending(End::GivenUp(_), _)));
             }
         }
+    }
+
+    #[test]
+    fn an_anchor_that_asks_while_another_holds_up_the_end_is_dismissed_after_a_new_entry() {
+        let mut incarnation = successor_with_a_witness();
+        actions_after(&mut incarnation, Input::Restored(Box::new(Ok(Default::default()))));
+        actions_after(&mut incarnation, Input::Event(Event::Agreed));
+        actions_after(&mut incarnation, Input::Event(Event::Parting(Outcome::Stopped)));
+        let dismisses = |incarnation: &mut Incarnation, anchor| {
+            let actions =
+                actions_after(incarnation, Input::Mail(crate::mail::Mail::Sought(anchor)));
+            actions.iter().any(|it| matches!(it, Action::Sync(Awaiting::Dismissal)))
+        };
+        assert!(!dismisses(&mut incarnation, Boot(2)));
+        actions_after(&mut incarnation, Input::Event(Event::HeldUpBy(vec![Boot(1)])));
+        assert!(dismisses(&mut incarnation, Boot(2)) && !dismisses(&mut incarnation, Boot(1)));
     }
 
     #[test]

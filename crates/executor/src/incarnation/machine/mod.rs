@@ -307,11 +307,15 @@ impl Incarnation {
             Mail::Probe(probe) => self.command(Command::Probe(probe)),
             Mail::Attached { anchor, epoch, seen, used } if epoch == self.id.epoch => {
                 self.handle_attached(anchor, seen, used);
+                self.dismiss_latecomer(anchor);
             }
             // It was meant for an earlier incarnation.
             Mail::Attached { .. } => {}
             Mail::Anchors(anchors) => self.handle_anchors(anchors),
-            Mail::Sought(anchor) => self.handle_sought(anchor),
+            Mail::Sought(anchor) => {
+                self.handle_sought(anchor);
+                self.dismiss_latecomer(anchor);
+            }
             Mail::Permit(permit) => self.handle_permit(permit),
             Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
             Mail::WallClockSet => self.handle_wall_clock_set(),
