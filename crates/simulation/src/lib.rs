@@ -31,6 +31,7 @@ mod scenario;
 mod short_links;
 mod stores;
 mod trials;
+mod unsaved_anchor;
 mod world;
 
 use std::collections::BTreeMap;

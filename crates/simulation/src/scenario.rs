@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, outages, short_links};
+use crate::{changes, long_sleeps, outages, short_links, unsaved_anchor};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -67,6 +67,8 @@ pub enum Scenario {
     OneGoodRelayAndASilentOwner,
     /// Executors' first two links to an anchor break early, and the anchor is back before effects may leave it.
     TwoShortLinks,
+    /// An anchor joins while the metadata is out, and does not reach the next leader.
+    UnsavedAnchor,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// The store's copy of a program is of no use, and something happens that might cost it the others.
@@ -104,6 +106,7 @@ impl Scenario {
             self,
             Self::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
                 | Self::RandomDuringSustained(_)
+                | Self::UnsavedAnchor
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
@@ -131,6 +134,7 @@ impl Scenario {
                 | Self::OneGoodRelayAndASilentOwner
                 | Self::TwoShortLinks
                 | Self::OutageInUpgrade
+                | Self::UnsavedAnchor
                 | Self::Trial(_)
         )
     }
@@ -209,6 +213,7 @@ impl FromStr for Scenario {
             Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
             Self::OutageInUpgrade,
+            Self::UnsavedAnchor,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
             Self::ClosedRequests,
@@ -315,6 +320,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::TwoShortLinks => {
             short_links::play(operator).await;
+            false
+        }
+        Scenario::UnsavedAnchor => {
+            unsaved_anchor::play(operator).await;
             false
         }
         Scenario::OutageInUpgrade => {
