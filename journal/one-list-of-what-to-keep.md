@@ -51,7 +51,7 @@ None of the losing designs was built. They were weighed on paper.
 so it also judges a checkpoint that is saved afterwards. Switching off either `KeepingReports` or `SyncBeforeDrop` makes it fail.
 
 Its first version was wrong twice, and failed about one seed in ten. It judged a file when the disk removed it, up to a second after the proof, and so blamed it for checkpoints that were saved in between. The cache now tells the disk when it gives a file up.
-It also wanted the whole chain synced, where only the files that take the deleted one's place must be. Later two seeds had a former holder's files discarded just as the program's first checkpoint was stored. Its fallback is then the journal alone, so the oracle now asks nothing of such a program.
+It also wanted the whole chain synced, where only the files that take the deleted one's place must be. Later two seeds had a former holder's files discarded just as the program's first checkpoint was stored. Its fallback is then the journal alone, so the oracle asks nothing of such a program yet. It remembers the deletion, and judges it if the record loses that fallback while that checkpoint is the latest.
 It is also lenient in another way: any reading of a program's layers in the last 5 s excuses the captures that are newer than those.
 
 ## Cost
