@@ -441,7 +441,7 @@ impl Attempt<'_> {
         tracing::debug!(%to, attempt, %error, "an attempt failed");
         let message = format!("{to} gave no answer to attempt {attempt}: {error}");
         if self.resumed().is_some() {
-            return self.handle_setback(setback, &message);
+            return self.handle_setback(setback, protocol, &message);
         }
         if self.at_child().is_some_and(|it| it.is_journaled()) {
             self.port.with(closed::confirm);
@@ -515,10 +515,10 @@ impl Attempt<'_> {
         left_out.into_iter().for_each(|it| self.server.lock().retries.handle_left_out(it));
         match cause {
             Break::Splice if has_advanced => self.give_up(STRAYS),
-            Break::Splice => self.handle_setback(Setback::Refusal, STRAYS),
+            Break::Splice => self.handle_setback(Setback::Refusal, protocol, STRAYS),
             Break::Offer { name, is_blank } => {
                 let offer = Setback::Offer { name: name.clone(), is_blank: *is_blank };
-                self.handle_setback(offer, STRAYS)
+                self.handle_setback(offer, protocol, STRAYS)
             }
             Break::Cut if has_advanced => {
                 let is_whole = self.port.with(|stream| reply.handle_cut(stream));
@@ -527,7 +527,8 @@ impl Attempt<'_> {
             Break::Cut if self.resumed().is_some() => {
                 let is_put_off = left_out.is_some() || protocol == Protocol::McpCall;
                 let setback = if is_put_off { Setback::Deferral } else { Setback::Outage };
-                self.handle_setback(setback, "the server has ended the rest before any event")
+                let why = "the server has ended the rest before any event";
+                self.handle_setback(setback, protocol, why)
             }
             Break::Cut if protocol == Protocol::Model => {
                 // It runs in the background, and another attempt would run beside it.
@@ -539,12 +540,11 @@ impl Attempt<'_> {
     }
 
     /// The request for the rest of an answer has brought no event.
-    fn handle_setback(&self, setback: Setback, why: &str) -> Option<Stage> {
+    fn handle_setback(&self, setback: Setback, protocol: Protocol, why: &str) -> Option<Stage> {
         let Some((_, at)) = self.resumed() else { return self.give_up(why) };
         let (next, resumption) = {
             let Observed { asked_pause, retries, resumption, .. } = &mut *self.server.lock();
             *asked_pause = at.retry.max(*asked_pause);
-            let protocol = resumption.as_ref().map(|it| it.1.protocol).unwrap_or_default();
             (retries.handle(setback, protocol, &at, *asked_pause), resumption.take())
         };
         match (next, resumption) {
@@ -665,7 +665,11 @@ impl Attempt<'_> {
                 Err(Wait::Progress | Wait::Remainder) => {
                     *wire = None;
                     let why = "the server neither goes on nor ends, so it may not be whole";
-                    return self.handle_setback(Setback::Silence, why);
+                    return self.handle_setback(
+                        Setback::Silence,
+                        reply.events.as_ref()?.protocol(),
+                        why,
+                    );
                 }
             }
         };
@@ -768,7 +772,10 @@ impl Attempt<'_> {
 
     fn explain<T>(&self, notice: &Notice, outcome: Outcome, for_head: bool) -> Option<T> {
         if self.follow_up.is_some() {
-            return self.handle_setback(Setback::Refusal, &notice.message).and(None);
+            // A refusal means the same under every protocol.
+            return self
+                .handle_setback(Setback::Refusal, Protocol::default(), &notice.message)
+                .and(None);
         }
         // Nobody would read that it may try again later. So its host does that.
         let is_kept = self.port.with(|stream| stream.close() == Some(Close::Sent));

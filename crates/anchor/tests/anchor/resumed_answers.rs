@@ -423,7 +423,7 @@ async fn a_close_is_an_end_after_a_last_word_and_a_cut_before_it() {
 async fn a_resumed_call_of_mcp_ends_with_its_response_wherever_its_stream_ends() {
     let (start, response) = (ids("a"), "id: z\ndata: {\"id\":1,\"result\":{}}\n\n");
     let (rest, so_far) = (ids("m") + response, sized(&ids("m"), 0));
-    let got = answer_at("/mcp", LastEventId, &[&start, &so_far, response]).await;
+    let got = answer_at("/mcp", LastEventId, &[&start, &so_far, &so_far, response]).await;
     assert_eq!(got, (start.clone() + &rest, true));
     for open in [rest.clone() + "$", rest.clone() + "id: p\ndata:\n\n$"] {
         let got = answer_at("/mcp", LastEventId, &[&start, &open, &open]).await;
@@ -532,6 +532,29 @@ async fn an_event_that_is_too_long_to_hold_may_end_an_answer_or_be_the_first_of_
     }
     for cut in [&all[..all.len() - 9], &(start + &long("response.delta"))] {
         assert!(!answer(OpenaiResponses, &[cut]).await.1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_event_that_is_too_long_to_hold_may_give_its_type_last() {
+    let response = format!(r#""response":{{"image":"{}"}}"#, "x".repeat(5 << 20));
+    for (kind, is_whole) in [("response.completed", true), ("response.delta", false)] {
+        let end = format!("event: {kind}\ndata: {{{response},\"type\":\"{kind}\"}}\n\n");
+        let all = openai("response.created", 0) + &end;
+        assert!(answer(OpenaiResponses, &[&all]).await == (all, is_whole), "{kind}");
+    }
+}
+
+/// Only at the start of a stream does a parser skip one. Anywhere else it spoils a field's name.
+#[tokio::test(start_paused = true)]
+async fn the_byte_order_mark_with_which_a_rest_begins_is_left_out() {
+    let marked = |text: &str, missing_bytes| sized(&format!("\u{feff}{text}"), missing_bytes);
+    for (dialect, start, rest) in [
+        (OpenaiResponses, openai("response.created", 0), openai("response.completed", 1)),
+        (LastEventId, ids("1"), "data: \u{feff}\nid: 2\n\n".into()),
+    ] {
+        let got = answer(dialect, &[&marked(&start, 1), &marked(&rest, 0)]).await;
+        assert_eq!(got, (format!("\u{feff}{start}{rest}"), true));
     }
 }
 

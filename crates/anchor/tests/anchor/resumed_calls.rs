@@ -193,3 +193,23 @@ async fn a_declined_answer_is_asked_for_again_and_does_not_go_back() {
         assert!(!endings.contains(&Ending::Broken(Failure::Unreachable)), "{doubtful}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_204_ends_an_answer_though_its_anchor_was_replaced_while_it_asked() {
+    let streams = [&*ids("1 2"), "HTTP/1.1 204 No Content\r\n^\r\n"];
+    assert_eq!(watch("/", true, &streams).await.0, (ids("1 2"), true));
+    assert_eq!(watch("/mcp", true, &streams).await.0, (ids("1 2"), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_breaks_if_its_server_opens_the_sessions_own_stream_in_place_of_its_rest() {
+    let [one, other] = ["p", "q"].map(|id| ids(id) + "$");
+    assert_eq!(call(&[&ids("a"), &one, &other]).await, (ids("a"), false));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_call_does_not_end_with_the_response_to_another() {
+    let for_another = RESPONSE.replace("\"id\":1", "\"id\":2");
+    assert!(!call(&[&ids("1 2"), &for_another]).await.1, "a known issue");
+}

@@ -256,7 +256,14 @@ pub fn meaning(dialect: Resume, protocol: Protocol, event: &[u8]) -> Meaning {
 
 /// As much as the start of an event says of its kind and its number.
 pub fn meaning_of_start(dialect: Resume, protocol: Protocol, start: &[u8]) -> Meaning {
-    let fields = serde_json::Value::Object(first_fields(start));
+    let mut fields = first_fields(start);
+    // The data may give its type last.
+    if let Some(name) = sse::values(start, "event").last() {
+        for key in ["type", "event_type"] {
+            fields.entry(key).or_insert(String::from_utf8_lossy(name).into());
+        }
+    }
+    let fields = serde_json::Value::Object(fields);
     meaning(dialect, protocol, format!("data: {fields}").as_bytes())
 }
 

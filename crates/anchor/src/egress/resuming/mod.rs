@@ -62,6 +62,9 @@ pub struct Events {
     has_advanced: bool,
     /// No event has shown yet that this stream goes on where the last one stopped.
     is_at_seam: bool,
+    /// Nothing of this stream has been taken, and the program has read an earlier one. A byte order mark
+    /// would reach it in the middle of a body, where it spoils the name of a field.
+    is_at_start_of_rest: bool,
     seam: Option<Seam>,
     /// `Some` while an event is being passed on in parts, with whether it is the answer's last.
     long_event: Option<bool>,
@@ -154,6 +157,7 @@ impl Events {
             retry: Duration::ZERO,
             has_advanced: false,
             is_at_seam: false,
+            is_at_start_of_rest: false,
             seam: None,
             long_event: None,
             is_over: false,
@@ -179,6 +183,7 @@ impl Events {
             cursor,
             is_past_cursor: false,
             is_at_seam,
+            is_at_start_of_rest: true,
             ..Self::begin(dialect, protocol, Includes::default(), Vec::new())
         }
     }
@@ -370,7 +375,10 @@ impl Events {
         Ok(())
     }
 
-    fn handle_event(&mut self, meaning: Meaning, bytes: &[u8]) -> Result<(), Break> {
+    fn handle_event(&mut self, meaning: Meaning, mut bytes: &[u8]) -> Result<(), Break> {
+        if std::mem::take(&mut self.is_at_start_of_rest) {
+            bytes = sse::without_byte_order_mark(bytes);
+        }
         match meaning {
             Meaning::SignOfLife => {}
             Meaning::Keepalive(number) => {
@@ -406,6 +414,8 @@ impl Events {
     fn is_new(&mut self, part: &Part, bytes: &[u8]) -> Result<bool, Break> {
         let (name, was_at_seam) = (part.name.as_deref(), self.is_at_seam);
         if let Some(seam) = &mut self.seam {
+            // A session's own stream carries no response.
+            seam.expected.take_if(|_| self.protocol == Protocol::McpCall && part.is_last);
             let is_cursor = name == Some(&seam.cursor.event);
             if seam.replayed != seam.cursor.passed && !is_cursor {
                 seam.replayed.push(&sse::data(bytes).unwrap_or_default());

@@ -3,8 +3,9 @@
 //! A server may send events again. A program keeps only the last id, but a replay must come by that one, so
 //! a stream's first events are withheld for a moment, to see whether it follows them.
 //!
-//! A server of plain events that has forgotten an answer may begin a new one. One that knows the answer goes
-//! on with the same event whenever it is asked, so it is asked twice.
+//! A server of plain events that has forgotten an answer may begin a new one, and one of MCP may open its
+//! session's own stream. One that knows the answer goes on with the same event whenever it is asked, so it is
+//! asked twice.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +37,7 @@ pub enum Doubt {
 
 impl Seam {
     pub fn new(cursor: Cursor, protocol: Protocol, first_ids: Vec<String>) -> Self {
-        let expected = (protocol == Protocol::Plain).then_some(first_ids);
+        let expected = (protocol != Protocol::Model).then_some(first_ids);
         Self { cursor, doubt: None, expected, left_out: None, replayed: Passed::default() }
     }
 

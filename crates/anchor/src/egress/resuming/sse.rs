@@ -71,10 +71,13 @@ impl Splitter {
     }
 }
 
+pub fn without_byte_order_mark(event: &[u8]) -> &[u8] {
+    event.strip_prefix("\u{feff}".as_bytes()).unwrap_or(event)
+}
+
 /// The values of an event's lines that have this name.
 pub fn values<'a>(event: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]> {
-    let event = event.strip_prefix("\u{feff}".as_bytes()).unwrap_or(event);
-    event.split(|byte| matches!(byte, b'\r' | b'\n')).filter_map(|line| {
+    without_byte_order_mark(event).split(|byte| matches!(byte, b'\r' | b'\n')).filter_map(|line| {
         match line.strip_prefix(name.as_bytes())? {
             [b':', b' ', value @ ..] | [b':', value @ ..] | value @ [] => Some(value),
             _ => None,
