@@ -120,9 +120,8 @@ func askModel(ctx context.Context) error {
 		reason, _ := io.ReadAll(refusal.Response.Body)
 		return fmt.Errorf("%w: %s", refusal, reason)
 	}
-	// The SDK takes any stream that ends for a whole one.
-	if stream.Err() == nil && (ending == "" || ending == "length" || ending == "content_filter") {
-		return fmt.Errorf("the model's answer was cut short: %s", cmp.Or(ending, "its stream ended"))
+	if stream.Err() == nil && (ending == "length" || ending == "content_filter") {
+		return fmt.Errorf("the model's answer was cut short: %s", ending)
 	}
 	return stream.Err()
 }

@@ -49,9 +49,8 @@ async def ask_model() -> None:
                         conversation.append(reply)
                     reply["content"] += text
                     say("text", text)
-    # The SDK takes any stream that ends for a whole one.
-    if ending in (None, "length", "content_filter"):
-        raise RuntimeError(f"the model's answer was cut short: {ending or 'its stream ended'}")
+    if ending in ("length", "content_filter"):
+        raise RuntimeError(f"the model's answer was cut short: {ending}")
 
 
 async def answer(question: str, asker: ServerConnection | None) -> None:

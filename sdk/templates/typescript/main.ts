@@ -44,9 +44,10 @@ async function askModel(signal: AbortSignal): Promise<void> {
       say("text", text);
     }
   }
-  // The SDK takes any stream that ends for a whole one.
-  if (!ending || ending === "length" || ending === "content_filter") {
-    throw new Error(`the model's answer was cut short: ${ending || "its stream ended"}`);
+  // The SDK ends an aborted stream without an error.
+  signal.throwIfAborted();
+  if (ending === "length" || ending === "content_filter") {
+    throw new Error(`the model's answer was cut short: ${ending}`);
   }
 }
 

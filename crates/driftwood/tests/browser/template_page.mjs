@@ -96,11 +96,12 @@ await withPage({ width: 760, height: 520 }, async (page) => {
       const turns = [];
       for (const [question, fail] of Object.entries({
         "Reset?": ({ response }) => response.destroy(),
-        "Ended?": ({ response }) => response.end(),
+        "Closed?": ({ response }) => response.end(),
         "Too long?": ({ finish }) => finish("", "length"),
       })) {
         await ask(page, question);
         const call = await nextCall();
+        call.response.useChunkedEncodingByDefault = question !== "Closed?";
         call.say("Half");
         await shows(page, ...turns, turn(question, "Half"));
         fail(call);
@@ -121,6 +122,26 @@ await withPage({ width: 760, height: 520 }, async (page) => {
       await screenshot(page, `${language}-failures`);
       await until(() => assert.equal(cli("logs", name).match(/the answer failed/g)?.length, 4));
       assert.match(cli("logs", name), /Incorrect API key/);
+    },
+
+    async "an answer without a finish_reason is whole by its framing or its [DONE]"() {
+      await begin();
+      const turns = [];
+      for (const [question, isChunked, end] of [
+        ["Framed?", true, ""],
+        ["Done?", false, "data: [DONE]\n\n"],
+        ["Both?", true, "data: [DONE]\n\n"],
+      ]) {
+        await ask(page, question);
+        const call = await nextCall();
+        call.response.useChunkedEncodingByDefault = isChunked;
+        call.say("All");
+        turns.push(turn(question, "All"));
+        await shows(page, ...turns);
+        call.response.end(end);
+        await isReady(page);
+        await shows(page, ...turns);
+      }
     },
 
     async "a long question is answered, and one that is too long stays in the box"() {
