@@ -45,7 +45,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The stream between a program and an anchor](stream-protocol.md)†
 - [Attaching on demand](attach-on-demand.md), which overturns attaching to every anchor
 - [How a program ends](how-a-program-ends.md)
-- [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), [taking a model's answer up again](resuming-a-models-answer.md), and [when it is whole](when-an-answer-is-whole.md)
+- [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), [taking a model's answer up again](resuming-a-models-answer.md), and [when it is whole](when-an-answer-is-whole.md), with [a review](review-of-whole-answers.md)
 - [Effects](effects.md), and [who may share a connection to a server](sharing-upstream-connections.md)
 - [Users who resume](resuming-users.md), [their client for browsers and Node](the-npm-client.md), and [taking a model's answer up again](resuming-a-models-answer.md)
 - [Effects](effects.md), [those that are written and closed](closed-requests.md), and [who may share a connection to a server](sharing-upstream-connections.md)

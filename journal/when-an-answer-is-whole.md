@@ -39,7 +39,7 @@ or at the end of a gzip member. `retries.rs` only chooses between asking again a
 
 The plan was to delete nearly all of `seam.rs` too. Two of its checks stayed, because they never make an answer whole, and without them two fixed bugs come back as wrong answers.
 Withholding a stream's first events for 500 ms [finds a replay](bugs/resumed-answer-repeated-events.md). Asking twice [finds a server that begins a new answer](bugs/resumed-answer-was-spliced-cut-or-reset.md) for each request,
-which after a close would now go on for ever. A call of MCP is no longer asked twice, since a `GET` cannot begin a call.
+which after a close would now go on for ever. At first a call of MCP was no longer asked twice, since a `GET` cannot begin a call. [That was a mistake](bugs/four-gaps-in-resumed-answers.md), except where the first event is the response.
 
 ## What it costs
 

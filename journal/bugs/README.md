@@ -19,6 +19,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [A firewall passed for an anchor's death](firewall-passes-for-an-anchors-death.md)
 - [A link that kept breaking stalled users under a green status](flapping-link-stalls-users.md)
 - [Half an answer looked whole in the templates](half-an-answer-looked-whole-in-the-templates.md)
+- [Whole answers failed in the templates](whole-answers-failed-in-the-templates.md)
 - [A flood of 1xx heads froze an anchor](interim-heads-freeze-an-anchor.md)
 - [A few users could prevent an anchor's replacement](large-buffers-prevent-a-replacement.md)
 - [Living anchors were declared dead, and reset their users](living-anchors-declared-dead.md)
@@ -458,6 +459,7 @@ The independent reviews that found these were made by models.
 - [A restore merged quotas without a limit](restore-merged-quotas-without-limit.md)
 - [`resume` waited for ever, or not long enough](resume-was-worse-than-none.md)
 - [A refusal made half an answer whole](a-refusal-made-half-an-answer-whole.md)
+- [Four gaps in resumed answers](four-gaps-in-resumed-answers.md)
 - [Resumption differed from what providers do](resumption-differed-from-what-providers-do.md)
 - [The client differed from the standard one in five small ways](the-client-differed-in-five-small-ways.md)
 - [A resumed answer repeated events](resumed-answer-repeated-events.md)
