@@ -12,4 +12,4 @@ An anchor with no links [fails its health check](cut-off-anchor-says-ok.md), and
 - Admitting an anchor only once that is saved. One that restarts could then take no users for a whole outage of the metadata, which is far more common than this.
 - Having followers or executors tell the leader of such an anchor. That needs a new message.
 
-**Test.** `expected_failure_users_are_served_at_an_anchor_whose_joining_was_never_saved`. All of its 8 seeds show it.
+**Test.** `expected_failure_users_are_served_at_an_anchor_whose_joining_was_never_saved`. Six of its 8 seeds show it.

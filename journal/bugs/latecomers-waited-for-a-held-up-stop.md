@@ -18,4 +18,8 @@ Each dismissal follows a new journal entry, so that a zombie cannot turn away th
 - The anchor refuses all users of a retired program. It would then refuse those of one that has been retried.
 - The leader answers that a stopping program has gone. It does not know which anchors still lack output, and they would drop their streams. It also knows nothing yet of an exit or a trap.
 
+**An earlier stall of seed 8** looked like an effect that never left the cut anchor. Its log shows that the link was lost at 7.1 s, so the effect was due to leave at 24.1 s, and that the program was stopped at 22.5 s.
+That build still had the old stop, which kept all users waiting for up to 17 s more, past the limit at 33.9 s. Today's dismisses them after 5 s. This is read from the log: the seed has since taken another course.
+A stop first waits up to 17 s for [closed requests](../closed-requests.md), so the same sum may still pass 30 s for a program that has one which cannot get through. No seed has shown that.
+
 **Tests.** `effects_leave_an_anchor_that_only_the_controller_reaches`, and `an_anchor_that_asks_while_another_holds_up_the_end_is_dismissed_after_a_new_entry`.
