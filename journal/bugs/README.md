@@ -522,3 +522,4 @@ The independent reviews that found these were made by models.
 - [Workers starved behind their own I/O thread](workers-starved-behind-their-io-thread.md)
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
 - [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)
+- [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)

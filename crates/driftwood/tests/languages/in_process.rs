@@ -64,7 +64,17 @@ impl InProcess {
         }
     }
 
+    /// Says that its server has the last request, if the program has closed that. Later ones wait for this.
+    fn give_receipt(&mut self) {
+        let stream = egress(ANCHOR, self.requests);
+        let is_closed = |it: &Peer| it.sender.is_open() && !it.notices.is_empty();
+        if self.rig.peers.get(&stream).is_some_and(is_closed) {
+            self.end(stream, b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n", Ending::Clean);
+        }
+    }
+
     pub fn next_request(&mut self) -> Result<(StreamId, String)> {
+        self.give_receipt();
         self.requests += 1;
         let stream = egress(ANCHOR, self.requests);
         let said = String::from_utf8_lossy(&self.rig.stderr);

@@ -71,7 +71,12 @@ fn web_apis_built_in_modules_contexts_and_exit_codes_are_as_in_node() -> Result<
     for (ours, nodes) in printed.lines().zip(expected.lines()) {
         assert_eq!(ours, nodes);
     }
-    assert_eq!((printed.len(), complaints.as_str()), (expected.len(), ""));
+    // One probe writes a head of 8 MB, and closes without reading the refusal.
+    let refusal = format!(
+        "driftwood: a closed request to {url} was not sent: 413 {}\n",
+        r#"{"error":{"type":"driftwood","message":"the request was not sent: a request may have 64 MiB, and its head 64 KiB"}}"#
+    );
+    assert_eq!((printed.len(), complaints), (expected.len(), refusal));
 
     let outcome = |run: &Output| (run.status.code(), String::from_utf8(run.stdout.clone()));
     for ending in ENDINGS {
