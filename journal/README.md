@@ -141,5 +141,5 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Files as on Linux](files-as-on-linux.md)
 - [Proof before a drop](proof-before-a-drop.md)†, and [one list of what to keep](one-list-of-what-to-keep.md)
 - [Rescuing by turns](rescuing-by-turns.md)
-- [A review of closed requests](review-of-closed-requests.md)
+- [A review of closed requests](review-of-closed-requests.md), and [of the one deleter](review-of-the-one-deleter.md)
 - [Every bug found](bugs/README.md)
