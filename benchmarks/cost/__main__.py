@@ -8,6 +8,7 @@ For 0.3.0, add `--driftwood ITS_BINARY --module ITS_HARNESS.wasm`.
   cpu       µs an event: all nodes, and then each part. `worker.other` is mostly captures
   wake-ups  how often each part's threads got a core, an event
   disk      bytes written, an event, as the kernel charges them to each role, and as this machine's disks count them
+  bytes     an event, by executors' own count: `fed` to standbys, `held` on holders' disks, to the `journal`, and as a `checkpoint`
   ms        events' added delay, p50/p99: in the window's median second, and over the whole run
   pss       MB at the end
 """
@@ -64,7 +65,9 @@ def play(
             time.sleep(0.1)
         began = time.time()
         natives = [("native", pid) for pid in children(lab.pid)]
-        counters = Counters(natives if arguments.native else nodes(folder))
+        metrics = [it["metrics"] for it in nodes(folder) if it["role"] == "executor" and it.get("metrics")]
+        processes = [(it["role"], it["pid"]) for it in nodes(folder)]
+        counters = Counters(natives if arguments.native else processes, metrics)
         if not counters.nodes:
             sys.exit(f"no cluster is in {folder}: that lab does not know DRIFTWOOD_LAB_DIR")
         first = read_until(counters, began + arguments.from_s)
@@ -80,9 +83,9 @@ def play(
     return json.loads(report.read_text()), first, last
 
 
-def nodes(folder: Path) -> list[tuple[str, int]]:
+def nodes(folder: Path) -> list[dict[str, Any]]:
     listings = (json.loads(file.read_text()) for file in folder.glob("*/cluster.json"))
-    return [(node["role"], node["pid"]) for listing in listings for node in listing["nodes"]]
+    return [node for listing in listings for node in listing["nodes"]]
 
 
 def read_until(counters: Counters, unix_s: float) -> Reading:
@@ -137,6 +140,8 @@ def show(report: Report, first: Reading, last: Reading) -> None:
     print("wake-ups", breakdown(per_event(first.wake_ups, last.wake_ups), digits=2))
     print("disk", breakdown(per_event(first.written_bytes, last.written_bytes)), end="; ")
     print(f"devices {(last.device_bytes - first.device_bytes) / events:.0f}")
+    metered = per_event(first.metered_bytes, last.metered_bytes)
+    print("bytes", ", ".join(f"{name} {value:.0f}" for name, value in sorted(metered.items())))
     print(
         f"ms {median_second('p50_ms'):.1f}/{median_second('p99_ms'):.1f},",
         f"whole run {whole['p50_ms']:.1f}/{whole['p99_ms']:.1f}",

@@ -66,21 +66,19 @@ class Agent:
                 pass  # The user has moved to a newer connection, whose hello did not count this.
             case {"ask": ask}:
                 self.progress = {"turn": ask["turn"], "busy": True, "events": 0}
-                self.turn = asyncio.create_task(self.take_turn(**ask))
+                self.turn = asyncio.create_task(self.take_turn(ask))
             case {"note": note}:
                 await self.send(ack=note)
             case {"audit": _}:
                 self.heap.audit()
                 await self.send(audited={})
 
-    async def take_turn(self, turn, prompt_bytes):
+    async def take_turn(self, ask):
         heartbeat = asyncio.create_task(self.heartbeat())
-        outcome = {"turn": turn}
+        outcome = {"turn": ask["turn"]}
         try:
-            if call := await self.ask_model(turn, prompt_bytes):
-                async with self.post(f"{os.environ['TOOL_URL']}/tools/{call['name']}", turn, call) as answer:
-                    self.chain.observe(await answer.aread())
-                    outcome["result"] = answer.text
+            if result := await self.converse(**ask):
+                outcome["result"] = result
         except httpx.HTTPError as error:
             outcome["error"] = repr(error)
         except (Broken, ValueError) as error:
@@ -90,6 +88,15 @@ class Agent:
             await self.alarm("monotonic time went back")
         self.progress["busy"] = False
         await self.send(done=outcome)
+
+    async def converse(self, turn: int, prompt_bytes: int) -> str | None:
+        call = await self.ask_model(turn, prompt_bytes)
+        return call and await self.call_tool(turn, call)
+
+    async def call_tool(self, turn: int, call: dict[str, str]) -> str:
+        async with self.post(f"{os.environ['TOOL_URL']}/tools/{call['name']}", turn, call) as answer:
+            self.chain.observe(await answer.aread())
+            return answer.text
 
     async def heartbeat(self):
         """Makes timers and entropy part of the history. An idle harness has none, and can sleep."""
@@ -163,9 +170,10 @@ class Agent:
         return True
 
 
-async def main():
-    async with serve(Agent().talk, "127.0.0.1", 8080, ping_interval=None) as server:
+async def main(kind: type[Agent]) -> None:
+    async with serve(kind().talk, "127.0.0.1", 8080, ping_interval=None, max_size=None) as server:
         await server.serve_forever()
 
 
-asyncio.run(main())
+if __name__ == "__main__":
+    asyncio.run(main(Agent))

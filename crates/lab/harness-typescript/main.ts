@@ -7,13 +7,14 @@ import { Broken, Heap } from "./heap.ts";
 
 type User = { socket: WebSocket; sent: number; received: number };
 type ToolCall = { name: string; arguments: string };
+export type Ask = { turn: number; prompt_bytes: number; text: string; opens: boolean };
 
 const HEARTBEAT_PERIOD_MS = 250;
 
 const { HARNESS, HEAP_KB, CHURN_KB, MODEL_URL, TOOL_URL } = process.env;
 const instance = crypto.randomUUID();
 const heap = await Heap.build(Number(HEAP_KB) * 1024);
-const chain = new Chain();
+export const chain = new Chain();
 /** What must not be missed, but happened while no user was connected. */
 const unsent: object[] = [];
 let user: User | undefined;
@@ -47,7 +48,7 @@ async function handle(from: User, data: string) {
     // The user has moved to a newer connection, whose hello did not count this message.
   } else if (body.ask) {
     progress = { turn: body.ask.turn, busy: true, events: 0 };
-    await takeTurn(body.ask.turn, body.ask.prompt_bytes);
+    await takeTurn(body.ask);
   } else if (body.note) {
     send({ ack: body.note });
   } else if (body.audit) {
@@ -56,15 +57,31 @@ async function handle(from: User, data: string) {
   }
 }
 
-async function takeTurn(turn: number, promptBytes: number) {
+/** Asks the model and calls its tool, whose result it returns. */
+let converse = async ({ turn, prompt_bytes }: Ask): Promise<string | undefined> => {
+  const call = await askModel(turn, prompt_bytes);
+  return call && callTool(turn, call);
+};
+
+export function converseBy(other: typeof converse) {
+  converse = other;
+}
+
+export async function callTool(turn: number, call: ToolCall): Promise<string> {
+  const result = await (await post(`${TOOL_URL}/tools/${call.name}`, turn, call)).text();
+  chain.observe(result);
+  return result;
+}
+
+export function sendDelta(answer: string, text: string) {
+  send({ delta: { answer, index: progress.events++, text } });
+}
+
+async function takeTurn(ask: Ask) {
   const stopHeartbeat = startHeartbeat();
-  const outcome: { turn: number; result?: string; error?: string } = { turn };
+  const outcome: { turn: number; result?: string; error?: string } = { turn: ask.turn };
   try {
-    const call = await askModel(turn, promptBytes);
-    if (call) {
-      outcome.result = await (await post(`${TOOL_URL}/tools/${call.name}`, turn, call)).text();
-      chain.observe(outcome.result);
-    }
+    outcome.result = await converse(ask);
   } catch (error) {
     if (error instanceof Broken || error instanceof SyntaxError) alarm(error);
     else outcome.error = String(error);
@@ -116,7 +133,7 @@ async function relay(answer: Response): Promise<ToolCall | undefined> {
       const { id, choices } = JSON.parse(line.slice(6));
       const { content, tool_calls } = choices[0].delta;
       if (tool_calls) call = tool_calls[0].function;
-      else if (content) send({ delta: { answer: id, index: progress.events++, text: content } });
+      else if (content) sendDelta(id, content);
     }
   }
   if (!isFinished) throw new Broken("the model's answer was cut short, yet ended cleanly");

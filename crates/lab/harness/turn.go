@@ -45,15 +45,21 @@ type toolCall struct {
 	Arguments string `json:"arguments"`
 }
 
+// converse asks the model and calls its tool, whose result it returns. sdk.go has another.
+var converse = func(a *agent, ask ask) (string, error) {
+	call, err := a.askModel(ask)
+	if err != nil || call == nil {
+		return "", err
+	}
+	return a.callTool(ask.Turn, call)
+}
+
 func (a *agent) takeTurn(ask ask) {
 	stop := make(chan struct{})
 	go a.heartbeat(stop)
 	outcome := done{Turn: ask.Turn}
-	call, err := a.askModel(ask)
-	if err == nil && call != nil {
-		outcome.Result, err = a.callTool(ask.Turn, call)
-	}
-	if err != nil {
+	var err error
+	if outcome.Result, err = converse(a, ask); err != nil {
 		outcome.Error = err.Error()
 	}
 	close(stop)

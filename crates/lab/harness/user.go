@@ -47,8 +47,10 @@ type request struct {
 }
 
 type ask struct {
-	Turn        int `json:"turn"`
-	PromptBytes int `json:"prompt_bytes"`
+	Turn        int    `json:"turn"`
+	PromptBytes int    `json:"prompt_bytes"`
+	Text        string `json:"text"`
+	Opens       bool   `json:"opens"`
 }
 
 type note struct {
@@ -110,6 +112,7 @@ func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer socket.CloseNow()
+	socket.SetReadLimit(-1)
 	key := r.Header.Get("Sec-WebSocket-Key")
 	u := a.enter(key, socket)
 	for {

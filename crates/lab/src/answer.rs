@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::corpus;
 use crate::workload::{Range, Workload};
 
 #[derive(Clone, Debug)]
@@ -21,6 +22,7 @@ pub struct Answer {
     burst: u32,
     interval: Duration,
     event_bytes: Range,
+    is_english: bool,
 }
 
 impl Answer {
@@ -38,6 +40,7 @@ impl Answer {
             burst: workload.burst,
             interval: Duration::from_secs_f64(1.0 / workload.events_per_s),
             event_bytes: workload.event_bytes,
+            is_english: workload.conversations.is_some(),
         }
     }
 
@@ -47,10 +50,31 @@ impl Answer {
         self.began + self.interval * (index - index % self.burst)
     }
 
+    /// The tool that it ends by calling, and the arguments.
+    pub fn call(&self) -> Option<(&'static str, String)> {
+        let arguments = || serde_json::json!({"query": self.text(self.events)}).to_string();
+        self.calls_tool.then(|| ("search", arguments()))
+    }
+
     pub fn text(&self, index: u32) -> &'static str {
+        if self.is_english {
+            return self.english(index);
+        }
         let mut rng = SmallRng::seed_from_u64(self.nonce ^ u64::from(index));
         let length = self.event_bytes.draw(&mut rng) as usize;
         &PROSE[rng.random_range(..PROSE.len() - length)..][..length]
+    }
+
+    /// Events follow each other in the corpus. Each begins a little after a multiple of their mean length.
+    fn english(&self, index: u32) -> &'static str {
+        let Range(low, high) = self.event_bytes;
+        let mean = low.midpoint(high);
+        let lateness = |index: u32| {
+            SmallRng::seed_from_u64(self.nonce ^ u64::from(index)).random_range(0..=mean - low)
+        };
+        let late = lateness(index);
+        let at = (self.nonce >> 32) + u64::from(index) * u64::from(mean) + u64::from(late);
+        corpus::english(at, mean + lateness(index + 1) - late)
     }
 }
 

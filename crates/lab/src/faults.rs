@@ -85,6 +85,10 @@ impl<'a> Nemesis<'a> {
     }
 
     pub fn can_play(&self, fault: &Fault) -> bool {
+        // An agent does not hand its conversation to new code.
+        if fault.action == Action::Upgrade && self.load.observer.workload.conversations.is_some() {
+            return false;
+        }
         let Some(cluster) = self.cluster else {
             return fault.role == Victim::Node(Role::Executor)
                 && (fault.action == Action::Drain || fault.action.is_on_programs());

@@ -10,7 +10,8 @@ use crate::client::Client;
 use crate::once_per_run;
 
 /// What a harness is written in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Language {
     /// In `harness/`
     #[default]
@@ -19,6 +20,16 @@ pub enum Language {
     Python,
     /// In `harness-typescript/`
     Typescript,
+}
+
+impl Language {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Go => "go",
+            Self::Python => "python",
+            Self::Typescript => "typescript",
+        }
+    }
 }
 
 /// The root of the source tree that the lab was built from.
@@ -50,7 +61,11 @@ pub fn build_project(client: &Client, project: &str) -> Result<PathBuf> {
 
 /// Builds a Go package, given relative to the repository, as a WASI 0.1 module.
 pub fn build_wasm(package: &str) -> Result<PathBuf> {
-    build(package, "wasm", || {
+    build_wasm_with(package, "wasm", &[])
+}
+
+fn build_wasm_with(package: &str, extension: &str, flags: &[&str]) -> Result<PathBuf> {
+    build(package, extension, || {
         let sdk = repository().join("sdk/go");
         // One caller at a time puts the tool into Go's cache, where it cannot be run while it is written.
         let lock = File::create(scratch()?.join("wasm-build.lock"))?;
@@ -59,9 +74,42 @@ pub fn build_wasm(package: &str) -> Result<PathBuf> {
         _ = Command::new("go").current_dir(&sdk).args(["tool", "-n", "wasm-build"]).output();
 
         let mut go = Command::new("go");
-        go.current_dir(sdk).args(["tool", "wasm-build"]).arg(repository().join(package));
+        go.current_dir(sdk)
+            .args(["tool", "wasm-build"])
+            .arg(repository().join(package))
+            .args(flags);
         Ok(go)
     })
+}
+
+/// Builds the harness that is an agent on OpenAI's SDK, as `target/lab/sdk-agents/LANGUAGE.wasm`.
+pub(crate) fn build_sdk_agent(client: &Client, language: Language) -> Result<PathBuf> {
+    once_per_run(&format!("sdk-agent-{}", language.name()), || {
+        let built = match language {
+            Language::Go => build_wasm_with("crates/lab/harness", "sdk.wasm", &["-tags", "sdk"])?,
+            Language::Python => build_project(client, &gather_python_agent()?.to_string_lossy())?,
+            Language::Typescript => build_project(client, "crates/lab/harness-typescript-sdk")?,
+        };
+        let folder = scratch()?.join("sdk-agents");
+        fs::create_dir_all(&folder)?;
+        let module = folder.join(language.name()).with_extension("wasm");
+        fs::copy(built, &module)?;
+        Ok(module)
+    })
+}
+
+/// A Python project cannot import from outside its folder.
+fn gather_python_agent() -> Result<PathBuf> {
+    let (lab, project) = (repository().join("crates/lab"), scratch()?.join("harness-python-sdk"));
+    fs::create_dir_all(&project)?;
+    for (from, to) in [("chain.py", "chain.py"), ("heap.py", "heap.py"), ("main.py", "harness.py")]
+    {
+        fs::copy(lab.join("harness-python").join(from), project.join(to))?;
+    }
+    for name in ["driftwood.toml", "main.py", "requirements.txt"] {
+        fs::copy(lab.join("harness-python-sdk").join(name), project.join(name))?;
+    }
+    Ok(project)
 }
 
 /// Builds a Go package, given relative to the repository, for this machine.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
@@ -20,8 +20,8 @@ use crate::record::Record;
 use crate::server::timer::Timer;
 use crate::server::{self, model, tool};
 use crate::user::User;
-use crate::wait;
 use crate::workload::Workload;
+use crate::{corpus, wait};
 
 /// Building or auditing tens of gigabytes of heap takes minutes on a small machine.
 pub const HEAP_LIMIT: Duration = Duration::from_secs(600);
@@ -36,10 +36,10 @@ pub struct Options {
     /// The app's name, and the prefix of its programs' names. Labs that share a cluster need one each
     #[arg(long, default_value = "lab")]
     pub app: String,
-    /// Which of the lab's harnesses to build
-    #[arg(long, value_enum, default_value_t, conflicts_with = "module")]
-    pub lang: Language,
-    /// A harness to deploy instead of building one
+    /// Which of the lab's harnesses to build [default: go, or those of the workload's conversations]
+    #[arg(long, value_enum)]
+    pub lang: Option<Language>,
+    /// A harness to deploy instead of building one, or a folder with a LANGUAGE.wasm for each
     #[arg(long, value_name = "FILE.wasm")]
     pub module: Option<PathBuf>,
     /// Deploy with `journal = "strict"`
@@ -84,7 +84,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             app: "lab".into(),
-            lang: Language::Go,
+            lang: None,
             module: None,
             strict: false,
             max_delay: None,
@@ -135,8 +135,7 @@ impl Load {
         };
         let mut load = Self::new(workload, rules, options)?;
         let launch = load.serve(options)?;
-        let manifest = launch.manifest(client, options)?;
-        client.deploy(&manifest)?;
+        let manifest = launch.deploy(client, options)?;
         let urls = launch.on_cluster(client, options)?;
         load.manifest = manifest;
         load.begin(urls)
@@ -144,6 +143,7 @@ impl Load {
 
     /// Runs the harnesses as plain processes. Nothing would retry a tool call, so none is dropped.
     pub fn start_natively(workload: Workload, cpus: Option<Cpus>) -> Result<Self> {
+        ensure!(workload.conversations.is_none(), "agents with `conversations` need a cluster");
         let workload = Workload { tool_fail_share: 0.0, ..workload };
         let options = Options::default();
         let mut load = Self::new(workload, Rules { keyless: true, ..Rules::default() }, &options)?;
@@ -154,6 +154,9 @@ impl Load {
 
     fn new(workload: Workload, rules: Rules, options: &Options) -> Result<Self> {
         workload.validate()?;
+        if workload.conversations.is_some() {
+            corpus::load()?;
+        }
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         // Threads beyond those needed only wake each other.

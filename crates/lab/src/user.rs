@@ -278,6 +278,11 @@ impl User {
 
     async fn ask(&mut self, turn: u64, connection: &mut Connection) -> Result<(), Lost> {
         let workload = &self.observer.workload;
+        if let Some(conversations) = &workload.conversations {
+            let question = conversations.question(workload, self.harness, turn);
+            self.observed().history().handle_question(question);
+            return self.send(RequestBody::Question { turn, question }, connection).await;
+        }
         let mut rng = workload.rng(format_args!("prompt {} {turn}", self.harness));
         let prompt_bytes = workload.prompt_bytes.draw(&mut rng);
         self.send(RequestBody::Turn { turn, prompt_bytes }, connection).await

@@ -24,10 +24,24 @@ pub enum RequestBody {
     /// Turns count from 1.
     #[serde(rename = "ask")]
     Turn { turn: u64, prompt_bytes: u32 },
+    /// A turn of an agent that keeps a conversation.
+    #[serde(rename = "ask")]
+    Question {
+        turn: u64,
+        #[serde(flatten)]
+        question: Question,
+    },
     /// To be echoed in an ack.
     Note { text: String },
     /// Has the harness verify its whole heap.
     Audit {},
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Question {
+    pub text: &'static str,
+    /// The agent is to forget all that was said before.
+    pub opens: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -119,7 +133,8 @@ impl<'de> Deserialize<'de> for Stamp {
 pub struct Origin {
     pub harness: usize,
     pub turn: u64,
-    pub body_crc: u32,
+    /// Written as `-` where an SDK makes the body. The checker then knows what that must say.
+    pub body_crc: Option<u32>,
     pub stamp: Stamp,
 }
 
@@ -133,7 +148,7 @@ impl FromStr for Origin {
         Ok(Self {
             harness: harness.parse()?,
             turn: turn.parse()?,
-            body_crc: body_crc.parse()?,
+            body_crc: (body_crc != "-").then(|| body_crc.parse()).transpose()?,
             stamp: stamp.parse()?,
         })
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::Role;
+use crate::conversations::Conversations;
 
 /// An inclusive range, drawn from uniformly.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -33,8 +34,12 @@ pub struct Workload {
     pub duration_s: f64,
     /// Harnesses, each with one user.
     pub programs: usize,
+    /// With this, the harnesses are agents on OpenAI's SDKs, whose heaps are cold: no turn touches them.
+    pub conversations: Option<Conversations>,
     /// Long-lived text that a harness holds.
     pub heap_mb: Range,
+    /// The part of all harnesses that holds any. By default all do.
+    pub heap_share: Option<f64>,
     /// How much of that text each turn replaces.
     pub churn_kb_per_turn: u32,
     /// The pace of one answer.
@@ -168,7 +173,9 @@ impl Workload {
             seed: 1,
             duration_s: 2.0,
             programs,
+            conversations: None,
             heap_mb: Range(1, 2),
+            heap_share: None,
             churn_kb_per_turn: 64,
             events_per_s: 200.0,
             burst: 1,
@@ -208,6 +215,7 @@ impl Workload {
             ("events_per_s", self.events_per_s, 0.1..=1e6),
             ("burst", self.burst.into(), 1.0..=1e4),
             ("event_bytes", self.event_bytes.1.into(), 1.0..=65_536.0),
+            ("heap_share", self.heap_share.unwrap_or(1.0), 0.0..=1.0),
             ("zipf", self.zipf, 0.0..=2.0),
             ("tool_call_share", self.tool_call_share, 0.0..=1.0),
             ("tool_fail_share", self.tool_fail_share, 0.0..=1.0),
@@ -219,6 +227,13 @@ impl Workload {
             ensure!(allowed.contains(&value), "`{key}` must be within {allowed:?}");
         }
         ensure!(self.programs > 0, "`programs` must be at least 1");
+        if let Some(conversations) = &self.conversations {
+            ensure!(
+                self.churn_kb_per_turn == 0,
+                "with `conversations`, `churn_kb_per_turn` must be 0"
+            );
+            conversations.validate(self)?;
+        }
         let is_time = |seconds| (0.0..=1e7).contains(&seconds);
         for fault in &self.faults {
             ensure!(
@@ -244,6 +259,9 @@ impl Workload {
     }
 
     pub(crate) fn heap_kb(&self, harness: usize) -> u64 {
+        if !is_among(harness, self.heap_share.unwrap_or(1.0)) {
+            return 0;
+        }
         u64::from(self.heap_mb.draw(&mut self.rng(format_args!("heap {harness}")))) * 1024
     }
 
@@ -252,11 +270,15 @@ impl Workload {
         Duration::from_millis(ms.into()).mul_f64(((harness + 1) as f64).powf(self.zipf))
     }
 
-    /// Spreads slow readers evenly over the ranks.
     pub(crate) fn is_slow_reader(&self, harness: usize) -> bool {
-        let among_first = |users: usize| (users as f64 * self.slow_reader_share).floor();
-        among_first(harness + 1) > among_first(harness)
+        is_among(harness, self.slow_reader_share)
     }
+}
+
+/// Spreads a share of the harnesses evenly over the ranks.
+fn is_among(harness: usize, share: f64) -> bool {
+    let among_first = |harnesses: usize| (harnesses as f64 * share).floor();
+    among_first(harness + 1) > among_first(harness)
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::collections::{HashSet, VecDeque};
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Violation, require};
+use super::{Message, Violation, require};
 use crate::wire::Origin;
 
 /// An attempt at an older effect than these is still caught, as a duplicate stamp.
@@ -19,6 +19,8 @@ pub struct Attempt {
     /// A hash of the method, target, headers and body.
     pub content: u64,
     pub body_crc: u32,
+    /// The messages of a body that has no checksum.
+    pub prompt: Vec<Message>,
 }
 
 /// The first attempts at one harness's latest effects on one server.
@@ -35,7 +37,7 @@ impl Effects {
     pub fn add(&mut self, attempt: &Attempt) -> Result<(), Violation> {
         let turn = attempt.origin.turn;
         require!(
-            attempt.body_crc == attempt.origin.body_crc,
+            attempt.origin.body_crc.is_none_or(|crc| crc == attempt.body_crc),
             Corruption,
             "a request's body in turn {turn} does not match its checksum"
         );

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::chain::Chain;
+use super::conversation::Conversation;
 use super::effects::{Attempt, Effects, Uniqueness};
 use super::turn::Turn;
 use super::{Breach, Counts, STALL_LIMIT, Verdict, Violation, Wait, WaitKind, require};
 use crate::answer::Answer;
-use crate::wire::{Done, Hello, Reply, ReplyBody};
+use crate::wire::{Done, Hello, Question, Reply, ReplyBody};
 
 /// An anchor that is told to end turns users away for a few seconds before it does.
 const WIND_DOWN: Duration = Duration::from_secs(5);
@@ -57,6 +58,7 @@ pub struct History {
     quorum: Quorum,
     last_turn: u64,
     turn: Option<Turn>,
+    conversation: Option<Conversation>,
     notes: VecDeque<(String, Instant)>,
     ping: Option<Instant>,
     /// Anchors, and the time by which each will have died.
@@ -125,6 +127,10 @@ impl History {
         self.last_turn += 1;
         self.turn = Some(Turn::new(self.last_turn, now, asleep));
         self.last_turn
+    }
+
+    pub fn handle_question(&mut self, question: Question) {
+        self.conversation = Some(Conversation::asked(self.conversation.take(), question));
     }
 
     pub fn handle_note(&mut self, text: String, now: Instant) {
@@ -207,6 +213,7 @@ impl History {
                 turn.next_event = hello.events;
             }
             Some(turn) if is_current && hello.events >= turn.next_event => {
+                self.conversation.iter_mut().for_each(|it| it.handle_end(turn, None));
                 self.turn = None;
                 self.counts.missed_turns += 1;
             }
@@ -240,6 +247,7 @@ impl History {
             turn.handle_success(done)?;
             self.counts.unbroken_turns += u64::from(!turn.has_lost_user);
         }
+        self.conversation.iter_mut().for_each(|it| it.handle_end(&turn, Some(done)));
         self.counts.turns += 1;
         Ok(turn.due())
     }
@@ -300,6 +308,10 @@ impl History {
         self.counts.model_cuts += u64::from(answer.is_cut);
         if !is_retry {
             self.admit(attempt)?;
+            if let Some(conversation) = &mut self.conversation {
+                conversation.handle_prompt(number, &attempt.prompt)?;
+                self.counts.prompts += 1;
+            }
         }
         let Some(turn) = self.turn.as_mut().filter(|turn| turn.number == number) else {
             return Ok(None);

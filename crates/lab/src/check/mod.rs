@@ -1,10 +1,11 @@
 //! The history checker: what one harness's user, model and tools saw, judged as it happens.
 //!
 //! A [`History`] does no I/O and reads no clock. It remembers the present turn, a few recent
-//! effects and the two ends of each unbroken run of stamps, so its size does not depend on how
+//! effects, a hash of each message in the conversation and the two ends of each unbroken run of stamps, so its size does not depend on how
 //! long the run is.
 
 mod chain;
+mod conversation;
 mod effects;
 mod history;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
+pub use conversation::Message;
 pub use effects::Attempt;
 pub use history::{History, Quorum, Rules};
 
@@ -122,6 +124,8 @@ pub struct Counts {
     pub missed_turns: u64,
     /// Times that the model went on with an answer.
     pub resumed_answers: u64,
+    /// Prompts that were compared with the whole of their conversations.
+    pub prompts: u64,
     /// Notes that a harness acknowledged.
     pub acks: u64,
     /// Pings that were answered.
@@ -155,6 +159,7 @@ impl std::iter::Sum for Counts {
             unbroken_turns: a.unbroken_turns + b.unbroken_turns,
             missed_turns: a.missed_turns + b.missed_turns,
             resumed_answers: a.resumed_answers + b.resumed_answers,
+            prompts: a.prompts + b.prompts,
             acks: a.acks + b.acks,
             pongs: a.pongs + b.pongs,
             model_cuts: a.model_cuts + b.model_cuts,

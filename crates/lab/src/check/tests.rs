@@ -82,8 +82,8 @@ impl Play {
     }
 
     fn attempt(&mut self, key: &str) -> Attempt {
-        let origin = Origin { harness: 0, turn: 1, body_crc: 7, stamp: self.next_stamp() };
-        Attempt { origin, key: Some(key.into()), content: 1, body_crc: 7 }
+        let origin = Origin { harness: 0, turn: 1, body_crc: Some(7), stamp: self.next_stamp() };
+        Attempt { origin, key: Some(key.into()), content: 1, body_crc: 7, prompt: Vec::new() }
     }
 
     fn reply(&mut self, body: ReplyBody) -> Reply {

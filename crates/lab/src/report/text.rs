@@ -32,6 +32,9 @@ impl Display for Report {
             checked.tool_drops,
             checked.reconnects
         )?;
+        if checked.prompts > 0 {
+            writeln!(f, "{} prompts had their whole conversations", checked.prompts)?;
+        }
         if let Some(percent) = self.unbroken_share.map(|share| share * 100.0) {
             let (unbroken, resumed) = (checked.unbroken_turns, checked.resumed_answers);
             writeln!(

@@ -33,7 +33,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::certificate::CERTIFICATE;
-use crate::check::Attempt;
+use crate::check::{Attempt, Message};
 use crate::observer::Observer;
 use crate::record::Entry;
 use crate::wire::Origin;
@@ -169,6 +169,7 @@ fn attempt(observer: &Observer, request: &Request) -> Result<Attempt> {
         key: header("idempotency-key").map(str::to_owned),
         content: content.digest(),
         body_crc: crc32fast::hash(request.body()),
+        prompt: origin.body_crc.map_or_else(|| Message::all_in(request.body()), |_| Vec::new()),
     })
 }
 

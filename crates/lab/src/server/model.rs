@@ -62,8 +62,8 @@ impl AnswerStream {
         }
         self.next = (after <= answer.events).then_some(after);
         if self.next.is_none() && !answer.is_cut {
-            let arguments = format!(r#"{{"query":"{}"}}"#, answer.text(answer.events));
-            let call = answer.calls_tool.then_some(("search", arguments.as_str()));
+            let call = answer.call();
+            let call = call.as_ref().map(|(name, arguments)| (*name, arguments.as_str()));
             openai::write_end(&mut out, &answer.id, call);
         }
         observer.record.add(Some(self.harness), Entry::ModelSent { text: &out });

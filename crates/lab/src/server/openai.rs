@@ -20,7 +20,7 @@ pub fn write_end(out: &mut String, id: &str, call: Option<(&str, &str)>) {
     if let Some((name, arguments)) = call {
         let delta = json!({"tool_calls": [{
             "index": 0,
-            "id": format!("call-{id}"),
+            "id": call_id(id),
             "type": "function",
             "function": {"name": name, "arguments": arguments},
         }]});
@@ -29,6 +29,11 @@ pub fn write_end(out: &mut String, id: &str, call: Option<(&str, &str)>) {
     }
     write_chunk(out, id, format_args!("{{}}"), reason);
     out.push_str("data: [DONE]\n\n");
+}
+
+/// Names the tool call of an answer.
+pub fn call_id(id: &str) -> String {
+    format!("call-{id}")
 }
 
 fn write_chunk(out: &mut String, id: &str, delta: Arguments, finish_reason: &str) {

@@ -16,12 +16,13 @@ const MAX_DROPS_PER_EFFECT: u64 = 4;
 pub fn handle(observer: &Observer, request: &Request) -> Result<Response> {
     let attempt = attempt(observer, request)?;
     let (harness, turn) = (attempt.origin.harness, attempt.origin.turn);
-    let mut result = None;
+    let (workload, mut result) = (&observer.workload, None);
+    let text = workload.conversations.as_ref().map_or("", |it| it.result(workload, harness, turn));
     observer.judge(harness, |history| {
         let drops = history.tool_drops_this_turn();
-        let mut rng = observer.workload.rng(format_args!("tool {harness} {turn} {drops}"));
-        if drops >= MAX_DROPS_PER_EFFECT || !rng.random_bool(observer.workload.tool_fail_share) {
-            result = Some(format!("{:032x}", rand::random::<u128>()));
+        let mut rng = workload.rng(format_args!("tool {harness} {turn} {drops}"));
+        if drops >= MAX_DROPS_PER_EFFECT || !rng.random_bool(workload.tool_fail_share) {
+            result = Some(format!("{:032x}{text}", rand::random::<u128>()));
         }
         history.handle_tool_request(&attempt, result.as_deref(), Instant::now())
     });
