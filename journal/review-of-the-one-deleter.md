@@ -1,6 +1,6 @@
 # A review of the one deleter
 
-An independent review, made by a model, tried to lose a program through the one list of what to keep, on real processes at `19ee2b06`. It lost none, and found one wrong answer, which is open.
+An independent review, made by a model, tried to lose a program through the one list of what to keep, on real processes at `19ee2b06`. It lost none, and found one wrong answer, which has [since been fixed](bugs/status-was-green-before-copies-were-counted.md).
 
 **`status` is green while the store has a long sleeper's only copy.**
 

@@ -45,7 +45,7 @@ impl Cluster {
             Wait::Discard(executor)
                 if !self.has_duty(executor, id) && self.knows_all_that_is_named() =>
             {
-                self.sleeper_copies.handle_files(executor, id, &[], self.now);
+                self.sleeper_copies.handle_files(executor, id, &[], &self.fleet, self.now);
                 self.order(executor, Order::Discard(id));
             }
             Wait::DropFallback(..) if self.fleet.program(id).is_some_and(Program::has_ended) => {
@@ -153,7 +153,7 @@ impl Cluster {
     pub(super) fn handle_leftovers(&mut self, executor: Boot, leftovers: Vec<Leftover>) {
         for Leftover { program: id, ends } in leftovers {
             if self.fleet.is_long_sleeper(id) {
-                self.sleeper_copies.handle_files(executor, id, &ends, self.now);
+                self.sleeper_copies.handle_files(executor, id, &ends, &self.fleet, self.now);
             }
             self.try_on_holder(executor, id, &ends);
             if !self.audit.is_waiting(id, Wait::Discard(executor)) {

@@ -6,7 +6,8 @@
 //!
 //! A copy counts only if it ends in the saved checkpoint, on an executor that is to stay. The new files stay as a
 //! former holder's do, and mend the store's copy if that goes bad. Nothing here is saved or deletes anything, so a
-//! wrong count costs only a needless copy.
+//! wrong count costs only a needless copy. Whenever a copy that was counted may be gone, as after an election, that is
+//! a problem until a whole walk has looked at every long sleeper again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -41,6 +42,10 @@ pub struct SleeperCopies {
     unheld: BTreeSet<ProgramId>,
     /// The programs that their owners have no room for.
     out_of_room: BTreeMap<ProgramId, Boot>,
+    /// The executors whose copies have been counted.
+    relied_on: BTreeSet<Boot>,
+    /// How many walks must end before each long sleeper is known to be held, or to be a problem.
+    walks_owed: u8,
     walk_at: Duration,
     cursor: Bound<ProgramId>,
     under_way: BTreeMap<ProgramId, Download>,
@@ -69,11 +74,30 @@ fn top_of(program: &Program) -> Option<Moment> {
     program.record.history.latest.checkpoint.layers.last().map(Layer::moment)
 }
 
+fn is_staying(host: Boot, fleet: &Fleet) -> bool {
+    fleet.executor(host).is_some_and(|it| it.eviction.is_none() && !it.is_retiring())
+}
+
 impl SleeperCopies {
     pub fn new() -> Self {
-        let (claims, unheld, out_of_room, under_way, full, failed) = Default::default();
-        let (walk_at, cursor) = (Duration::ZERO, Bound::Unbounded);
-        Self { claims, unheld, out_of_room, walk_at, cursor, under_way, full, failed }
+        Self {
+            claims: BTreeMap::new(),
+            unheld: BTreeSet::new(),
+            out_of_room: BTreeMap::new(),
+            relied_on: BTreeSet::new(),
+            walks_owed: 1,
+            walk_at: Duration::ZERO,
+            cursor: Bound::Unbounded,
+            under_way: BTreeMap::new(),
+            full: BTreeMap::new(),
+            failed: BTreeMap::new(),
+        }
+    }
+
+    /// A walk that is under way may have passed the sleeper that has lost its copy.
+    fn recount(&mut self) {
+        self.walks_owed = if self.cursor == Bound::Unbounded { 1 } else { 2 };
+        self.walk_at = Duration::ZERO;
     }
 
     /// The program has just become a long sleeper. Its holders count until they have had time to name their files.
@@ -92,6 +116,9 @@ impl SleeperCopies {
         let holders = standbys.chain(owner).filter(has_cache);
         let chains = holders.filter_map(|host| Some((host, top?, now + CLAIM_LASTS))).collect();
         self.claims.insert(id, Claims { top, chains });
+        if !self.is_held(id, fleet, now) {
+            self.recount();
+        }
     }
 
     pub fn handle_wake(&mut self, id: ProgramId) {
@@ -100,11 +127,22 @@ impl SleeperCopies {
     }
 
     /// All the whole chains that `host` has of a long sleeper end in these captures.
-    pub fn handle_files(&mut self, host: Boot, id: ProgramId, ends: &[Moment], now: Duration) {
-        let Claims { chains, .. } = self.claims.entry(id).or_default();
+    pub fn handle_files(
+        &mut self,
+        host: Boot,
+        id: ProgramId,
+        ends: &[Moment],
+        fleet: &Fleet,
+        now: Duration,
+    ) {
+        let Claims { top, chains } = self.claims.entry(id).or_default();
+        let was_counted = chains.iter().any(|it| it.0 == host && Some(it.1) == *top);
         chains.retain(|it| it.0 != host);
         chains.reserve_exact(ends.len());
         chains.extend(ends.iter().map(|end| (host, *end, now + CLAIM_LASTS)));
+        if was_counted && !self.is_held(id, fleet, now) {
+            self.recount();
+        }
     }
 
     pub fn handle_owners_supply(&mut self, owner: Boot, id: ProgramId, supply: Supply) {
@@ -127,6 +165,7 @@ impl SleeperCopies {
         host: Boot,
         id: ProgramId,
         holding: Holding,
+        fleet: &Fleet,
         now: Duration,
     ) -> bool {
         let Some(download) = self.under_way.get(&id).filter(|it| it.host == host) else {
@@ -135,7 +174,8 @@ impl SleeperCopies {
         let is_done = holding.on_disk == download.top;
         if is_done {
             self.under_way.remove(&id);
-            self.handle_files(host, id, holding.on_disk.as_slice(), now);
+            self.handle_files(host, id, holding.on_disk.as_slice(), fleet, now);
+            self.relied_on.insert(host);
         }
         !is_done
     }
@@ -155,7 +195,12 @@ impl SleeperCopies {
                     .executor(download.host)
                     .is_none_or(|it| it.is_retiring() || it.vitals.store_down)
         });
-        abandoned.map(|(id, download)| (download.host, id)).collect()
+        let abandoned = Vec::from_iter(abandoned.map(|(id, download)| (download.host, id)));
+        let gone = self.relied_on.extract_if(.., |host| !is_staying(*host, fleet)).count();
+        if gone > 0 || abandoned.iter().any(|(_, id)| fleet.is_long_sleeper(*id)) {
+            self.recount();
+        }
+        abandoned
     }
 
     /// The downloads to begin. Only a leader hears reports, from `elected_at` on.
@@ -167,7 +212,7 @@ impl SleeperCopies {
         now: Duration,
     ) -> Vec<(Boot, ProgramId)> {
         let mut begun = Vec::new();
-        if now < self.walk_at.max(elected_at + LEFTOVERS_EVERY) {
+        if now < self.walk_at {
             return begun;
         }
         for _ in 0..PROGRAMS_PER_TICK {
@@ -184,6 +229,9 @@ impl SleeperCopies {
                 self.handle_wake(id);
             } else if self.is_held(id, fleet, now) || self.under_way.contains_key(&id) {
                 self.unheld.remove(&id);
+            } else if now < elected_at + LEFTOVERS_EVERY {
+                // Its holder may have yet to report.
+                break;
             } else if self.hosts(id, fleet).next().is_some()
                 && let Some(program) = fleet.long_sleeper(id)
                 && !audit.is_damaged(id, &program.record.history.latest.checkpoint)
@@ -209,12 +257,25 @@ impl SleeperCopies {
             let is_up = fleet.executor(host).is_some_and(|it| it.eviction.is_none());
             is_up && Some(end) == *top && now < until
         });
-        chains.iter().any(|it| fleet.executor(it.0).is_some_and(|it| !it.is_retiring()))
+        let holder = chains.iter().map(|it| it.0).find(|it| is_staying(*it, fleet));
+        self.relied_on.extend(holder);
+        holder.is_some()
     }
 
     pub fn problem(&self, fleet: &Fleet) -> Option<String> {
         Names::from_iter(fleet.each(self.under_way.keys()).map(|it| &it.spec.name))
             .programs_are("only in the checkpoint store, until an executor has downloaded a copy")
+            .or_else(|| self.doubt(fleet))
+    }
+
+    fn doubt(&self, fleet: &Fleet) -> Option<String> {
+        const DOUBT: &str = "long sleepers may be only in the checkpoint store, until the leader \
+            has counted their copies";
+        let is_counted =
+            self.walks_owed == 0 && self.relied_on.iter().all(|it| is_staying(*it, fleet));
+        // With no cache anywhere there is no doubt, and another problem says what to do.
+        let has_cache = || fleet.executors().values().any(|it| it.vitals.has_cache);
+        (!is_counted && fleet.has_long_sleepers() && has_cache()).then(|| DOUBT.to_owned())
     }
 
     /// The long sleepers of which no copy is being made.
@@ -223,7 +284,9 @@ impl SleeperCopies {
     }
 
     fn end_walk(&mut self, fleet: &Fleet, now: Duration) {
-        (self.walk_at, self.cursor) = (now + BETWEEN_WALKS, Bound::Unbounded);
+        self.walks_owed = self.walks_owed.saturating_sub(1);
+        let pause = if self.walks_owed == 0 { BETWEEN_WALKS } else { Duration::ZERO };
+        (self.walk_at, self.cursor) = (now + pause, Bound::Unbounded);
         self.failed.retain(|_, until| now < *until);
         let is_owner = |id, owner| {
             fleet.programs().get(&id).is_some_and(|it| it.record.owner() == Some(owner))

@@ -59,7 +59,7 @@ impl Cluster {
         let standby =
             self.fleet.program(id).and_then(|it| it.standbys().iter().find(|it| it.host == host));
         let Some(&Standby { is_fed: was_fed, .. }) = standby else {
-            if self.sleeper_copies.handle_holding(host, id, holding, self.now) {
+            if self.sleeper_copies.handle_holding(host, id, holding, &self.fleet, self.now) {
                 return;
             }
             // An earlier leader may have appointed it, and not have saved that.

@@ -8,7 +8,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use driftwood_protocol::ProgramId;
+use driftwood_protocol::control::Report;
 use driftwood_protocol::disk_room::Use;
+use driftwood_protocol::holding::Leftover;
 use driftwood_protocol::timeouts::LEFTOVERS_EVERY;
 use tokio::time::{Instant, sleep};
 
@@ -77,7 +79,13 @@ impl Holders {
         match Spare::stored(self, program).await {
             Ok(Some(spare)) => {
                 tracing::warn!(%program, "the disk is nearly full, so a copy that the store has is dropped");
+                let is_leftover = self.look(program, |held| matches!(held.duty, Duty::None));
                 spare.delete();
+                // The leader may be counting on this copy of a long sleeper.
+                if is_leftover {
+                    let nothing = vec![Leftover { program, ends: Vec::new() }];
+                    self.layers.auditor.outbox.report(Report::Leftovers(nothing));
+                }
             }
             Ok(None) => {}
             Err(error) => {

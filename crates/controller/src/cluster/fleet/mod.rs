@@ -233,6 +233,10 @@ impl Fleet {
             || self.programs.get(&id).is_some_and(|it| it.long_sleep().is_some())
     }
 
+    pub fn has_long_sleepers(&self) -> bool {
+        self.packed_count() > 0 || !self.indexes.to_pack.is_empty()
+    }
+
     /// Long sleepers' next timers by the cluster's clock, soonest first.
     pub fn timers(&self) -> impl Iterator<Item = &(Duration, ProgramId)> {
         self.indexes.timers.iter()

@@ -81,6 +81,8 @@ fn a_long_sleeper_has_no_holder_pins_no_log_and_outlives_every_node() {
     let mut world = World::with_programs(3, 3, 1);
     let (spec, log) =
         (world.cluster.past("p0").unwrap().spec, world.inspect("p0").history.latest.spans[0].log);
+    world.nodes.values_mut().for_each(|it| it.vitals.has_spare_room = true);
+    world.pass(secs(1));
     world.put_away("p0", None);
     world.deploy("two");
     world.pass(secs(1));
@@ -369,6 +371,30 @@ fn a_long_sleepers_files_count_only_if_they_reach_its_checkpoint_and_their_execu
     world.kill(&["e1"]);
     world.pass(secs(5));
     assert!(world.has_problem("has the only copy of p0"));
+}
+
+#[test]
+fn status_is_not_green_for_a_moment_while_a_long_sleeper_has_lost_its_last_holder() {
+    let losses: [fn(&mut World, ProgramId); 3] = [
+        |world, _| world.elect(),
+        |world, _| world.kill(&["e1"]),
+        |world, id| world.report("e1", leftovers(vec![id])),
+    ];
+    for (lose, delay) in losses.iter().flat_map(|it| [(it, 100), (it, 1_100)]) {
+        let (mut world, id) = with_unheld_sleeper();
+        world.nodes.values_mut().for_each(|it| it.is_seeded_slowly = true);
+        world.nodes.values_mut().for_each(|it| it.ignores_audits = true);
+        world.report("e1", leftover_chain(id, top(&world)));
+        world.pass(ms(delay));
+        assert!(!world.has_problem("only"));
+
+        lose(&mut world, id);
+        for _ in 0..300 {
+            assert!(world.has_problem("only in the checkpoint store") || world.has_problem("e1"));
+            world.pass(ms(100));
+        }
+        assert!(world.has_problem("p0 is only in the checkpoint store"));
+    }
 }
 
 #[test]
