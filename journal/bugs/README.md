@@ -277,6 +277,8 @@ The independent reviews that found these were made by models.
 - [A busy but sound cache disk was called hung](a-busy-cache-disk-was-called-hung.md)
 - [A closed call to a full child was dropped](a-closed-call-to-a-full-child-was-dropped.md)
 - [A closed request dies with its anchor](a-closed-request-dies-with-its-anchor.md)
+- [A stop gave up closed requests in an outage](a-stop-gave-up-closed-requests-in-an-outage.md)
+- [`status` was green before long sleepers' copies were counted](status-was-green-before-copies-were-counted.md)
 - [A command hung at a follower that had lost the leader](a-command-hung-at-a-follower.md)
 - [A cut input looked whole to a function in a pipeline, and a hash lost its digest](a-cut-input-of-a-stream-looked-whole.md)
 - [A cut-off anchor kept a withdrawn login and secret](a-cut-off-anchor-kept-a-withdrawn-login-and-secret.md)

@@ -38,7 +38,7 @@ const CHILD: &str = "name = 'child'
 /// The key under which each number has come.
 type Keys = Arc<Mutex<Vec<String>>>;
 
-pub async fn play(operator: &Operator) {
+pub async fn play(operator: &Operator, is_stopped: bool) {
     let servers = ["outside:84", "outside:85"].map(|address| (address, listen(address)));
     operator.execute(Command::Reserve(NOTIFIER.hash.clone(), Default::default())).await;
     operator.cluster.store(&NOTIFIER).await;
@@ -49,7 +49,11 @@ pub async fn play(operator: &Operator) {
     let (app, name, request) = ("parent".into(), "parent".into(), Some("1".into()));
     operator.execute(Command::Start(Start { app, name, request, ..Start::default() })).await;
 
-    let deadline = strike(operator).await + 2 * STALL_MAX;
+    let over_at = match is_stopped {
+        true => stop_in_an_outage(operator).await,
+        false => strike(operator).await,
+    };
+    let deadline = over_at + 2 * STALL_MAX;
     for (address, keys) in servers {
         while keys.lock().len() < REQUESTS && now() < deadline {
             sleep(Duration::from_millis(500)).await;
@@ -67,6 +71,19 @@ pub async fn play(operator: &Operator) {
         Outcome::Exited(0) => tally("closed requests all delivered"),
         other => violate(format!("the parent has ended as {other:?}")),
     }
+}
+
+/// The guest has closed all its requests by the time of the stop. Returns when the outage ends.
+async fn stop_in_an_outage(operator: &Operator) -> Duration {
+    sleep(chance::millis(2_000..5_000)).await;
+    let length = chance::millis(40_000..70_000);
+    let (over_at, mut nemesis) = (now() + length, Nemesis::new(operator.cluster.clone()));
+    for bookie in operator.cluster.all(Host::Bookie) {
+        nemesis.inject(Fault::Pause, bookie, length);
+    }
+    sleep(Duration::from_secs(15)).await;
+    operator.attempt(Command::Stop("parent".into())).await;
+    over_at
 }
 
 /// Returns when the last fault ends.

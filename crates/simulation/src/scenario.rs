@@ -94,6 +94,8 @@ pub enum Scenario {
     LongSleeps,
     /// A parent writes and closes requests to its child and to a server, while anchors and others fail.
     ClosedRequests,
+    /// That parent is stopped while the journal is out, with most of those requests still in its host.
+    StopAmidClosedRequests,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -217,6 +219,7 @@ impl FromStr for Scenario {
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
             Self::ClosedRequests,
+            Self::StopAmidClosedRequests,
         ];
         let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -248,8 +251,9 @@ pub async fn play(scenario: Option<Scenario>) {
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     let operator = Operator::new(cluster, may_block);
-    if scenario == Scenario::ClosedRequests {
-        return crate::closed_requests::play(&operator).await;
+    if matches!(scenario, Scenario::ClosedRequests | Scenario::StopAmidClosedRequests) {
+        let is_stopped = scenario == Scenario::StopAmidClosedRequests;
+        return crate::closed_requests::play(&operator, is_stopped).await;
     }
     server::start(&operator.cluster);
     if lulls != Lulls::None {
@@ -269,7 +273,9 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => {
             unreachable!("another has been drawn in its place")
         }
-        Scenario::ClosedRequests => unreachable!("it has programs of its own"),
+        Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => {
+            unreachable!("it has programs of its own")
+        }
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,
         Scenario::RandomOf(fault) => random_faults(operator, Some(fault)).await,

@@ -43,6 +43,7 @@ pub fn connect(layer: &mut Source, line: Arc<File>) {
 }
 
 /// For a worker that is a task, and so cannot wait in the middle of a read.
+#[cfg(any(test, feature = "in-process"))]
 pub async fn ask_ahead(line: &mut dyn Line, range: Range<usize>) -> io::Result<()> {
     for question in questions(range) {
         line.write_all(&question).await?;

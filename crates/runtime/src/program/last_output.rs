@@ -20,11 +20,6 @@ impl Program {
         self.recorder.lock().admit_for_closed_requests();
     }
 
-    /// Names in its log those that are left. No record may follow.
-    pub fn log_unsettled_requests(&mut self) {
-        self.recorder.lock().state.host.log_unsettled_requests();
-    }
-
     /// Like [`Self::poll_output`], with the rest of long requests, and all that resuming users are owed.
     pub fn poll_last_output(&mut self) -> Option<(StreamId, Frame)> {
         self.poll_output().or_else(|| {

@@ -198,7 +198,9 @@ impl Live {
                 // Go's panics and Python's and JavaScript's uncaught exceptions are all exits with an error.
                 (_, Some(code)) => Outcome::Failed(format!("the program exited with code {code}")),
             }));
-            Box::new(program.exit_code().map(Grace::new).map_or(Parting::HURRIED, Parting::Serving))
+            Box::new(
+                program.exit_code().map(Grace::new).map_or(Parting::Settling, Parting::Serving),
+            )
         })
     }
 
@@ -213,9 +215,8 @@ impl Live {
             self.deliver_routes(program, world.uptime());
             program.advance_closed_requests();
         }
-        let parting = self.parting.as_mut().expect("it is settling");
-        if parting.has_settled(program.closed_requests(), world.uptime()) {
-            program.log_unsettled_requests();
+        if program.closed_requests() == 0 {
+            self.parting = Some(Box::new(Parting::Due));
         }
     }
 

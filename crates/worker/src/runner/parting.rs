@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::{AWAY_AFTER, LAG_MAX};
+use driftwood_protocol::timeouts::LAG_MAX;
 use driftwood_runtime::Program;
 
 use super::grace::{Backlog, Grace};
@@ -18,11 +18,8 @@ use crate::{Event, LinkId};
 pub enum Parting {
     /// The guest has exited. Its host goes on making records, so that its peers can still come back.
     Serving(Grace),
-    /// It makes records only for the requests that its guest has closed, for as long as those get through.
-    Settling {
-        left: usize,
-        until: Option<Duration>,
-    },
+    /// It makes records only for the requests that its guest has closed, until each has arrived or is logged as failed.
+    Settling,
     /// It makes no more, and [`Self::poll`] has yet to see what it owes.
     Due,
     Delivering {
@@ -35,24 +32,8 @@ pub enum Parting {
 }
 
 impl Parting {
-    pub const HURRIED: Self = Self::Settling { left: usize::MAX, until: None };
-
     pub fn is_settling(&self) -> bool {
-        matches!(self, Self::Settling { .. })
-    }
-
-    /// Goes on once no closed request is left, or none has got through for a while. A full child may never
-    /// take its call, and the program's users wait meanwhile.
-    pub fn has_settled(&mut self, closed_requests: usize, now: Duration) -> bool {
-        let Self::Settling { left, until } = self else { return false };
-        if closed_requests < std::mem::replace(left, closed_requests) {
-            *until = Some(now + AWAY_AFTER);
-        }
-        let is_over = closed_requests == 0 || until.is_some_and(|at| at <= now);
-        if is_over {
-            *self = Self::Due;
-        }
-        is_over
+        matches!(self, Self::Settling)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -62,16 +43,15 @@ impl Parting {
     /// It waits for no peer any more.
     pub fn hurry(&mut self) {
         if self.is_serving() {
-            *self = Self::HURRIED;
+            *self = Self::Settling;
         }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
         match self {
             Self::Serving(grace) => grace.deadline(),
-            Self::Settling { until, .. } => *until,
             Self::Delivering { dismiss_at, .. } => *dismiss_at,
-            Self::Due | Self::Over => None,
+            Self::Settling | Self::Due | Self::Over => None,
         }
     }
 
@@ -88,7 +68,7 @@ impl Parting {
             is_attached: program.anchors().all(|it| attachments.link(it).is_some()),
         };
         if grace.is_over(backlog, now) {
-            *self = Self::HURRIED;
+            *self = Self::Settling;
         }
     }
 
@@ -123,21 +103,5 @@ impl Parting {
         let is_due = dismiss_at.take_if(|at| *at <= now).is_some();
         let is_news = is_due || dismiss_at.is_none() && owed.len() < count;
         is_news.then(|| Event::HeldUpBy(owed.keys().copied().collect()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn closed_requests_are_waited_for_while_they_get_through() {
-        let seconds_until_settled = |left: fn(usize) -> usize| {
-            let mut parting = Parting::HURRIED;
-            (0..1_000).find(|it| parting.has_settled(left(*it), Duration::from_secs(*it as u64)))
-        };
-        assert_eq!(seconds_until_settled(|_| 0), Some(0));
-        assert_eq!(seconds_until_settled(|second| 30 - second / 10), Some(300));
-        assert_eq!(seconds_until_settled(|second| 200 - second.min(100)), Some(100 + 17));
     }
 }

@@ -448,13 +448,6 @@ impl Streams {
         let (_, key) = self.movable_closed_requests().find(|(at, _)| *at == anchor)?;
         self.withdraw(key)
     }
-
-    /// The program is ending, and can wait for them no longer.
-    pub(in crate::host) fn note_unsettled_requests(&mut self) {
-        for key in Vec::from_iter(self.outgoing.closed.all.keys().copied()) {
-            self.note_closed(key, "may not have arrived before the program ended");
-        }
-    }
 }
 
 /// The status, and what became of the request, if `answer` is Driftwood's word that it failed.
