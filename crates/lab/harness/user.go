@@ -30,8 +30,13 @@ type agent struct {
 }
 
 type user struct {
-	socket         *websocket.Conn
+	socket         messageWriter
 	sent, received int
+}
+
+// A messageWriter is a WebSocket, or the body of a response.
+type messageWriter interface {
+	Write(context.Context, websocket.MessageType, []byte) error
 }
 
 type connKey struct{}
@@ -103,6 +108,10 @@ type lost struct {
 func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/.driftwood/state" {
 		a.serveState(w, r)
+		return
+	}
+	if r.URL.Path == "/turn" {
+		a.serveTurn(w, r)
 		return
 	}
 	conn := r.Context().Value(connKey{}).(*observedConn)
