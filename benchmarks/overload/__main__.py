@@ -44,8 +44,8 @@ PATIENCE_S, TRIES = 6, 3
 PROMPT_BYTES, CHURN_KB = 100_000, 512
 # An answer's mean length and its pace. Python's events cost several times as much.
 ANSWERS = {"go": (400, 200), "python": (200, 100)}
-# Enough that questions find an idle user at twice the capacity, while others wait and retry.
-PROGRAMS_PER_TURN_A_SECOND = 20
+# For each turn a second of the capacity. Questions must find an idle user while others wait and retry.
+PROGRAMS = {"sweep": 20, "twice": 20, "spike": 20, "flood": 20, "loss": 6, "join": 8}
 EXECUTORS = {"loss": 3, "join": 2}
 
 
@@ -66,7 +66,7 @@ def parse() -> argparse.Namespace:
     add("--percents", type=int, nargs="+", default=[25, 50, 70, 85, 100, 120, 150, 200])
     add("--executors", type=int, help="by default, as many as there are cores for")
     add("--cores", type=int, default=4, help="of each executor")
-    add("--programs", type=int, help=f"by default, {PROGRAMS_PER_TURN_A_SECOND} times the capacity")
+    add("--programs", type=int, help="by default, 6 to 20 times the capacity")
     add("--heap-mb", type=int, default=2, help="of each Go agent")
     add("--replicated", action="store_true", help="with BookKeeper and ZooKeeper")
     add("--out", type=Path, help="a file for the figures, in JSON")
@@ -83,7 +83,7 @@ def parse() -> argparse.Namespace:
         parser.error(f"{args.mode} needs {EXECUTORS[args.mode]} executors")
     if args.executors * args.cores > spare:
         parser.error(f"this needs {args.executors * args.cores + SHARED_CORES_MIN} cores")
-    args.programs = args.programs or round(PROGRAMS_PER_TURN_A_SECOND * args.capacity)
+    args.programs = args.programs or round(PROGRAMS[args.mode] * args.capacity)
     return args
 
 

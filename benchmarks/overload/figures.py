@@ -2,6 +2,7 @@
 
 import collections
 import math
+import re
 from dataclasses import dataclass
 
 GOOD_LATENESS_S = 2
@@ -89,7 +90,7 @@ class Record:
 
 def _broken_promise(it: Try) -> str | None:
     if it.outcome.startswith(("wrong", "broken")):
-        return it.outcome[:160]
+        return re.sub(r"\S*\d\S*", "…", it.outcome)[:160]
     if it.outcome == "refused" and it.calls:
         return "a refused request reached its program"
     if it.calls > 1:

@@ -13,6 +13,8 @@ const (
 	// One user in this many never hangs up, so that a message which is lost shows as an open try.
 	patientOneIn = 10
 	greeting     = 5
+	// An anchor keeps only so many connections that have yet to send a request.
+	greetEvery = 2 * time.Millisecond
 )
 
 type settings struct {
@@ -63,8 +65,8 @@ func (g *group) offer(it offer) {
 	if it.PerSecond > 0 {
 		go g.arrive(it.PerSecond, g.changed)
 	}
-	for it.Greet && len(g.idle) > 0 {
-		g.begin(0, greeting)
+	for pause := time.Duration(0); it.Greet && len(g.idle) > 0; pause += greetEvery {
+		g.begin(0, greeting, pause)
 	}
 }
 
@@ -86,7 +88,7 @@ func (g *group) arrive(perSecond float64, changed <-chan struct{}) {
 		if len(g.idle) == 0 {
 			g.book.close(g.book.open(try{Group: g.Name, Attempt: 1, Asked: now()}), "no idle user")
 		} else {
-			g.begin(g.pick(), g.Tokens/2+rand.IntN(g.Tokens+1))
+			g.begin(g.pick(), g.Tokens/2+rand.IntN(g.Tokens+1), 0)
 		}
 		g.mu.Unlock()
 	}
@@ -108,11 +110,12 @@ func (g *group) pick() int {
 }
 
 // begin needs g.mu.
-func (g *group) begin(place, tokens int) {
+func (g *group) begin(place, tokens int, after time.Duration) {
 	u, last := g.idle[place], len(g.idle)-1
 	g.idle[place], g.idle = g.idle[last], g.idle[:last]
 	g.book.busyUsers.Add(1)
 	go func() {
+		time.Sleep(after)
 		u.ask(tokens)
 		g.mu.Lock()
 		defer g.mu.Unlock()

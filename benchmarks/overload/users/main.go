@@ -24,7 +24,7 @@ type command struct {
 type offer struct {
 	Group     string
 	PerSecond float64
-	// Each idle user takes one short turn, at once.
+	// Each idle user takes one short turn.
 	Greet bool
 }
 
