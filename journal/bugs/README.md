@@ -27,6 +27,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 - [A path that lost large packets stalled users for as long as it lasted](lost-large-packets-stall-users.md)
 - [Nobody dials an anchor that only a former leader knew](an-anchor-that-only-a-former-leader-knew.md)
 - [Users who came while an anchor held up a stop waited for it](latecomers-waited-for-a-held-up-stop.md)
+- [A quiet link hid the loss of large packets](a-quiet-link-hid-the-loss-of-large-packets.md)
 - [A new leader failed nobody over until it had read every anchor's list of all programs](new-leader-reads-every-anchors-list.md)
 - [A program had no URL while its anchor was being replaced](no-url-while-an-anchor-is-replaced.md)
 - [One badly connected anchor drew every program to one executor](one-anchor-draws-every-program.md)

@@ -4,7 +4,7 @@
 
 | Seed | How it showed | Cause |
 |---|---|---|
-| 3109801390 | Large packets are lost for 40 s. The program moves four times, three executors in turn lose their link to one anchor, and a call of the model brings nothing for 30 s. | A quiet link looks sound until a program moves there. |
+| 3109801390 | Large packets are lost for 40 s. The program moves four times, three executors in turn lose their link to one anchor, and a call of the model brings nothing for 30 s. | [A quiet link looked sound](a-quiet-link-hid-the-loss-of-large-packets.md) until a program moved there. |
 | 3109900721 and 3109901579, with `--changes` | In an outage of the store, a turn takes over 10 s. | [An upgrade had frozen the program](an-upgrade-froze-users-in-a-store-outage.md). |
 | 47 of `ResumingAnswers`, at "Believe a ledger's header only if its first entry agrees" | A timer's turn takes over 10 s while one controller is down. | [A mistake of the checker](the-simulation-excused-too-many-stalls.md), which had been mended for another seed. |
 

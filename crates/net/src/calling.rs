@@ -64,7 +64,7 @@ pub struct Caller<'a> {
 
 /// What came of calling a controller.
 enum Answer {
-    Leads(Leader),
+    Leads(Box<Leader>),
     /// It belongs to this cluster, which is not ours.
     Foreign(ClusterId),
 }
@@ -82,7 +82,7 @@ impl Caller<'_> {
             let now = *standing.borrow();
             match answer {
                 Ok(Answer::Leads(leader)) if now.prefers(&leader) => {
-                    _ = self.found.send(Ok(leader)).await;
+                    _ = self.found.send(Ok(*leader)).await;
                     _ = dropped.await;
                     continue;
                 }
@@ -130,14 +130,14 @@ impl Caller<'_> {
         while self.standing.borrow().cluster.is_none_or(|ours| ours == cluster) {
             match timeout(CONTROL_DIAL_TIMEOUT, inbound.recv::<Down<IgnoredAny>>()).await?? {
                 Down::Leading(term) => {
-                    return Ok(Answer::Leads(Leader {
+                    return Ok(Answer::Leads(Box::new(Leader {
                         cluster,
                         term,
                         controller,
                         inbound,
                         outbound,
                         _in_use: in_use,
-                    }));
+                    })));
                 }
                 Down::Following(Some(key)) if !has_key => {
                     has_key = true;

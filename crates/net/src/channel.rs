@@ -3,9 +3,11 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
+use driftwood_protocol::timeouts::LINK_PADDED_EVERY;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::Instant;
 
 use crate::Socket;
 
@@ -45,6 +47,7 @@ pub fn channel(socket: Socket, encoding: Encoding) -> (Inbound, Outbound) {
         is_flushed: true,
         refused_bytes: None,
         pads_next: false,
+        pad_at: None,
     };
     (inbound, outbound)
 }
@@ -116,6 +119,7 @@ pub struct Outbound {
     /// The size of a message that was too long to send.
     refused_bytes: Option<usize>,
     pads_next: bool,
+    pad_at: Option<Instant>,
 }
 
 impl Outbound {
@@ -127,10 +131,20 @@ impl Outbound {
         self.pads_next = true;
     }
 
+    /// The same, and again now and then. A path may go bad under a connection that has only small messages.
+    pub fn keep_padding(&mut self) {
+        self.pad_next();
+        self.pad_at = Some(Instant::now() + LINK_PADDED_EVERY);
+    }
+
     /// Queues a message. One that the other end would refuse as too long is not sent, and breaks the
     /// connection at the next flush, so that the mistake is reported where it was made.
     pub fn push(&mut self, message: &impl Serialize) {
         let start = self.buffer.len();
+        // The clock is read only once for each batch.
+        if start == 0 && self.pad_at.is_some_and(|at| at <= Instant::now()) {
+            self.keep_padding();
+        }
         self.buffer.extend([0; LENGTH_BYTES]);
         let encoded = match self.encoding {
             Encoding::Compact => postcard::to_io(message, &mut self.buffer).is_ok(),

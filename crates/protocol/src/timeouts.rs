@@ -106,6 +106,8 @@ pub const ANCHOR_LEAVES: Duration = ms(3);
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.
 pub const LINK_SILENCE_MAX: Duration = ms(3_000);
+/// How often each end of a link pads a message, so that even a quiet link breaks if its path loses large packets.
+pub const LINK_PADDED_EVERY: Duration = ms(3_500);
 /// A link that breaks sooner after it was made may have carried nothing.
 pub const LINK_STEADY_AFTER: Duration = ms(5_000);
 /// An executor that has had no link for this long takes answers that can be resumed to another anchor.
@@ -252,7 +254,7 @@ const _: () = {
     );
     fits(&[HANDOVER_MAX, KEEPALIVE], ANCHOR_REFUSED_MAX, "a handover must not pass for a death");
     fits(
-        &[LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
+        &[LINK_PADDED_EVERY, KEEPALIVE, LINK_SILENCE_MAX, AWAY_AFTER, LAG_MAX],
         STALL_MAX,
         "an effect must have time to go through another anchor",
     );

@@ -27,6 +27,7 @@ mod nemesis;
 mod operator;
 mod outages;
 mod peers;
+mod quiet_links;
 mod scenario;
 mod short_links;
 mod stores;

@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, outages, short_links, unsaved_anchor};
+use crate::{changes, long_sleeps, outages, quiet_links, short_links, unsaved_anchor};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -69,6 +69,8 @@ pub enum Scenario {
     TwoShortLinks,
     /// An anchor joins while the metadata is out, and does not reach the next leader.
     UnsavedAnchor,
+    /// Large packets are lost between an anchor and all executors, and programs keep moving to one that was idle.
+    QuietLinks,
     /// Programs trap, and so lose their memory, while the store corrupts layers that it has just given back.
     TrapsAmidCorruption,
     /// The store's copy of a program is of no use, and something happens that might cost it the others.
@@ -109,6 +111,7 @@ impl Scenario {
             Self::Sustained(Fault::CutFromExecutors | Fault::Partition | Fault::LargePacketLoss)
                 | Self::RandomDuringSustained(_)
                 | Self::UnsavedAnchor
+                | Self::QuietLinks
                 | Self::MovesOutOfReach
                 | Self::UnheardWithBadLinks
                 | Self::MovesToUnknownExecutor
@@ -135,6 +138,7 @@ impl Scenario {
                 | Self::OneGoodRelayAmongMany
                 | Self::OneGoodRelayAndASilentOwner
                 | Self::TwoShortLinks
+                | Self::QuietLinks
                 | Self::OutageInUpgrade
                 | Self::UnsavedAnchor
                 | Self::Trial(_)
@@ -157,7 +161,7 @@ impl Scenario {
             Self::OneGoodRelayAmongMany | Self::OneGoodRelayAndASilentOwner => {
                 Some(2 * MANY_RELAYS + 1)
             }
-            Self::LostHolders | Self::LastCopy(Risk::FreshFork) => Some(5),
+            Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
             _ => None,
         }
     }
@@ -214,6 +218,7 @@ impl FromStr for Scenario {
             Self::OneGoodRelayAmongMany,
             Self::OneGoodRelayAndASilentOwner,
             Self::TwoShortLinks,
+            Self::QuietLinks,
             Self::OutageInUpgrade,
             Self::UnsavedAnchor,
             Self::TrapsAmidCorruption,
@@ -332,6 +337,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             unsaved_anchor::play(operator).await;
             false
         }
+        Scenario::QuietLinks => {
+            quiet_links::play(operator).await;
+            false
+        }
         Scenario::OutageInUpgrade => {
             changes::upgrade_into_outage(operator).await;
             false
@@ -410,7 +419,7 @@ async fn sustained_fault(operator: &Operator, fault: Fault) {
     }
 }
 
-async fn migrate_all(operator: &Operator, to: Host) {
+pub async fn migrate_all(operator: &Operator, to: Host) {
     let migrate = |(name, _)| {
         let migrate = Migrate { to: Some(to.to_string()), from_epoch: None };
         operator.attempt(Command::Migrate(name, migrate))
