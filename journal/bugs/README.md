@@ -197,6 +197,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md).
 ## Python, TypeScript and Go
 
 - [Python wrote only 64 KiB](python-wrote-only-64-kib.md)
+- [`e2b` and Google's credentials failed a Python build](two-python-libraries-failed-the-build.md)
 - [Dropped answers delayed JavaScript's collector](dropped-answers-delay-the-collector.md)
 - [A Go program that dialled `127.0.0.1` logged that no rule allows `localhost`](go-logs-a-refusal-of-localhost.md)
 - [`numpy.append` ended a Python program for good](numpy-append-ends-the-program.md)

@@ -24,7 +24,7 @@ from host import SDK, fail, renew, run
 FROM_SOURCE = ".wasm32-wasip1.so"
 
 # These are in Rust but need OpenSSL, threads or sockets, which a build would take minutes to find out.
-NEVER_COMPILED = {"cryptography", "hf-xet", "tokenizers", "watchfiles"}
+NEVER_COMPILED = {"cryptography", "hf-xet", "pyqwest", "tokenizers", "watchfiles"}
 
 # ELF, and Mach-O for what pip has compiled from a source distribution on macOS.
 NATIVE_MAGIC = (b"\x7fELF", b"\xcf\xfa\xed\xfe")

@@ -17,13 +17,16 @@ import subprocess
 import sys
 from pathlib import Path
 
-from host import SDK, TOOLCHAIN, note, read_toml, renew, run
+from host import SDK, TOOLCHAIN, note, read_text, renew, run
+from pip._vendor import tomli
 
 ZIG = "ziglang==0.16.0"
 DEBIAN_PACKAGES = ["rustc-web", "rust-web-src"]
 TARGET = "wasm32-wasip1"
 # What is in here depends on none of the other tools, so it outlives their versions.
 CACHE = TOOLCHAIN.parent / "python-rust"
+
+WORKSPACE = re.compile(rb"^\s*\[\s*workspace\s*[].]", re.MULTILINE)
 
 PYO3_CONFIG = """\
 implementation=CPython
@@ -89,7 +92,10 @@ def _compile(name, version, module, library, log):
 def _crate(source):
     """Its manifest and features, as maturin or setuptools-rust is told them."""
     pyproject, setup = source / "pyproject.toml", source / "setup.py"
-    tools = read_toml(pyproject).get("tool", {}) if pyproject.exists() else {}
+    try:
+        tools = tomli.loads(read_text(pyproject)).get("tool", {}) if pyproject.exists() else {}
+    except tomli.TOMLDecodeError as error:
+        raise Failure(f"its pyproject.toml cannot be read: {error}", is_final=True) from error
     settings = tools.get("maturin") or tools.get("setuptools-rust", {}).get("ext-modules", [{}])[0]
     features = [feature for feature in settings.get("features", []) if isinstance(feature, str)]
     if setup.exists() and (listed := re.search(r"features=\[(.*?)\]", setup.read_text(encoding="utf-8"))):
@@ -100,7 +106,8 @@ def _crate(source):
 def _make_workspace(source, manifest):
     """Cargo looks for one in every directory above, and would find any that the cache happens to be in."""
     candidates = [directory / "Cargo.toml" for directory in manifest.parents if directory.is_relative_to(source)]
-    if not any("workspace" in read_toml(path) for path in candidates if path.exists()):
+    # Cargo takes a newer TOML than Python's parser does.
+    if not any(WORKSPACE.search(path.read_bytes()) for path in candidates if path.exists()):
         with open(manifest, "a", encoding="utf-8") as file:
             file.write("\n[workspace]\n")
 

@@ -51,6 +51,7 @@ const LIBRARY: [(&str, &str); 18] = [
     (
         "needs_native",
         "import ctypes\nfrom cryptography.fernet import Fernet\n\
+         from cryptography.hazmat import backends\nBACKEND = backends.default_backend()\n\
          try:\n from cryptography import x509\nexcept ImportError:\n HAS_FALLEN_BACK = True\n\
          encrypt, load = lambda: Fernet(b'key'), lambda: ctypes.CDLL(None)",
     ),

@@ -122,10 +122,19 @@ fn state_handlers_run_to_their_end_in_the_copy_of_main_that_serves_or_else_refus
     output(python.args(["-B", "-c", include_str!("state_handlers.py")])).map(drop)
 }
 
-#[test]
-fn a_rust_compiler_that_warns_is_used_all_the_same() -> Result<()> {
+fn run_beside_the_build_scripts(script: &str) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let mut python = Command::new("python3");
     python.env("PYTHONPATH", guest::repository().join("sdk/python")).current_dir(&dir);
-    output(python.args(["-B", "-c", include_str!("warning_rustc.py")])).map(drop)
+    output(python.args(["-B", "-c", script])).map(drop)
+}
+
+#[test]
+fn a_rust_compiler_that_warns_is_used_all_the_same() -> Result<()> {
+    run_beside_the_build_scripts(include_str!("warning_rustc.py"))
+}
+
+#[test]
+fn a_dependencys_manifest_that_python_cannot_parse_does_not_fail_the_build() -> Result<()> {
+    run_beside_the_build_scripts(include_str!("dependencies_toml.py"))
 }
