@@ -28,11 +28,14 @@ A turn's time is in its mark, and is not the guest's clock. That clock lags whil
 | An event stream or lines of JSON that stay open | The head answers the request. | Otherwise one subscriber would make a turn last for ever. Any other answer is owed until its connection ends. |
 | A comment in an event stream, and a WebSocket's control frames | They answer nobody. | Their protocols say that they are no content. A keepalive in an application's own JSON is a turn, since nothing tells it from an answer. |
 | An effect whose answer has ended, but is unread | It is over. | `await fetch(…)` with no read of the body is common. |
+| The guest's own `GET` that accepts `text/event-stream` | It is a subscription, and no open effect. What comes on it is news, as on a raw connection. | The standing `GET` of MCP's clients kept one turn open for good. The request decides, and not the answer's head: some servers send none before their first event, and a model's stored answer is also read as events, by a `GET` that accepts JSON. |
 | A server that sleeps and listens to nothing | It is not waiting. | Go sleeps for a millisecond within a panic. The fatal turn would be "finished", and the failure would be a turn of its own. A program that has never waited for users does finish its turn at a plain sleep. |
 | Half of a message | The turn lasts until the rest has come. | |
 | A resuming user's claim, or another attempt at a parent's call | It begins nothing. | The guest has had that input. |
 | A server's bytes on a raw connection, a user who leaves, and the program's start | As a timer, with the causes `stream` and `start`. | Writing to a raw connection is no call, since a database's ping looks like its query. |
 | New code on trial | It has no turns, and is given the old code's last with its state. | The old code is still using up numbers. |
+
+A sleeper keeps where each WebSocket stands, so it can say of a message or a first request that it would begin a turn, without a worker. Of a later attempt at a connection or a call it says nothing, and is woken to decide.
 
 ## The other notions
 
@@ -56,7 +59,7 @@ An event within a turn adds no record. A ping adds a rest, of about 6 bytes, to 
 
 ## What is left
 
-- An effect that stays open for good keeps one turn under way for as long. The standing `GET` of some clients of MCP is one.
+- A program that always has a long poll open stays in one turn, since nothing tells such a poll from a slow tool.
 - A turn that waits only for a raw connection or for a timer is finished there, and what follows is another turn.
 - A fork counts on from its parent's number, and a restore from a backup counts on from the backup's.
 - `inspect` asks the program's executor, so it shows no turn for a program that has ended or is a long sleeper.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::Summary;
-use driftwood_protocol::turn::Turn;
+use driftwood_protocol::turn::{Cause, Turn};
 use driftwood_protocol::{Boot, Frame, Offset, Spec, StreamId};
 
 use crate::Fault;
@@ -92,6 +92,17 @@ impl Sleeper {
     /// Whether the program would make a record of `frame`.
     pub fn is_news(&self, stream: StreamId, frame: &Frame) -> bool {
         self.streams.is_news(stream, frame)
+    }
+
+    /// What kind of turn `frame` would begin, as [`Program::turn_begun_by`](crate::Program::turn_begun_by)
+    /// says. It also says nothing where only the program can tell, as of a second attempt at a connection.
+    pub fn turn_begun_by(&self, stream: StreamId, frame: &Frame) -> Option<Cause> {
+        self.streams.cause_of(stream, frame).filter(|_| self.is_idle())
+    }
+
+    /// Whether no turn is under way.
+    pub fn is_idle(&self) -> bool {
+        self.last_turn.is_none_or(|turn| !turn.is_under_way())
     }
 
     /// The anchors that hold its streams. Some come more than once.

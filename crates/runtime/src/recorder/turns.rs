@@ -11,6 +11,8 @@
 //!              it waits with no effect open and no request unanswered
 //! ```
 //!
+//! A subscription to events is no open effect, since it never ends. What comes on it is news.
+//!
 //! A program is *idle* unless a turn is under way. A replay cannot tell where its guest waited, so only
 //! a live program decides, and each decision is journaled as a [`Mark`]. It looks at each input and at
 //! the end of each slice, and never at a host call.

@@ -130,6 +130,26 @@ fn a_timer_begins_a_turn_only_if_the_guest_then_answers_or_calls_and_it_begins_b
 }
 
 #[test]
+fn a_subscription_to_events_keeps_no_turn_open_and_any_other_get_does() {
+    for (accept_header, is_under_way) in [("text/event-stream", FINISHED), ("*/*", UNDER_WAY)] {
+        under_every_disruption(|guest| {
+            let (_, user) = accept(guest);
+            let server = guest.connect("model:80").unwrap();
+            let request = format!("GET / HTTP/1.1\r\nHost: model\r\nAccept: {accept_header}\r\n\r\n");
+            guest.write(server, &request).unwrap();
+            guest.write(user, ANSWER).unwrap();
+            guest.close(user);
+            assert_turn(guest, 1, Request, is_under_way);
+
+            let head = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\ndata: 1\n\n";
+            guest.peer(egress(ANCHOR, 1)).sender.write(head);
+            guest.read(server).unwrap();
+            assert_turn(guest, 1, Request, is_under_way);
+        });
+    }
+}
+
+#[test]
 fn a_server_that_sleeps_without_listening_is_still_in_its_turn() {
     let guest = &mut ScriptedGuest::new();
     let listener = guest.get("listen", &[], b"").unwrap();
@@ -211,6 +231,12 @@ fn an_input_can_be_asked_about_before_it_is_admitted_and_a_repeat_begins_no_turn
     let causes =
         |guest: &ScriptedGuest| inputs.each_ref().map(|it| guest.program.turn_begun_by(it));
     assert_eq!(causes(guest), [Some(Message), None, Some(Request), Some(Parent), Some(Request)]);
+    let sleeper = guest.sleeper().unwrap();
+    let asleep = inputs.each_ref().map(|input| {
+        let Input::Frame(stream, frame) = input else { unreachable!() };
+        sleeper.turn_begun_by(*stream, frame)
+    });
+    assert_eq!(asleep, causes(guest));
 
     guest.connect_as(ANCHOR, call(1));
     assert_turn(guest, 2, Parent, UNDER_WAY);

@@ -2,7 +2,7 @@
 //!
 //! It only watches: nothing that the guest sees depends on it.
 
-use driftwood_http::Body;
+use driftwood_http::{Body, Request};
 
 use super::dialogue::final_head;
 use super::gathering::{EVENT_STREAM, STREAM_TYPES};
@@ -28,6 +28,13 @@ pub(crate) enum Line {
 }
 
 impl Reply {
+    /// What is known of the answer to the guest's own `request`, if that subscribes to events, as an
+    /// `EventSource` or a client of MCP does. It may stay open for ever, and may not even have a head until then.
+    pub fn to_subscription(request: &[u8]) -> Option<Self> {
+        let (head, _) = request.starts_with(b"GET ").then(|| Request::parse(request))?.ok()??;
+        head.headers.lists("accept", EVENT_STREAM).then_some(Self::Stream)
+    }
+
     /// Whether the request has no answer for as long as its connection is open.
     pub fn is_owed(&self) -> bool {
         matches!(self, Self::Head(_) | Self::Document)

@@ -39,7 +39,7 @@ pub(super) struct Stream {
     pub notice: Option<Frame>,
     /// Only a user's connection has one.
     pub dialogue: Option<Box<Dialogue>>,
-    /// Only a request that came in a turn has one. It is stored in the checkpoint's appendix.
+    /// Only a user's request that came in a turn has one, or a subscription of the guest's. It is stored in the checkpoint's appendix.
     pub reply: Option<Box<Reply>>,
 }
 

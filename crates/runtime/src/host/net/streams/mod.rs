@@ -38,6 +38,7 @@ pub(crate) use self::resting::RestingStreams;
 pub(crate) use self::resumables::ALL_ABSENT_BYTES;
 use self::resumables::Resumables;
 use super::dialogue::Dialogue;
+use super::reply::Reply;
 use super::stream::{Place, Stream};
 use crate::format::{Malformed, convert, require, stored};
 
@@ -179,7 +180,8 @@ impl Streams {
         avoid: Option<Boot>,
     ) -> Key {
         let stream = self.insert_outgoing(opening, avoid);
-        let sender = &mut self.touch(stream).sender;
+        let Stream { sender, reply, .. } = self.touch(stream);
+        *reply = Reply::to_subscription(request).map(Box::new);
         sender.write(request);
         sender.end(Ending::Clean);
         self.place(stream);

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_http::websocket::Messages;
 use driftwood_protocol::link::{Holdings, Seen};
-use driftwood_protocol::stream::{Progress, Summary};
+use driftwood_protocol::stream::{Opening, Progress, Summary};
+use driftwood_protocol::turn::Cause;
 use driftwood_protocol::{Boot, Frame, Offset, Serial, StreamId};
 
+use super::turns::messages_in;
 use super::{Serials, Streams};
 
 pub(crate) struct RestingStreams {
@@ -24,6 +27,8 @@ struct Resting {
     is_dialling: bool,
     /// The `Ack`, `Stop` or `Closed` that it would say on a new link.
     reminder: Option<Frame>,
+    /// Where a user's WebSocket stands, unless its next bytes are some that the guest has had.
+    messages: Option<Messages>,
 }
 
 impl Streams {
@@ -43,6 +48,7 @@ impl Streams {
                 acknowledged: stream.sender.acknowledged(),
                 is_dialling: stream.is_dialling,
                 reminder: notices.remove(key).or_else(|| stream.receiver.poll_frame()),
+                messages: stream.messages().filter(|_| self.resumables.repeated(*key, 1) == 0).cloned(),
             };
             Some((*id, resting))
         });
@@ -87,6 +93,26 @@ impl RestingStreams {
                 stream.is_dialling || *offset > stream.acknowledged
             }
             (Some(_), ..) => true,
+        }
+    }
+
+    /// What kind of input `frame` brings, if it surely is one that begins a turn. Only the program knows
+    /// whether a later attempt at a connection or a call is new.
+    pub fn cause_of(&self, id: StreamId, frame: &Frame) -> Option<Cause> {
+        match frame {
+            Frame::Open(opening) if self.is_news(id, frame) => match **opening {
+                Opening::Ingress => Some(Cause::Request),
+                Opening::Resumable { claim, .. } if claim.is_new && claim.attempt == 1 => {
+                    Some(Cause::Request)
+                }
+                Opening::FromParent { attempt: 1, .. } => Some(Cause::Parent),
+                _ => None,
+            },
+            Frame::Data { offset, bytes } => {
+                let stream = self.placed.get(&id).filter(|it| it.received.offset == *offset)?;
+                messages_in(stream.messages.as_ref()?, bytes).next().map(|_| Cause::Message)
+            }
+            _ => None,
         }
     }
 

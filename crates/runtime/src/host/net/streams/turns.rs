@@ -70,11 +70,11 @@ impl Streams {
 
 impl Stream {
     /// An effect is over once its answer has ended, since a guest may never read that or close it. One
-    /// that the guest has closed is open for as long as its stream is kept.
+    /// that the guest has closed is open for as long as its stream is kept. A subscription awaits nothing.
     fn is_open_effect(&self) -> bool {
         matches!(self.opening.as_deref(), Some(Opening::Effect { .. }))
             && !matches!(self.place, Place::Dead { .. })
-            && (self.closed || self.ending().is_none())
+            && (self.closed || self.ending().is_none() && self.reply.is_none())
     }
 
     /// A message counts while the guest has read all that there is of it, and the rest is to come.
@@ -89,7 +89,7 @@ impl Stream {
     }
 
     /// The user's side of a WebSocket that the guest still reads.
-    fn messages(&self) -> Option<&Messages> {
+    pub(super) fn messages(&self) -> Option<&Messages> {
         let Dialogue::WebSocket { input, .. } = self.dialogue.as_deref()? else { return None };
         (!self.receiver.is_stopped()).then_some(input)
     }
