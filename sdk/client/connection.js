@@ -285,6 +285,7 @@ export class Connection {
     if (this.#isClosing) return this.#stop();
     const wasPaused = this.#lostAt !== undefined;
     this.#withdrawnMs += this.#sinceFirstOpen();
+    if (this.#withdrawnMs >= REPEAT_MS_MAX) return this.#fail({ status: 503, message: "the program cannot be reached, or has no room for another turn" });
     this.#stop();
     [this.#secret, this.#opens, this.#sinceFirstOpen, this.#lostAt] = [newSecret(), 0, undefined, undefined];
     living.add(this);

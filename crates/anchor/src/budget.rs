@@ -73,6 +73,11 @@ impl Budget {
         share.clamp(*self.shares.start(), *self.shares.end()).saturating_sub(of_program)
     }
 
+    /// Whether more is held than one program could, so that it is the whole that limits each share.
+    pub fn is_mostly_held(&self) -> bool {
+        self.held > self.limit / 2
+    }
+
     /// Lets `program` hold `amount` more, unless that would be more than its share.
     pub fn take(&mut self, program: ProgramId, app: &str, amount: usize) -> bool {
         let fits = amount <= self.room(program, app);

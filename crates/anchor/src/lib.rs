@@ -28,6 +28,7 @@ mod metrics;
 mod monitor;
 mod node;
 mod outside;
+mod overload;
 mod pace;
 mod questions;
 mod relay;

@@ -18,6 +18,9 @@ pub static ADDED_DELAY: LazyLock<HistogramVec> = LazyLock::new(|| {
 pub static RESETS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     counter("resets", "Users' connections that were broken off or turned away.", &["app"])
 });
+pub static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    counter("refused_requests", "Requests that got no turn in time, and were refused.", &["app"])
+});
 pub static EFFECTS: LazyLock<IntCounterVec> =
     LazyLock::new(|| counter("effects", "Effects begun.", &["app"]));
 pub static REPEATS: LazyLock<IntCounterVec> =
@@ -38,12 +41,16 @@ fn counter(name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
 /// Prometheus sees no increase in a counter that it first finds at one.
 pub fn begin_at_zero(app: &str) {
     [&STALLS, &ADDED_DELAY].into_iter().for_each(|it| _ = it.with_label_values(&[app]));
-    [&RESETS, &EFFECTS, &REPEATS].into_iter().for_each(|it| _ = it.with_label_values(&[app]));
+    [&RESETS, &REFUSALS, &EFFECTS, &REPEATS]
+        .into_iter()
+        .for_each(|it| _ = it.with_label_values(&[app]));
 }
 
 pub fn forget(app: &str) {
     [&STALLS, &ADDED_DELAY].into_iter().for_each(|it| _ = it.remove_label_values(&[app]));
-    [&RESETS, &EFFECTS, &REPEATS].into_iter().for_each(|it| _ = it.remove_label_values(&[app]));
+    [&RESETS, &REFUSALS, &EFFECTS, &REPEATS]
+        .into_iter()
+        .for_each(|it| _ = it.remove_label_values(&[app]));
     for family in FAILED_EFFECTS.collect() {
         for label in family.get_metric().iter().flat_map(|it| it.get_label()) {
             if label.name() == "outcome" {

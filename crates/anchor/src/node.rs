@@ -200,6 +200,7 @@ impl Anchor {
         );
         let handover = Handover(hub.clone());
         let mut tasks = JoinSet::new();
+        scheduler.spawn(crate::overload::watch(hub.clone()));
         tasks.spawn(scheduler.run_primary());
         tasks.spawn(ingress::listen(hub.clone(), handover.gate(users), tls));
         tasks.spawn(link::listen(hub.clone(), handover.gate(links)));
@@ -449,6 +450,10 @@ impl Anchor {
         self.report_end_of_repeats(&report);
         round.forgotten.iter().for_each(|program| self.hub.directory.forget(*program));
         round.forgotten.into_iter().for_each(|program| self.hub.children.forget(program));
+        let lacks_cores = self.hub.switchboard().overload.is_refusing();
+        if lacks_cores || self.hub.switchboard().is_full() {
+            report(AnchorReport::Overloaded { lacks_cores });
+        }
         let full = self.hub.switchboard().poll_turning_away();
         if !full.is_empty() {
             report(AnchorReport::TurningAway(full));

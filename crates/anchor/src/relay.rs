@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use driftwood_protocol::stream::{Ending, Failure};
+use driftwood_protocol::timeouts::ADMISSION_WAIT_MAX;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -24,6 +25,8 @@ use crate::wire::Wire;
 /// How long a new user waits for a program that has not attached. Once the connection has been
 /// announced to the program, there is no timeout.
 pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(120);
+/// A user who has closed its side has most likely gone. It is let in only if there is room at once.
+const HUNG_UP_WAIT_MAX: Duration = Duration::from_millis(200);
 /// How long a peer has to read the final error and close its side, if the stream was broken off.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A resuming user is absent after two or three such periods of silence. That is later than its client
@@ -84,6 +87,8 @@ enum Writing {
 enum Limit {
     None,
     Attach,
+    /// How long its request may wait for a turn.
+    Admission(Duration),
     Close,
     Linger,
     Silence,
@@ -191,6 +196,7 @@ impl Relay {
                 && !self.port.with(|stream| stream.must_stay());
             match limit {
                 Limit::Attach => self.port.with(|stream| stream.cut(Failure::Unreachable)),
+                Limit::Admission(_) => self.port.with(Stream::refuse),
                 Limit::Silence if self.has_waited_in_vain() => {
                     self.port.with(|stream| stream.cut(Failure::Unreachable));
                 }
@@ -278,6 +284,7 @@ impl Relay {
                 }
                 (_, Limit::None) => Timer::Off,
                 (_, Limit::Attach) => Timer::Fixed(limit, Box::pin(sleep(ATTACH_TIMEOUT))),
+                (_, Limit::Admission(time)) => Timer::Fixed(limit, Box::pin(sleep(time))),
                 (_, Limit::Silence) => Timer::Fixed(limit, Box::pin(sleep(SILENCE_PERIOD))),
                 (_, Limit::Close) => Timer::Fixed(limit, Box::pin(sleep(CLOSE_TIMEOUT))),
                 (_, Limit::Linger) => {
@@ -293,6 +300,9 @@ impl Relay {
 fn limit(stream: &Stream, session: &Session, writing: Writing, reading: bool) -> Limit {
     match (writing, stream.is_closed_by_program() || !reading && writing != Writing::Open) {
         _ if stream.is_cut() => Limit::Close,
+        _ if stream.is_waiting() && !stream.is_orphaned() => {
+            Limit::Admission(if reading { ADMISSION_WAIT_MAX } else { HUNG_UP_WAIT_MAX })
+        }
         _ if session.checks_silence() && !stream.is_orphaned() => Limit::Silence,
         (Writing::Failed, true) => Limit::Close,
         (Writing::ResetDue | Writing::Answered, _) | (_, true) => Limit::Linger,

@@ -46,6 +46,12 @@ pub enum Mail {
     Anchors(Anchors),
     /// That anchor wants the program to attach.
     Sought(Boot),
+    /// Whether requests wait at that anchor for a turn.
+    Waiting(Boot, bool),
+    /// The turn that it waits for may begin.
+    LetIn,
+    /// Whether its app has a limit on turns.
+    Limited(bool),
     Permit(Permit),
     /// The anchor knows of this version of the program's access.
     AccessKnown(Boot, AccessVersion),

@@ -4,11 +4,11 @@
 //! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
 //! factor that grows with the wait:
 //!
-//! | Wait for each turn on a core | none | 5 ms | 45 ms | 600 ms |
+//! | Wait for each turn on a core | none | 16 ms | 45 ms | 600 ms |
 //! |---|---|---|---|---|
-//! | Load, if no core is idle | 0.9 | 1 | 1.2 | 2 |
+//! | Load, if no core is idle | 0.8 | 1 | 1.2 | 2 |
 //!
-//! `journal/one-measure-of-pressure.md` has the sweeps that this is fitted to.
+//! `journal/one-measure-of-pressure.md` and `journal/admitting-turns.md` have the sweeps that this is fitted to.
 
 use std::time::Duration;
 
@@ -19,15 +19,20 @@ use crate::incarnation::Waits;
 use crate::platform::CpuTimes;
 
 /// Cores that are all busy, with nobody waiting for them, are not yet too few.
-const FACTOR_WITHOUT_WAIT: f64 = 0.9;
-/// At this wait the factor is higher by one. It grows with the square root, since past the limit guests pile up.
+/// A busier executor works in larger batches, so its cores are full at under half of its capacity.
+const FACTOR_WITHOUT_WAIT: f64 = 0.8;
+/// The wait at which the factor is 1. With longer ones, the dearest answers fall behind their models.
+const FULL_WAIT: Duration = Duration::from_millis(16);
+/// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
+/// the next unit.
+const FACTOR_BELOW_ROOT: f64 = 0.9;
 const WAIT_PER_FACTOR: Duration = Duration::from_millis(500);
 /// Guests that one tick wakes together wait up to this long for each other, with cores to spare.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
 /// A wait is averaged over so many runs a second at least, so that the last one fades on an idle executor.
 const RUNS_PER_SECOND_MIN: f64 = 4.0;
 /// The journal is short once every commit has taken this long,
-const SLOW_COMMIT: Duration = Duration::from_millis(500);
+pub const SLOW_COMMIT: Duration = Duration::from_millis(500);
 /// and that has lasted for longer than one hiccup of a disk.
 const SLOW_COMMITS_FOR: Duration = Duration::from_secs(3);
 
@@ -51,6 +56,8 @@ pub struct PressureGauge {
     rates: Rates,
     /// When the present row of slow commits began, and when the last of them was seen.
     slow_commits: Option<(Duration, Duration)>,
+    /// The cores that waiting turns would take.
+    unmet: f64,
 }
 
 /// Averages, for each second. Of a time, that is a number of cores or of guests.
@@ -66,7 +73,7 @@ struct Rates {
 impl PressureGauge {
     /// It follows most of a change within `window`, if it gets samples more often than that.
     pub fn new(window: Duration) -> Self {
-        Self { window, last: None, rates: Rates::default(), slow_commits: None }
+        Self { window, last: None, rates: Rates::default(), slow_commits: None, unmet: 0.0 }
     }
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
@@ -83,6 +90,21 @@ impl PressureGauge {
             let since = self.slow_commits.map_or(now, |(since, _)| since);
             self.slow_commits = (each >= SLOW_COMMIT).then_some((since, now));
         }
+    }
+
+    /// Since turns wait once the load is 1, it would otherwise never say by how much the demand is higher.
+    pub fn set_unmet_cores(&mut self, cores: f64) {
+        self.unmet = cores;
+    }
+
+    /// The cores that the executor and its guests use.
+    pub fn used_cores(&self) -> f64 {
+        self.rates.used
+    }
+
+    /// Whether the last commits were slow, for however short a time.
+    pub fn has_slow_commits(&self) -> bool {
+        self.slow_commits.is_some()
     }
 
     fn average(&mut self, passed: Duration, before: &Sample, sample: &Sample) {
@@ -111,9 +133,14 @@ impl PressureGauge {
         // An idle core is lost too if guests wait long beside it, as they do behind a saturated I/O thread.
         let out_of_reach = (allowed - used).min(waiting - runs * USUAL_WAIT.as_secs_f64());
         let lost = taken.max(out_of_reach);
-        let factor = FACTOR_WITHOUT_WAIT + (wait / WAIT_PER_FACTOR.as_secs_f64()).sqrt();
+        let near =
+            FACTOR_WITHOUT_WAIT + (1.0 - FACTOR_WITHOUT_WAIT) * wait / FULL_WAIT.as_secs_f64();
+        let far = FACTOR_BELOW_ROOT + (wait / WAIT_PER_FACTOR.as_secs_f64()).sqrt();
+        let factor = near.min(far);
+        // Retries swell what waits, and an autoscaler should not follow them.
+        let unmet = if allowed > 0.0 { allowed * (self.unmet / allowed).ln_1p() } else { 0.0 };
         let load = Load {
-            demand_millicores: millicores(used * factor),
+            demand_millicores: millicores(used * factor + unmet),
             supply_millicores: millicores(allowed - lost),
         };
         Pressure {
@@ -204,7 +231,7 @@ mod tests {
 
     #[test]
     fn the_load_rises_with_use_and_then_with_waits_and_passes_one_between_the_two() {
-        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 12.0), (4.0, 80.0), (4.0, 600.0)];
+        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 20.0), (4.0, 80.0), (4.0, 600.0)];
         let pressures = steps.map(|(used, waiting)| settled(alone(used, waiting)));
         let loads = pressures.map(|it| it.load.ratio());
         assert!(loads.is_sorted_by(|one, next| one + 0.1 < *next), "{loads:?}");
@@ -238,7 +265,7 @@ mod tests {
     #[test]
     fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
         let limited = |used, of_quota| {
-            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 4.0, ..Scene::default() };
+            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 10.0, ..Scene::default() };
             settled(Scene { used, of_quota, ..scene }).load.ratio()
         };
         assert!(limited(1.0, 1.0) < SPARE_LOAD);

@@ -12,7 +12,6 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
-use driftwood_protocol::pressure::Pressure;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
@@ -31,10 +30,10 @@ use crate::idlers::{self, Idlers};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage, Waits};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::preloads::Preloads;
-use crate::pressure::{PressureGauge, Sample};
 use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
+use crate::sampler::{Sampler, Use};
 use crate::succession::Succession;
 use crate::usage::UsageMeter;
 
@@ -43,17 +42,17 @@ pub const TICK: Duration = Duration::from_millis(250);
 const EXTRA_HEAP_EVERY: Duration = Duration::from_secs(1);
 /// As many as the controller moves off an executor at a time.
 const LARGEST_MAX: usize = 8;
-/// Placement should not follow one burst, and a scrape should see more than the last moment.
-const PRESSURE_WINDOW: Duration = Duration::from_secs(1);
 
 /// An incarnation's task, kept after it has ended until the controller says to forget it.
 struct Slot {
     id: Incarnation,
-    app: Box<str>,
+    app: Arc<str>,
     mailbox: Mailbox,
     gauges: Arc<Gauges>,
     /// What the gauges showed at the last tick.
     counted: Usage,
+    /// The same at the last sample.
+    sampled: (Duration, Waits),
     _task: Box<dyn Send + Sync>,
 }
 
@@ -75,9 +74,7 @@ pub struct Supervisor {
     active: BTreeSet<ProgramId>,
     stirred: Stirred,
     usage: UsageMeter,
-    /// Those of all guests of this boot.
-    waits: Waits,
-    pressure: PressureGauge,
+    sampler: Sampler,
     forgotten: Forgotten,
     wall: WallClock,
     /// What a leader last said of long sleepers' clock, and when.
@@ -116,8 +113,7 @@ impl Supervisor {
             active: BTreeSet::new(),
             stirred: Stirred::default(),
             usage: UsageMeter::default(),
-            waits: Waits::default(),
-            pressure: PressureGauge::new(PRESSURE_WINDOW),
+            sampler: Sampler::default(),
             forgotten: Forgotten::default(),
             wall: WallClock::default(),
             sleep_time: None,
@@ -282,6 +278,7 @@ impl Supervisor {
         if self.wall.handle_reading(wall, now).is_some_and(i64::is_positive) {
             self.post_to_all(|| Mail::WallClockSet);
         }
+        self.sample();
         let durable = self.ports.log.durable();
         // After `durable`, so that no chunk before that is of a program which is passed over.
         self.active.extend(self.stirred.lock().drain(..));
@@ -316,7 +313,6 @@ impl Supervisor {
             vitals.busy_us = vitals.busy_us.saturating_add(micros(counted.busy - before.busy));
             self.usage.add(*program, counted.busy - before.busy, counted.memory_bytes);
             vitals.events += counted.events - before.events;
-            self.waits += counted.waits - before.waits;
             counted.memory_bytes > 0
                 || counted.is_stuck
                 || *counted != before
@@ -325,7 +321,7 @@ impl Supervisor {
         if let stuck @ 1.. = self.active_slots().filter(|slot| slot.counted.is_stuck).count() {
             self.ports.restorer.layers.cache.suspect_slowness(stuck);
         }
-        vitals.pressure = self.measure_pressure(now, Duration::from_micros(vitals.busy_us));
+        (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);
@@ -366,18 +362,41 @@ impl Supervisor {
         }
     }
 
-    fn measure_pressure(&mut self, now: Duration, guests_cpu: Duration) -> Pressure {
-        let Ports { platform, log, restorer, .. } = &*self.ports;
-        let sample = Sample {
-            cpu: platform.cpu_times().unwrap_or_default(),
-            guests_cpu,
-            waits: self.waits,
-            commits: log.durable().0,
-            commit_time: Duration::from_micros(restorer.layers.meters.commit_us.get()),
-            is_short_of_memory: platform.is_short_of_memory(),
-        };
-        self.pressure.handle_sample(now, sample);
-        self.pressure.pressure()
+    /// Waits until it is time for [`Self::sample`], between two ticks. Cancel safe.
+    pub fn sample_due(&self) -> impl Future<Output = ()> + use<> {
+        let (ports, at) = (self.ports.clone(), self.sampler.next_at());
+        async move { ports.admission.until_busy_after(at).await }
+    }
+
+    pub fn sample(&mut self) {
+        self.active.extend(self.stirred.lock().drain(..));
+        let mut uses = Vec::new();
+        for program in &self.active {
+            let Some(Slot { gauges, sampled, app, .. }) = self.slots.get_mut(program) else {
+                continue;
+            };
+            let Usage { busy, waits, .. } = gauges.get();
+            let before = std::mem::replace(sampled, (busy, waits));
+            if before != *sampled {
+                let (cpu, waits) = (busy - before.0, waits - before.1);
+                uses.push(Use { program: *program, app: app.clone(), cpu, waits });
+            }
+        }
+        self.sampler.sample(&self.ports, &uses);
+    }
+
+    /// At most so many of the app's programs here get a turn.
+    #[allow(dead_code, reason = "it is for quotas of turns")]
+    pub fn limit_turns(&mut self, app: &str, limit: Option<u32>) {
+        let had_limit = self.ports.admission.with(|it, now| {
+            let had_limit = it.has_limit(app);
+            it.set_limit(now, app, limit);
+            had_limit
+        });
+        if had_limit != limit.is_some() {
+            let slots = self.slots.values().filter(|slot| *slot.app == *app);
+            slots.for_each(|slot| _ = slot.mailbox.send(Mail::Limited(limit.is_some())));
+        }
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {
@@ -447,6 +466,9 @@ impl Supervisor {
         if self.early_stops.remove(&id) {
             _ = mailbox.send(Mail::Stop);
         }
+        if self.ports.admission.with(|it, _| it.has_limit(&assignment.spec.app)) {
+            _ = mailbox.send(Mail::Limited(true));
+        }
         self.ports.links.register(id.program, mailbox.clone());
         self.idle_times.handle_start(id, &assignment.spec.app);
         let span = tracing::info_span!("program", name = assignment.spec.name, epoch = id.epoch.0);
@@ -460,7 +482,15 @@ impl Supervisor {
         };
         let run = self.drivers.follow(id.program, run.instrument(span));
         let task = self.ports.platform.spawn_incarnation(Box::pin(run));
-        let slot = Slot { id, app, mailbox, gauges, counted: Usage::default(), _task: task };
+        let slot = Slot {
+            id,
+            app,
+            mailbox,
+            gauges,
+            counted: Usage::default(),
+            sampled: Default::default(),
+            _task: task,
+        };
         self.slots.insert(id.program, slot);
     }
 

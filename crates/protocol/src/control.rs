@@ -508,6 +508,8 @@ pub struct Vitals {
     pub downloading: Vec<ProgramId>,
     /// How near it is to its limit. Failovers may come even when it is past that.
     pub pressure: Pressure,
+    /// The turns that wait for that to fall.
+    pub queue: crate::pressure::Queue,
     /// As in [`LogProgress`].
     pub paused_ms: u64,
     /// The few programs with the most linear memory, largest first, if its own is over half full.
@@ -743,6 +745,11 @@ pub enum AnchorReport {
     /// These programs have no room for more users, and have turned some away. Sent in each
     /// [`INQUIRY_PERIOD`](crate::timeouts::INQUIRY_PERIOD) while there are any.
     TurningAway(Vec<ProgramId>),
+    /// It refuses new requests for want of cores, or else of descriptors. Sent as often, while it does.
+    Overloaded {
+        /// Which of the two.
+        lacks_cores: bool,
+    },
     /// Repeated until it is answered.
     Child(ChildRequest),
     /// Likewise, with a number for the answer to carry.

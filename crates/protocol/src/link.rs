@@ -92,6 +92,10 @@ pub enum ToAnchor {
     LookedUp(Box<LookedUp>),
     /// The leader's secrets and logins, first on each link and whenever they change.
     Credentials(EncryptedCredentials),
+    /// Whether new requests must wait for `LetIn`. On a new link they need not, until this says so.
+    AskFirst(bool),
+    /// The answer to `Waiting`. It says nothing of the program's state, so it does not pass the gate.
+    LetIn(ProgramId),
     /// The leader's answer to `Errand`.
     ErrandDone(Box<ErrandDone>),
 }
@@ -148,6 +152,8 @@ pub enum FromAnchor {
     Gathered(ProgramId, Serial, Frame),
     /// The answer to `Access`. Whatever follows it was admitted with that in mind.
     AccessKnown(ProgramId, AccessVersion),
+    /// Whether requests wait here for a turn of this program, which has not been told of them.
+    Waiting(ProgramId, bool),
     /// The answer to `Ping`.
     Pong(Round),
     /// Those of these programs that are on this executor should attach.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// Below this load an executor has cores to spare.
 pub const SPARE_LOAD: f64 = 0.8;
-/// Past this its programs fall behind their input.
+/// Past this its programs would fall behind their input, so new turns wait.
 pub const FULL_LOAD: f64 = 1.0;
 /// From here on it is short of cores, and takes no new programs.
 pub const SHORTAGE_LOAD: f64 = 1.2;
@@ -37,6 +37,15 @@ impl Pressure {
     }
 }
 
+/// The turns that wait for an executor to have room. Those that only a quota holds back are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Queue {
+    /// How many programs have one.
+    pub turns: u64,
+    /// How long the oldest has waited.
+    pub longest_wait_ms: u64,
+}
+
 /// Why an executor should be given no new work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,7 +61,7 @@ pub enum Shortage {
 /// The demand for cores and their supply, on one executor or on several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// The cores that are in use, and more the longer that guests wait for them.
+    /// The cores that are in use, and more the longer that guests wait for them. Turns that wait add what they need.
     pub demand_millicores: u64,
     /// The cores that are allowed, less those that guests wait for and cannot get.
     pub supply_millicores: u64,

@@ -102,6 +102,10 @@ pub const SESSION_SILENCE_MAX: Duration = ms(60_000);
 pub const EXECUTOR_GATHERS: Duration = Duration::from_micros(1_500);
 /// What anchors leave of `max_delay` for that.
 pub const ANCHOR_LEAVES: Duration = ms(3);
+/// A request that has waited this long for a turn is refused. Its user is promised an answer within 5 s.
+pub const ADMISSION_WAIT_MAX: Duration = ms(4_000);
+/// How long that user is told to wait before it tries again.
+pub const RETRY_AFTER: Duration = ms(1_000);
 /// How often an executor pings an anchor.
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.

@@ -200,7 +200,9 @@ impl<L: AsyncRead + AsyncWrite + Unpin> Carrier<'_, L> {
                 return Ok(None);
             }
             if self.connection.is_withdrawn() {
-                return Err(io::Error::other("no executor reaches the anchor"));
+                return Err(io::Error::other(
+                    "no executor reaches the anchor, or has room for a turn",
+                ));
             }
             let connection = &mut self.connection;
             output.extend(connection.poll_output());

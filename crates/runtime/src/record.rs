@@ -132,6 +132,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 }
                 Arrival::RefuseContent(hash) => Stored::RefuseContent { hash },
                 Arrival::Dialled(Key(stream)) => Stored::Dialled { stream },
+                Arrival::EarlyPong(Key(stream), bytes) => Stored::EarlyPong { stream, bytes },
                 Arrival::KeepName(name) => Stored::KeepName { name },
                 Arrival::MoveAnswer(Key(stream)) => Stored::MoveAnswer { stream },
                 Arrival::CondenseNames => Stored::CondenseNames,
@@ -211,6 +212,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Stored::RefuseContent { hash } => Arrival::RefuseContent(hash),
             Stored::Dialled { stream } => Arrival::Dialled(Key(stream)),
+            Stored::EarlyPong { stream, bytes } => Arrival::EarlyPong(Key(stream), bytes),
             Stored::KeepName { name } => Arrival::KeepName(name),
             Stored::MoveAnswer { stream } => Arrival::MoveAnswer(Key(stream)),
             Stored::CondenseNames => Arrival::CondenseNames,

@@ -26,6 +26,7 @@ mod lost_holders;
 mod nemesis;
 mod operator;
 mod outages;
+mod overload;
 mod peers;
 mod quiet_links;
 mod scenario;

@@ -19,7 +19,7 @@ use crate::operator::Operator;
 use crate::peers::server;
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
-use crate::{changes, long_sleeps, outages, quiet_links, short_links, unsaved_anchor};
+use crate::{changes, long_sleeps, outages, overload, quiet_links, short_links, unsaved_anchor};
 
 const SUSTAINED_LASTS: Duration = Duration::from_secs(40);
 /// Stalls count from the last random fault, so the sustained one must outlast that by the stall
@@ -98,6 +98,10 @@ pub enum Scenario {
     ClosedRequests,
     /// That parent is stopped while the journal is out, with most of those requests still in its host.
     StopAmidClosedRequests,
+    /// Far more turns come than the executors have room for, amid random faults, kills or replacements of anchors.
+    Overload,
+    /// The same with webhooks, beside a parent that keeps its child busy.
+    OverloadOfRequests,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -225,6 +229,8 @@ impl FromStr for Scenario {
             Self::LongSleeps,
             Self::ClosedRequests,
             Self::StopAmidClosedRequests,
+            Self::Overload,
+            Self::OverloadOfRequests,
         ];
         let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -232,7 +238,13 @@ impl FromStr for Scenario {
 }
 
 pub async fn play(scenario: Option<Scenario>) {
+    let is_overloaded = matches!(scenario, Some(Scenario::Overload | Scenario::OverloadOfRequests));
     let (scenario, lulls) = match scenario {
+        Some(Scenario::Overload) => match chance::within(0..4) {
+            0 => (Scenario::Resuming, Lulls::None),
+            1 => (Scenario::Random, Lulls::WithAlarms),
+            _ => (chance::pick(&WHILE_RESUMING[..3]), Lulls::None),
+        },
         // A fork's alarm could not be told from its parent's.
         Some(Scenario::LongSleeps) if chance::one_in(5) => (Scenario::Changes, Lulls::Plain),
         Some(Scenario::LongSleeps) => (Scenario::draw(), Lulls::WithAlarms),
@@ -246,7 +258,7 @@ pub async fn play(scenario: Option<Scenario>) {
     let may_block = !scenario.strands_users()
         && scenario != Scenario::LastCopy(Risk::FreshFork)
         && (scenario != Scenario::Changes || chance::one_in(3));
-    let executors = scenario.executors();
+    let executors = scenario.executors().or(is_overloaded.then_some(3));
     let cluster = Cluster::start(tempo_ms, lulls, scenario == Scenario::Random, executors, |it| {
         scenario.limits(it)
     });
@@ -255,7 +267,13 @@ pub async fn play(scenario: Option<Scenario>) {
         matches!(scenario, Scenario::LastCopy(Risk::FreshFork) | Scenario::Outages);
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
-    let operator = Operator::new(cluster, may_block);
+    if is_overloaded {
+        cluster.history().overloaded_until = overload::LASTS;
+    }
+    let operator = Operator::new(cluster, may_block && !is_overloaded);
+    if scenario == Scenario::OverloadOfRequests {
+        return overload::play_requests(&operator).await;
+    }
     if matches!(scenario, Scenario::ClosedRequests | Scenario::StopAmidClosedRequests) {
         let is_stopped = scenario == Scenario::StopAmidClosedRequests;
         return crate::closed_requests::play(&operator, is_stopped).await;
@@ -265,22 +283,26 @@ pub async fn play(scenario: Option<Scenario>) {
         operator.tasks.spawn(long_sleeps::watch(operator.clone()));
     }
     let opening = operator.tasks.spawn(open(operator.clone()));
-    if scenario.awaits_programs() || !chance::one_in(10) {
+    if scenario.awaits_programs() || is_overloaded || !chance::one_in(10) {
         opening.await.expect("it does not panic");
     }
+    if is_overloaded {
+        overload::crowd(&operator).await;
+    }
     let has_lost_disk = inject(&operator, scenario).await;
+    if is_overloaded {
+        sleep(overload::LASTS.saturating_sub(now())).await;
+    }
     recover(&operator, has_lost_disk).await;
 }
 
 /// Returns whether a disk was lost.
 async fn inject(operator: &Operator, scenario: Scenario) -> bool {
     match scenario {
-        Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => {
-            unreachable!("another has been drawn in its place")
-        }
-        Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => {
-            unreachable!("it has programs of its own")
-        }
+        Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => unreachable!(),
+        Scenario::Overload => unreachable!("another has been drawn in the place of each of these"),
+        Scenario::OverloadOfRequests => unreachable!("it has programs of its own"),
+        Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,
         Scenario::RandomOf(fault) => random_faults(operator, Some(fault)).await,

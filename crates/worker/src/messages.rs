@@ -79,6 +79,10 @@ pub enum Command {
     },
     /// Whether the program's effects must wait. It comes before `GoLive`, and whenever it changes.
     Hold(Hold),
+    /// From now on, new turns wait for leave. It comes before `GoLive`, and whenever it changes.
+    Admission(Asking),
+    /// The answer to [`Event::Waiting`].
+    LetIn,
     /// End replay. The guest's clock goes on from where its last live incarnation's stopped.
     GoLive {
         /// That incarnation's uptime by then.
@@ -133,6 +137,15 @@ pub enum Command {
     Cut(Cut),
     /// Run the program with no anchors and no alarms, for so long by its own clock. Its waits take no time.
     Rehearse(Duration),
+}
+
+/// Which of the turns that users and alarms begin must wait for leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Asking {
+    /// Those that do not go on with a live exchange, as each piece of a user's speech does.
+    ForNewWork,
+    /// All of them, since the program's app has a quota.
+    Always,
 }
 
 /// An input whose delay an anchor is timing.
@@ -201,6 +214,12 @@ pub enum Event {
     /// Its last turn has begun or been finished, in the chunk just before this. One also follows `Live`,
     /// if the program has had any turn.
     Turn(Turn),
+    /// A user's input or an alarm would begin a turn, and waits for `LetIn`. So does what follows it on its
+    /// stream. A [`Self::Turn`] that is under way ends the wait too, since they then join it.
+    Waiting {
+        /// Whether a request is among what waits.
+        has_request: bool,
+    },
     /// The program is strict, and will not run on until it is told that its chunks are durable.
     AwaitingSync,
     /// The program's side of the attach handshake.

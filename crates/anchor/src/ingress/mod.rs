@@ -269,6 +269,9 @@ pub fn explain(refusal: Refusal) -> Notice {
         Refusal::TooManyConnections => {
             unavailable("the program or its app has too many connections; try again later")
         }
+        Refusal::Overloaded => {
+            unavailable("this anchor is overloaded; try again later, or use another of the URLs")
+        }
         Refusal::UrlRotated => route::unknown_url(),
         Refusal::Ended => Notice::new(StatusCode::GONE, "the program has ended"),
     }

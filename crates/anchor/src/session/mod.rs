@@ -428,6 +428,10 @@ fn explain(failure: Failure, stream: &Stream) -> (u16, StatusCode, &'static str)
         _ if stream.is_url_revoked() => {
             (POLICY_VIOLATION, StatusCode::NOT_FOUND, "this URL has been replaced")
         }
+        _ if stream.is_refused() => {
+            let reason = "there is no room for another turn just now; try again later";
+            (INTERNAL_ERROR, StatusCode::SERVICE_UNAVAILABLE, reason)
+        }
         Failure::AnchorLost => {
             (SERVICE_RESTART, StatusCode::SERVICE_UNAVAILABLE, "this anchor is restarting")
         }

@@ -396,6 +396,10 @@ impl Tunnel {
 
     fn finish(&mut self, ending: Ending, stream: &mut Stream, outbox: &mut Vec<u8>) {
         match ending {
+            Ending::Broken(_) if stream.is_refused() => {
+                encode_json(&ToClient::Withdrawn, None, outbox);
+                self.close(SERVICE_RESTART, outbox);
+            }
             Ending::Broken(Failure::AnchorLost) => self.close(SERVICE_RESTART, outbox),
             Ending::Broken(Failure::Unreachable) if stream.is_taken_up() => {
                 self.close(SERVICE_RESTART, outbox);

@@ -6,6 +6,7 @@
 //! balancer turns that into a 502. So it gets a stream of events that breaks off.
 
 use driftwood_http::{Headers, Notice, Request, Response};
+use driftwood_protocol::timeouts::RETRY_AFTER;
 use serde::{Deserialize, Serialize};
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -39,7 +40,7 @@ impl Recipient {
         }
         match status.as_u16() {
             401 => headers.add("WWW-Authenticate", "Bearer"),
-            429 => headers.add("Retry-After", "1"),
+            429 | 503 => headers.add("Retry-After", RETRY_AFTER.as_secs().to_string()),
             _ => {}
         }
         headers.add("Cache-Control", "no-store");

@@ -97,7 +97,7 @@ impl Switchboard {
                     }
                 }
                 None if is_new(serial) => {
-                    self.announce(link, slot);
+                    self.offer(link, slot);
                     continue;
                 }
                 None => self.streams[slot.0].orphan(),

@@ -175,6 +175,8 @@ impl Switchboard {
         program.standing = standing;
         if let Some(link) = program.link().and_then(|link| self.links.get(link)) {
             link.programs.insert(id);
+        } else {
+            self.suspend_waits(id);
         }
         self.review(id);
     }

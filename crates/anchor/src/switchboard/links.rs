@@ -50,6 +50,8 @@ pub struct Link {
     is_doubted: bool,
     has_leader: bool,
     pub pace: Pace,
+    /// Whether its executor wants new requests to wait for its word.
+    pub asks_first: bool,
     /// Messages whose order matters. They go before any stream's frames.
     pub notices: VecDeque<FromAnchor>,
     /// Streams with frames to send. They take turns, a frame at a time.

@@ -4,6 +4,7 @@
 //! something for them.
 
 mod access;
+mod admitting;
 mod attach;
 mod claim;
 mod finding;
@@ -41,6 +42,7 @@ use turned_away::TurnedAway;
 use witness::Unreported;
 
 use crate::budget::{Budget, DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
+use crate::overload::Overload;
 use crate::rhythm::period_within;
 
 /// The most users, and the most egress streams, that one program may have here.
@@ -77,6 +79,7 @@ pub enum Refusal {
     Ended,
     UrlRotated,
     TooManyConnections,
+    Overloaded,
 }
 
 #[derive(Clone, Debug)]
@@ -98,6 +101,7 @@ pub struct Switchboard {
     /// Those of them that were dialled. Room in either will do, so that users get no effect refused.
     dialled: Budget,
     turned_away: TurnedAway,
+    pub overload: Overload,
     timing: Option<timing::Timing>,
 }
 
@@ -122,6 +126,7 @@ impl Switchboard {
             descriptors,
             dialled,
             turned_away,
+            overload: Overload::default(),
             timing: None,
         }
     }
@@ -271,6 +276,8 @@ impl Switchboard {
             ToAnchor::Ping { echo, has_leader, pace } => {
                 self.links.handle_ping(link, echo, has_leader, pace)
             }
+            ToAnchor::AskFirst(asks_first) => self.links.get(link)?.asks_first = asks_first,
+            ToAnchor::LetIn(id) => self.handle_let_in(link, id),
             // The link gives these to the directory.
             ToAnchor::Named(..)
             | ToAnchor::LookedUp(..)
@@ -420,15 +427,19 @@ impl Switchboard {
         if self.phase != Phase::Serving {
             return Err(Refusal::Draining);
         }
+        // A user who has been here before is part of a turn that is under way.
+        if user.as_ref().is_none_or(|it| it.age.stated.is_zero()) && !self.overload.handle_request()
+        {
+            crate::metrics::REFUSALS.with_label_values(&[&self.programs[&id].app]).inc();
+            return Err(Refusal::Overloaded);
+        }
         let (opening, age) = user.map(|it| (it.opening, it.age)).unzip();
-        let slot = self.open_ingress(id, opening, age)?;
-        self.streams[slot.0].came_by_url = true;
-        Ok(slot)
+        self.open_ingress(id, opening, age, true)
     }
 
     /// The same for a parent's call. That is an effect, which a draining anchor still carries out.
     pub fn connect(&mut self, id: ProgramId, opening: Option<Opening>) -> Result<Slot, Refusal> {
-        self.open_ingress(id, opening, None)
+        self.open_ingress(id, opening, None, false)
     }
 
     fn open_ingress(
@@ -436,6 +447,7 @@ impl Switchboard {
         id: ProgramId,
         opening: Option<Opening>,
         age: Option<Age>,
+        came_by_url: bool,
     ) -> Result<Slot, Refusal> {
         if self.phase == Phase::Closed {
             return Err(Refusal::Draining);
@@ -460,8 +472,9 @@ impl Switchboard {
         let slot = self.insert(id, serial);
         self.streams[slot.0].set_opening(opening);
         self.streams[slot.0].first_asked = age;
+        self.streams[slot.0].came_by_url = came_by_url;
         if let Some(link) = link {
-            self.announce(link, slot);
+            self.offer(link, slot);
         }
         Ok(slot)
     }
@@ -574,6 +587,7 @@ impl Switchboard {
     /// Opens a user's stream towards a program that has admitted none of it.
     fn announce(&mut self, link: LinkId, slot: Slot) {
         let stream = &mut self.streams[slot.0];
+        stream.set_waiting(false);
         if let Some(Opening::Resumable { claim, .. }) = stream.opening.as_deref_mut()
             && !claim::complete(claim, stream.first_asked, self.programs[&stream.program].resume_ms)
         {
@@ -611,13 +625,14 @@ impl Switchboard {
         self.count_buffers(slot);
         let stream = &mut self.streams[slot.0];
         if stream.orphaned {
-            let id = stream.program;
+            let (id, serial) = (stream.program, stream.serial);
             let program = self.programs.get_mut(&id).expect("a record outlives its streams");
-            program.streams.remove(&stream.serial);
+            program.streams.remove(&serial);
             if stream.hung_up {
                 *program.stream_count(stream.serial) -= 1;
                 self.streams.remove(slot.0);
             }
+            self.end_wait(id, serial);
             self.review(id);
         } else if stream.has_pending_frames()
             && !stream.queued

@@ -1,6 +1,6 @@
 //! What an anchor keeps of one program, from its first peer or `Attach` until it may be forgotten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use driftwood_protocol::link::Serials;
@@ -36,6 +36,9 @@ pub struct Program {
     pub last_heard: Epoch,
     #[serde(skip)]
     pub streams: BTreeMap<Serial, Slot>,
+    /// Those of them that wait for a turn. After a handover, the next `Attach` finds them again.
+    #[serde(skip)]
+    pub waiting: BTreeSet<Serial>,
     /// These two include the streams that only their sockets still hold.
     #[serde(skip)]
     pub users: usize,

@@ -64,6 +64,14 @@ enum Continuity {
     Suspended,
 }
 
+/// How a new request stands with an executor that has little room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Queueing {
+    No,
+    Waiting,
+    Refused,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub(super) program: ProgramId,
@@ -106,6 +114,7 @@ pub struct Stream {
     #[serde(skip)]
     is_login_revoked: bool,
     continuity: Continuity,
+    queueing: Queueing,
     /// Whether its socket was dropped for its user's silence.
     #[serde(skip)]
     is_silent: bool,
@@ -336,6 +345,24 @@ impl Stream {
         self.close
     }
 
+    /// Whether it waits for its executor to have room for a turn.
+    pub fn is_waiting(&self) -> bool {
+        self.queueing == Queueing::Waiting
+    }
+
+    /// Ends that wait, if it is not over. No program will hear of the stream.
+    pub fn refuse(&mut self) {
+        if self.is_waiting() && !self.is_cut() {
+            self.queueing = Queueing::Refused;
+            self.cut(Failure::Unreachable);
+            self.orphan();
+        }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.queueing == Queueing::Refused
+    }
+
     /// Whether any incarnation may have been told of it.
     pub fn is_announced(&self) -> bool {
         self.link.is_some()
@@ -368,6 +395,7 @@ impl Stream {
             login: None,
             is_login_revoked: false,
             continuity: Continuity::Ends,
+            queueing: Queueing::No,
             is_silent: false,
             first_asked: None,
             is_admitted: false,
@@ -387,6 +415,21 @@ impl Stream {
             self.continuity = Continuity::Resumable;
         }
         self.opening = opening.map(Box::new);
+    }
+
+    /// Whether it is a user's request that no program can have had, on this stream or on another.
+    pub(super) fn may_be_refused(&self) -> bool {
+        let is_first = self.first_asked.map_or(self.is_waiting(), |it| it.stated.is_zero());
+        let is_new = match self.opening.as_deref() {
+            Some(Opening::Resumable { claim, .. }) => claim.is_new && is_first,
+            opening => opening.is_none() && self.came_by_url,
+        };
+        is_new && !self.is_announced()
+    }
+
+    pub(super) fn set_waiting(&mut self, is_waiting: bool) {
+        self.queueing = if is_waiting { Queueing::Waiting } else { Queueing::No };
+        self.wake();
     }
 
     pub(super) fn is_suspended(&self) -> bool {

@@ -12,7 +12,7 @@ use driftwood_protocol::timeouts::KEEPALIVE;
 use driftwood_protocol::{Frame, ProgramId, Serial};
 
 use super::{LinkId, Output, Slot, Standing, Switchboard};
-use crate::metrics::{self, ADDED_DELAY, EFFECTS, REPEATS, RESETS, STALLS};
+use crate::metrics::{self, ADDED_DELAY, EFFECTS, REFUSALS, REPEATS, RESETS, STALLS};
 
 /// A prime, so that streams which take turns are all sampled.
 const PROBE_ONE_IN: u64 = 23;
@@ -147,7 +147,8 @@ impl Switchboard {
             && why != Failure::PeerLost
             && !stream.is_suspended()
         {
-            RESETS.with_label_values(&[self.app(slot)]).inc();
+            let counter = if stream.is_refused() { &REFUSALS } else { &RESETS };
+            counter.with_label_values(&[self.app(slot)]).inc();
         }
     }
 }

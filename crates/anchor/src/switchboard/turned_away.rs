@@ -50,6 +50,10 @@ impl TurnedAway {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The programs to report. Call it once in each inquiry period.
     pub fn poll_report(&mut self) -> Vec<ProgramId> {
         self.0.retain(|_, it| !it.left.is_zero());

@@ -136,7 +136,7 @@ impl Filter for StatusView {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => StatusView {
             leader, term, format, executors_up, anchors_up, programs, failing_deletions, problems,
-            problem_details, store_nodes
+            problem_details, store_nodes, waiting_turns, longest_wait_ms
         });
         if grant.is_limited() {
             *self = std::mem::take(self).without_names();

@@ -25,7 +25,9 @@ impl Cluster {
         self.detector.handle_report(boot);
         self.anchors.handle_report(boot, &report, self.now);
         match report {
-            AnchorReport::Vitals { .. } | AnchorReport::TurningAway(_) => {}
+            AnchorReport::Vitals { .. }
+            | AnchorReport::TurningAway(_)
+            | AnchorReport::Overloaded { .. } => {}
             AnchorReport::Inquire(inquiries) => {
                 let fates = AnchorOrder::Fates(self.answer_inquiries(boot, inquiries));
                 self.outputs.push_back(Output::AnchorOrder(session, fates));

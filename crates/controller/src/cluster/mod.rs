@@ -51,6 +51,7 @@ mod last_output;
 mod long_sleep;
 mod membership;
 mod names;
+mod overload;
 mod pending_fork;
 mod pending_release;
 mod placement;

@@ -35,6 +35,7 @@ impl Cluster {
             Kind::Store.of(self.store_problem()),
             self.executor_problems(),
             self.journal_problems(),
+            self.overload_problems(),
             Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),
             self.console_problems(),
@@ -156,7 +157,7 @@ impl Cluster {
     }
 
     /// While other executors have room, programs move there and the problem passes.
-    fn kind_of_core_shortage(&self) -> Kind {
+    pub(super) fn kind_of_core_shortage(&self) -> Kind {
         let has_lasted = self.fleet.executors().values().any(|it| it.history.is_past_capacity());
         if has_lasted && self.fleet.load() > FULL_LOAD { Kind::Capacity } else { Kind::Executor }
     }
@@ -278,7 +279,9 @@ impl Cluster {
     }
 
     fn full_programs(&self) -> Option<String> {
-        let named = self.anchors.all().values().flat_map(|it| it.turning_away(self.now));
+        let with_room =
+            self.anchors.all().values().filter(|it| it.lacks_cores(self.now) != Some(false));
+        let named = with_room.flat_map(|it| it.turning_away(self.now));
         let full = named.filter_map(|id| self.fleet.programs().get(id));
         let full = full.filter(|it| it.record.outcome.is_none()).map(|it| &it.spec.name);
         Names::from_iter(BTreeSet::from_iter(full)).programs_are(

@@ -309,6 +309,8 @@ impl Cluster {
             leader: Some(self.leader.name.clone()),
             term: self.leader.term,
             format: Some(FormatView::CURRENT),
+            waiting_turns: self.waiting_turns().0,
+            longest_wait_ms: self.waiting_turns().1,
             executors_up: up(NodeRole::Executor),
             anchors_up: up(NodeRole::Anchor),
             programs: self.fleet.states(),

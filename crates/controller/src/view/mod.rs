@@ -72,6 +72,12 @@ pub struct StatusView {
     pub executors_up: usize,
     /// How many anchors serve.
     pub anchors_up: usize,
+    /// How many turns wait for their executors to have room. Those that a quota holds back are left out.
+    #[serde(default)]
+    pub waiting_turns: u64,
+    /// How long the oldest of them has waited.
+    #[serde(default)]
+    pub longest_wait_ms: u64,
     /// How many programs are in each state.
     pub programs: BTreeMap<ProgramState, usize>,
     /// How many programs and logs have data that the stores keep failing to delete, up to 64.

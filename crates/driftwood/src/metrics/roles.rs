@@ -47,6 +47,13 @@ impl Monitored for driftwood_executor::Monitor {
         let (pressure, help) = (it.pressure, "A guest's wait for a turn on a core.");
         page.gauge("load", LOAD_HELP, pressure.load.ratio());
         page.gauge("executor_core_wait_seconds", help, pressure.wait().as_secs_f64());
+        page.gauge("executor_waiting_turns", "Turns that wait for room.", it.queue.turns);
+        let longest_wait = it.queue.longest_wait_ms as f64 / 1e3;
+        page.gauge(
+            "executor_longest_turn_wait_seconds",
+            "That of the oldest of those.",
+            longest_wait,
+        );
         let is_overloaded = pressure.shortage.is_some();
         page.flag("executor_overloaded", "Whether it refuses new programs.", is_overloaded);
     }

@@ -13,6 +13,7 @@ use driftwood_protocol::{Boot, Checkpoint, Layer, Lineage, Position};
 use driftwood_runtime::Sleeper;
 use driftwood_worker::{Command, Event, LinkId};
 
+use crate::admission::Stage;
 use crate::holder::{Backlog, Point};
 use crate::layers::LayerError;
 use crate::mail::{Mail, News, Urgency};
@@ -64,6 +65,10 @@ pub enum Action {
     /// Store the end of stdout and stderr, and answer with [`Input::ConsoleSaved`].
     SaveConsole(Excerpt),
     Tell(News),
+    /// Tell the executor's admission where the program now stands.
+    Stage(Stage),
+    /// Let the anchor announce the requests that wait for it.
+    LetIn(Boot, LinkId),
     /// Report a replay that has been thrown away.
     Revoke(String),
     Successor(SuccessorAction),

@@ -4,6 +4,7 @@ use driftwood_protocol::turn::{Cause, Turn};
 
 use super::Program;
 use crate::Input;
+use crate::recorder::Ringing;
 
 impl Program {
     /// Its last turn, as far as it has run or been replayed.
@@ -22,6 +23,29 @@ impl Program {
     /// Inputs that have been delivered count only after the next [`Self::run`].
     pub fn turn_begun_by(&self, input: &Input) -> Option<Cause> {
         self.recorder.lock().turn_begun_by(input)
+    }
+
+    /// From now on an alarm that would begin a turn waits for [`Self::allow_alarm`].
+    pub fn bar_alarms(&mut self) {
+        self.recorder.lock().ringing = Ringing::Barred;
+    }
+
+    /// Whether one did in the last slice.
+    pub fn has_waiting_alarm(&self) -> bool {
+        self.recorder.lock().ringing == Ringing::Waiting
+    }
+
+    /// Lets it fire in the next.
+    pub fn allow_alarm(&mut self) {
+        let ringing = &mut self.recorder.lock().ringing;
+        if *ringing == Ringing::Waiting {
+            *ringing = Ringing::Allowed;
+        }
+    }
+
+    /// A count that changes whenever bytes pass on one of its raw connections.
+    pub fn raw_traffic(&self) -> u64 {
+        self.recorder.lock().state.host.net.streams.raw_traffic()
     }
 
     /// The last turn of a live program, if that has begun or been finished since the last call. The

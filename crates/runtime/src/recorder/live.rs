@@ -164,6 +164,9 @@ impl Recorder {
                 Input::Frame(id, frame) => {
                     streams.deduplicate(*id, frame).map(|new| new.map(Record::Network))
                 }
+                Input::Delayed(id, frame) => {
+                    Ok(streams.early_pong(*id, frame).map(Record::Network))
+                }
                 Input::Route(route) => Ok(streams.deduplicate_route(*route).map(Record::Network)),
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))

@@ -22,7 +22,7 @@ use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FormatLevel, JournalMode, Spec, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::own_host::ALARMS_BYTES_MAX;
+pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing};
 pub(crate) use self::survey::Surveyor;
 pub use self::survey::{Cause, Juncture, Survey, Written};
 use crate::chunk::{Boundary, Reader, Writer};
@@ -111,6 +111,8 @@ pub(crate) struct Recorder {
     pub inbox: VecDeque<Input>,
     /// Whether alarms wait for a release. It needs no record, since only a live program fires them.
     pub holds_alarms: bool,
+    /// The same for an alarm that would begin a turn, until its embedder has room for that.
+    pub ringing: Ringing,
     /// Whether the clock stands still. That needs no record either.
     pub is_paused: bool,
     pub memory_bytes: usize,
@@ -167,6 +169,7 @@ impl Recorder {
             pause: None,
             inbox: VecDeque::new(),
             holds_alarms: false,
+            ringing: Ringing::Free,
             is_paused: false,
             memory_bytes: 0,
             table_bytes: 0,

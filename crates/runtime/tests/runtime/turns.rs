@@ -135,7 +135,8 @@ fn a_subscription_to_events_keeps_no_turn_open_and_any_other_get_does() {
         under_every_disruption(|guest| {
             let (_, user) = accept(guest);
             let server = guest.connect("model:80").unwrap();
-            let request = format!("GET / HTTP/1.1\r\nHost: model\r\nAccept: {accept_header}\r\n\r\n");
+            let request =
+                format!("GET / HTTP/1.1\r\nHost: model\r\nAccept: {accept_header}\r\n\r\n");
             guest.write(server, &request).unwrap();
             guest.write(user, ANSWER).unwrap();
             guest.close(user);
@@ -199,6 +200,40 @@ fn an_alarm_begins_a_turn_and_setting_one_does_not() {
         assert_turn(guest, 1, Alarm, UNDER_WAY);
         assert_eq!(alarms::rings(guest), ["a"]);
         assert_turn(guest, 1, Alarm, FINISHED);
+    });
+}
+
+#[test]
+fn a_barred_alarm_waits_for_leave_unless_it_would_join_a_turn() {
+    let guest = &mut ScriptedGuest::new();
+    alarms::set(guest, "a", alarms::NINE);
+    guest.program.bar_alarms();
+    guest.world.advance(3600 * SECOND);
+    guest.run_until_idle();
+    assert!(guest.program.has_waiting_alarm() && guest.program.last_turn().is_none());
+    guest.program.allow_alarm();
+    assert_turn(guest, 1, Alarm, UNDER_WAY);
+    alarms::set(guest, "b", alarms::NINE);
+    assert_eq!(alarms::rings(guest), ["a", "b"]);
+}
+
+#[test]
+fn a_pong_that_waits_behind_a_message_is_copied_ahead_and_begins_no_turn() {
+    const PONG: &[u8] = b"\x8a\x81\0\0\0\0a";
+    under_every_disruption(|guest| {
+        let (user, fd) = open_websocket(guest);
+        for bytes in [b"\x81\x81\0\0\0\0b", PONG] {
+            let frame =
+                Frame::Data { offset: driftwood_protocol::Offset(999), bytes: bytes.into() };
+            guest.program.deliver(Input::Delayed(user, frame));
+        }
+        guest.run_until_idle();
+        guest.start_read(fd);
+        let page = guest.outcome().unwrap().unwrap();
+        assert_eq!(page.bytes(DATA, page.word(OUT)), PONG);
+        assert_turn(guest, 1, Request, FINISHED);
+        guest.peer(user).sender.write(b"\x01\x01c");
+        assert_eq!(guest.read(fd).unwrap(), "\x01\x01c");
     });
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driftwood_checkpoint::{Cache, Store};
 use driftwood_controller::{Controller, Policy, Stores};
 use driftwood_encryption::Keys;
-use driftwood_executor::{DraftListener, Executor, Monitor, Platform};
+use driftwood_executor::{CpuTimes, DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::ClusterId;
@@ -65,7 +65,9 @@ impl Cluster {
         // Each boot of a machine counts its uptime from somewhere else.
         let (started, uptime_then) = (Instant::now(), chance::millis(0..1_000_000));
         let (cluster, runtime) = (self.clone(), Handle::current());
-        let platform = Arc::new(Hardware { cluster, host, runtime, started, uptime_then });
+        let overloaded_until = self.history().overloaded_until;
+        let platform =
+            Arc::new(Hardware { cluster, host, runtime, started, uptime_then, overloaded_until });
         let workers = InProcess {
             engine: guest::engine(),
             world: platform.clone(),
@@ -179,6 +181,7 @@ struct Hardware {
     runtime: Handle,
     started: Instant,
     uptime_then: Duration,
+    overloaded_until: Duration,
 }
 
 impl World for Hardware {
@@ -199,11 +202,19 @@ impl World for Hardware {
 
 impl Platform for Hardware {
     fn cores(&self) -> usize {
-        2
+        if self.overloaded_until.is_zero() { 2 } else { 1 }
     }
 
+    /// Simulated guests use no CPU time. In an overload, the executor's own process takes its whole core.
+    fn cpu_times(&self) -> Option<CpuTimes> {
+        let times =
+            CpuTimes { allowed_millicores: 1_000, own: self.uptime(), ..CpuTimes::default() };
+        (world::now() < self.overloaded_until).then_some(times)
+    }
+
+    /// That comes and goes in an overload.
     fn is_short_of_memory(&self) -> bool {
-        false
+        world::now() < self.overloaded_until && (self.uptime().as_secs() / 3).is_multiple_of(4)
     }
 
     fn always_gathers(&self) -> bool {

@@ -106,6 +106,9 @@ impl History {
         if self.was_draining(anchor, time) {
             return Some(Cause::AnchorDraining);
         }
+        if time.start < self.overloaded_until {
+            return Some(Cause::Overload);
+        }
         let due_at = self.anchors.processes[&anchor].started_at + REGISTERED_WITHIN;
         let is_new = time.start < self.impairments.informed_by(anchor.host, due_at)
             && self.impairments.informed_by(anchor.host, due_at) > due_at;

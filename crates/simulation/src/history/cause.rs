@@ -15,6 +15,8 @@ pub enum Cause {
     AnchorOutOfReach,
     /// It had started, and faults had kept it from reaching a controller.
     AnchorUnregistered,
+    /// The cluster had no room for another turn.
+    Overload,
     /// The server hung up.
     ServerHungUp,
     /// It took no connections.
@@ -38,6 +40,7 @@ impl Cause {
             Self::AnchorSilent => "excused: the anchor was silent for long",
             Self::AnchorOutOfReach => "excused: the anchor was out of reach for long",
             Self::AnchorUnregistered => "excused: the anchor had reached no controller",
+            Self::Overload => "excused: the cluster had no room",
             Self::ServerHungUp => "excused: the server hung up",
             Self::ServerDown => "excused: the server was down",
             Self::ProgramEnded => "excused: the program had ended",

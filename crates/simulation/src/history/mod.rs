@@ -53,6 +53,8 @@ pub struct History {
     pub all_listen: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
+    /// Until when executors have room for only a turn or two each. Set before any starts.
+    pub overloaded_until: Duration,
     /// Whether most users can resume.
     pub has_resuming_users: bool,
     /// Whether the model's streams can be taken up again, and those that it has begun.
@@ -73,6 +75,7 @@ impl History {
         Self {
             impairments: Impairments::new(hosts),
             has_random_faults: false,
+            overloaded_until: Duration::ZERO,
             has_early_corruption: false,
             has_executor_without_cache: false,
             caches: Caches::Most,

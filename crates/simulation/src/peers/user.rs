@@ -297,6 +297,11 @@ impl Visit<'_> {
             self.dialling_at = now();
         }
         let history = self.user.cluster.history();
+        // A message may wait for as long as there is no room for its turn.
+        if is_late && began < history.overloaded_until {
+            tally("long waits for a turn");
+        }
+        let began = began.max(history.overloaded_until);
         if is_late {
             let needs = self.needs();
             let must_run_on = !self.has_slept_on_store

@@ -14,6 +14,7 @@ use driftwood_runtime::{Fault, Handover, Input, Program, Step, World};
 
 use super::Outbox;
 use super::capture::Capture;
+use super::entrance::Entrance;
 use super::grace::Grace;
 use super::parting::Parting;
 use super::probes::Probes;
@@ -36,6 +37,7 @@ pub struct Live {
     /// Input that waits for a deferred capture: the guest could not look at it before its next host
     /// call anyway. Or users' input that waits for an upgrade. The streams' windows bound it.
     withheld: Vec<(StreamId, Frame)>,
+    entrance: Entrance,
     probes: Probes,
     /// Once it is set, the guest never runs again, whatever the phase.
     parting: Option<Box<Parting>>,
@@ -67,6 +69,7 @@ impl Live {
             capture: None,
             handover: None,
             withheld: Vec::new(),
+            entrance: Entrance::default(),
             probes: Probes::default(),
             parting: None,
         }
@@ -112,6 +115,8 @@ impl Live {
                 program.set_paused(hold == Hold::Paused);
                 self.hold = Some(hold);
             }
+            Command::Admission(asking) => self.entrance.set_asking(asking, program),
+            Command::LetIn => self.let_in(program, &*world),
             Command::Synced => self.phase = Phase::Runnable,
             Command::Capture { is_base } => {
                 if is_base {
@@ -321,6 +326,7 @@ impl Live {
         self.attach(program, outbox);
         // What came over a link that has gone will come again over the next.
         self.withheld.retain(|(stream, _)| self.attachments.link(stream.anchor).is_some());
+        self.entrance.retain(|stream| self.attachments.link(stream.anchor).is_some());
     }
 
     /// Attaches wherever the program has a stream or is sought, unless it has on the present link.
@@ -343,10 +349,41 @@ impl Live {
         {
             self.attachments.handle_turned_away(world.uptime());
         }
+        if matches!(stream.serial, Serial::Egress(_)) {
+            return self.pass_in(stream, frame, program);
+        }
+        if self.entrance.holds(stream) && !self.must_wait(stream, &frame) {
+            program.deliver(Input::Delayed(stream, frame.clone()));
+        }
+        for (stream, frame) in self.entrance.handle_frame(world.uptime(), (stream, frame), program)
+        {
+            self.pass_in(stream, frame, program);
+        }
+    }
+
+    fn pass_in(&mut self, stream: StreamId, frame: Frame, program: &mut Program) {
         if self.must_wait(stream, &frame) {
             self.withheld.push((stream, frame));
         } else {
             program.deliver(Input::Frame(stream, frame));
+        }
+    }
+
+    fn let_in(&mut self, program: &mut Program, world: &dyn World) {
+        for (stream, frame) in self.entrance.open(world.uptime(), program) {
+            self.pass_in(stream, frame, program);
+        }
+    }
+
+    /// What waits joins a turn that has begun meanwhile, and a guest that has exited begins none.
+    fn advance_entrance(&mut self, program: &mut Program, world: &dyn World, outbox: &mut Outbox) {
+        if !self.entrance.is_empty() && (!program.is_idle() || program.exit_code().is_some()) {
+            self.let_in(program, world);
+            if matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync) {
+                self.phase = Phase::Runnable;
+            }
+        } else if self.entrance.poll_asking(world.uptime(), program) {
+            outbox.events.push_back(Event::Waiting { has_request: self.entrance.has_request() });
         }
     }
 
@@ -429,6 +466,7 @@ impl Live {
             }
             step => Phase::Resting(step),
         };
+        self.advance_entrance(program, world, outbox);
         self.answer_probes(program, outbox);
         if self.phase == Phase::Resting(Step::AwaitingSync) {
             outbox.events.push_back(Event::AwaitingSync);

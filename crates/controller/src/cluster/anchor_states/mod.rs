@@ -15,6 +15,8 @@ pub use self::verdicts::Finding;
 use super::SessionId;
 use super::presence::Presence;
 
+/// An anchor that is overloaded is late with its reports too.
+const OVERLOAD_SHOWN_FOR: Duration = Duration::from_secs(3);
 const BACK_WITHIN: Duration = Duration::from_secs(1);
 /// After a break, an anchor takes a while to name all the programs that its users wait for.
 const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(5);
@@ -37,6 +39,8 @@ pub struct Anchor {
     pub knows_it_drains: bool,
     /// The programs that it last said turn users away, and when.
     turning_away: (Vec<ProgramId>, Duration),
+    /// Whether it last said that it lacks cores, or else descriptors, and when.
+    overload: Option<(bool, Duration)>,
     /// From the first to the last report of its latest unbroken series.
     heard: Range<Duration>,
     /// The connection on which it has named every program whose output it has had.
@@ -58,6 +62,7 @@ impl Anchor {
             connections: 0,
             knows_it_drains: false,
             turning_away: Default::default(),
+            overload: None,
             heard: Range::default(),
             named_all_in: None,
         }
@@ -66,6 +71,11 @@ impl Anchor {
     pub fn turning_away(&self, now: Duration) -> &[ProgramId] {
         let (programs, said_at) = &self.turning_away;
         if now <= *said_at + INQUIRIES_SPAN { programs } else { &[] }
+    }
+
+    /// If it refuses new requests: whether that is for want of cores, and not of descriptors.
+    pub fn lacks_cores(&self, now: Duration) -> Option<bool> {
+        self.overload.filter(|(_, said_at)| now <= *said_at + OVERLOAD_SHOWN_FOR).map(|it| it.0)
     }
 
     /// Whether users should not be sent there. One that is replaced in place drops its connection too,
@@ -137,6 +147,7 @@ impl AnchorStates {
             &AnchorReport::Vitals { connections, draining } => {
                 (anchor.connections, anchor.knows_it_drains) = (connections, draining);
             }
+            &AnchorReport::Overloaded { lacks_cores } => anchor.overload = Some((lacks_cores, now)),
             AnchorReport::TurningAway(programs) => anchor.turning_away = (programs.clone(), now),
             AnchorReport::Witness(programs) if programs.is_empty() => {
                 anchor.named_all_in = anchor.presence.session;

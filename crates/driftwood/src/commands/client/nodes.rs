@@ -130,6 +130,10 @@ pub fn status(status: &StatusView) -> String {
             ("programs", programs),
         ],
     };
+    if status.waiting_turns > 0 {
+        let (turns, longest_s) = (status.waiting_turns, status.longest_wait_ms as f64 / 1e3);
+        facts.push(("turns", format!("{turns} waiting, the longest for {longest_s:.1} s")));
+    }
     if status.problems.is_empty() {
         facts.push(("problems", "none".to_owned()));
     }

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::{self, Assignment, Status};
+use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::{Position, Spec};
 use driftwood_tasks::yield_turn;
@@ -34,6 +35,7 @@ use super::action::{Action, Awaiting, Input};
 use super::gauges::Gauges;
 use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
+use crate::admission::{SharedAdmission, Stage};
 use crate::holder::Peers;
 use crate::link::Links;
 use crate::log::forwarding::Route;
@@ -58,6 +60,7 @@ pub struct Ports {
     pub clock: Arc<Clock>,
     pub log: Arc<Log>,
     pub links: Arc<Links>,
+    pub admission: SharedAdmission,
     pub restorer: Arc<Restorer>,
     pub peers: Peers,
     pub outbox: Outbox,
@@ -85,6 +88,15 @@ pub struct Driver {
     alarm: Pin<Box<Sleep>>,
     /// The uptime for which the alarm is set.
     alarm_at: Duration,
+}
+
+/// Takes the program out of the executor's admission, however its task ends.
+struct Seat(Arc<Ports>, Arc<Spec>);
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.admission.with(|it, now| it.handle_stage(now, self.1.id, &self.1.app, Stage::Idle));
+    }
 }
 
 impl Driver {
@@ -122,6 +134,7 @@ impl Driver {
     }
 
     pub async fn run(mut self) {
+        let _seat = Seat(self.ports.clone(), self.spec.clone());
         if let Err(panic) = AssertUnwindSafe(self.run_until_ended()).catch_unwind().await {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let text = text.or(panic.downcast_ref().copied()).unwrap_or_default();
@@ -311,6 +324,13 @@ impl Driver {
             Action::Sync(awaiting) => self.sync(awaiting),
             Action::SaveConsole(excerpt) => self.save_console(excerpt),
             Action::Revoke(why) => ports.outbox.report_revocation(&self.spec, self.id.epoch, &why),
+            Action::Stage(stage) => ports.admission.with(|it, now| {
+                it.handle_stage(now, self.id.program, &self.spec.app, stage);
+            }),
+            Action::LetIn(anchor, link) => {
+                let link = ports.links.get(anchor, link);
+                link.iter().for_each(|link| link.send(ToAnchor::LetIn(self.id.program)));
+            }
             Action::Tell(news) => ports.outbox.tell(news),
 
             Action::Restore(source) => self.restores.start(source),

@@ -13,6 +13,7 @@
 
 mod attaching;
 mod ending;
+mod entry;
 mod events;
 mod long_sleep;
 mod permit;
@@ -32,6 +33,7 @@ use driftwood_worker::{Activity, Anchors, Command, LinkId};
 
 use self::attaching::Contacts;
 use self::ending::{Parting, Step, Stop};
+use self::entry::Entry;
 use self::upgrading::Upgrade;
 use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
@@ -130,6 +132,7 @@ pub struct Incarnation {
     upgrade: Option<Box<Upgrade>>,
     stop: Option<Stop>,
     limiter: RateLimiter,
+    entry: Entry,
     /// Operators' questions that have no answer yet, oldest first.
     queries: VecDeque<(u64, Query)>,
     usage: Usage,
@@ -168,6 +171,7 @@ impl Incarnation {
             upgrade: None,
             stop: None,
             limiter: RateLimiter::default(),
+            entry: Entry::default(),
             queries: VecDeque::new(),
             usage: Usage::default(),
             has_written: false,
@@ -197,6 +201,7 @@ impl Incarnation {
             Input::ConsoleSaved => self.flush(),
             Input::Successor(outcome) => self.handle_successor(now, outcome),
         }
+        self.advance_entry(now);
     }
 
     /// Says who would take the program over just now, and how full the executor is.
@@ -211,7 +216,11 @@ impl Incarnation {
 
     /// When to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> Option<Duration> {
-        self.state_deadline().into_iter().chain(self.stop_deadline()).min()
+        self.state_deadline()
+            .into_iter()
+            .chain(self.stop_deadline())
+            .chain(self.entry_deadline())
+            .min()
     }
 
     fn state_deadline(&self) -> Option<Duration> {
@@ -219,7 +228,7 @@ impl Incarnation {
             State::Agreeing(agreeing) => Some(agreeing.deadline()),
             State::Live(live) => {
                 let checkpointer = self.checkpointer.as_ref().filter(|_| live.parting.is_none());
-                let guest = live.guest(self.upgrade.is_some());
+                let guest = live.guest(self.upgrade.is_some() || self.entry.keeps_awake());
                 let deadlines = [
                     live.timer(),
                     checkpointer.and_then(|it| it.deadline(&self.around, guest)),
@@ -242,6 +251,13 @@ impl Incarnation {
 
     /// The deadline has come.
     pub fn handle_timeout(&mut self, now: Duration) {
+        if self.state_deadline().into_iter().chain(self.stop_deadline()).any(|at| at <= now) {
+            self.handle_state_timeout(now);
+        }
+        self.advance_entry(now);
+    }
+
+    fn handle_state_timeout(&mut self, now: Duration) {
         if self.stop_deadline().is_some_and(|at| at <= now) {
             return self.handle_stop_timeout(now);
         }
@@ -271,7 +287,7 @@ impl Incarnation {
             self.actions.push_back(Action::Command(Command::Run));
             live.handle_work(now, &self.limiter);
         }
-        let guest = live.guest(self.upgrade.is_some());
+        let guest = live.guest(self.upgrade.is_some() || self.entry.keeps_awake());
         let chunks = self.usage.chunks;
         if let Some(it) = self.checkpointer.as_mut().filter(|_| live.parting.is_none()) {
             self.actions.extend(it.handle_timeout(now, &self.around, guest, chunks));
@@ -316,6 +332,9 @@ impl Incarnation {
                 self.handle_sought(anchor);
                 self.dismiss_latecomer(anchor);
             }
+            Mail::Waiting(anchor, waits) => self.handle_anchor_waiting(anchor, waits),
+            Mail::LetIn => self.entry.handle_let_in(now),
+            Mail::Limited(is_limited) => self.handle_limited(is_limited),
             Mail::Permit(permit) => self.handle_permit(permit),
             Mail::AccessKnown(anchor, version) => self.handle_access_known(anchor, version),
             Mail::WallClockSet => self.handle_wall_clock_set(),
@@ -351,7 +370,9 @@ impl Incarnation {
             State::Asleep(asleep) if !asleep.is_woken_by(stream, &frame) => {}
             _ => {
                 self.contacts.activate(stream.anchor);
-                self.wake();
+                if !self.sleeps_through(stream, &frame) {
+                    self.wake();
+                }
             }
         }
     }
@@ -518,10 +539,10 @@ impl Live {
         }
     }
 
-    /// A program that is being upgraded must not fall asleep.
-    fn guest(&self, is_upgrading: bool) -> Guest {
+    /// A program that is being upgraded, or waits for a turn, must not fall asleep.
+    fn guest(&self, stays_awake: bool) -> Guest {
         match self.activity {
-            Activity::Blocked { until } if !is_upgrading => {
+            Activity::Blocked { until } if !stays_awake => {
                 Guest::Idle(until.unwrap_or(Duration::MAX))
             }
             _ => Guest::Busy,

@@ -147,6 +147,7 @@ impl Incarnation {
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));
+        self.command(Command::Admission(self.entry.asking()));
         // A worker may run its guest between any two commands.
         self.resume_stop(now);
         self.command(Command::GoLive { stopped_at, is_from_backup });
@@ -237,7 +238,7 @@ impl Incarnation {
             let asleep = Asleep::new(sleeper, ClockShift::between(self.id.epoch, now, now), None);
             // Its worker has been told, but may not have made a record of that yet. Unlike a frame,
             // the news would not come again.
-            if self.is_needed(&asleep) {
+            if self.is_needed(&asleep) || self.entry.keeps_awake() {
                 self.checkpointing(|it, _| it.stay_awake(now));
             } else {
                 self.drop_worker();

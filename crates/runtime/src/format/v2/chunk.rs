@@ -186,4 +186,10 @@ pub(crate) enum Record<'a> {
     Awaited {
         socket: u64,
     },
+    /// From level 4 on.
+    EarlyPong {
+        stream: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
 }

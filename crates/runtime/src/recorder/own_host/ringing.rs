@@ -18,15 +18,32 @@ pub(in crate::recorder) enum Trial {
     Inheriting(VecDeque<(String, Alarm)>),
 }
 
+/// Whether an alarm may begin a turn. One that would join a turn always fires.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ringing {
+    Free,
+    /// Only with leave, which none needs yet.
+    Barred,
+    /// One is due, and waits for leave.
+    Waiting,
+    /// It has leave, for one look at the alarms.
+    Allowed,
+}
+
 impl Recorder {
     /// When to look at the next alarm. The guest's wall clock may be a little ahead of the real one.
     pub(in crate::recorder) fn alarm_deadline(&self) -> Option<Instant> {
-        let (_, Alarm { due_ms, .. }) = self.next_alarm()?;
+        let (_, Alarm { due_ms, .. }) =
+            self.next_alarm().filter(|_| self.ringing != Ringing::Waiting)?;
         let wall_ns = due_ms.saturating_mul(1_000_000).saturating_add(WALL_JUMP_NS);
         Some(self.state.host.clock.instant_of_wall(wall_ns))
     }
 
     pub(super) fn fire_alarms(&mut self) {
+        let has_leave = matches!(self.ringing, Ringing::Free | Ringing::Allowed);
+        if self.ringing != Ringing::Free {
+            self.ringing = Ringing::Barred;
+        }
         let may_wait = |it: &Alarm| it.due_ms > self.wall_ms() && !self.was_wall_set_forward();
         if self.next_alarm().is_none_or(|(_, alarm)| may_wait(alarm)) {
             return;
@@ -36,6 +53,10 @@ impl Recorder {
         while let Some((id, alarm)) = self.next_alarm().filter(|(_, it)| it.due_ms <= now_ms)
             && self.has_room()
         {
+            if !has_leave && self.state.host.turns.under_way().is_none() {
+                self.ringing = Ringing::Waiting;
+                return;
+            }
             let (id, alarm) = (&id.clone(), alarm.clone());
             let request = format!(
                 "POST {} HTTP/1.1\r\nHost: localhost\r\nDriftwood-Alarm: {id}\r\n\

@@ -233,6 +233,7 @@ impl Streams {
             Arrival::RefuseContent(_) | Arrival::MoveAnswer(_) => {}
             Arrival::CondenseNames => self.resumables.condense().ok_or(InvalidArrival)?,
             Arrival::Dialled(key) => self.touch_existing(key)?.is_dialling = false,
+            Arrival::EarlyPong(key, pong) => self.insert_pong(key, pong)?,
             Arrival::KeepName(name) => self.resumables.keep(name),
             Arrival::ResendCancel(key) => self.resend_cancel(key)?,
             Arrival::Call => self.admit_call(),

@@ -100,6 +100,8 @@ pub(crate) enum Arrival<'a> {
     MoveAnswer(Key),
     /// The connection that the guest waits for has been made.
     Dialled(Key),
+    /// A copy of a user's pong, which itself waits behind a message.
+    EarlyPong(Key, &'a [u8]),
     /// This cancellation of an answer is about to lose its anchor, and goes to another.
     ResendCancel(Key),
     /// The host connects to the guest's listener. Its request follows as `Data`.

@@ -48,7 +48,10 @@ impl Streams {
                 acknowledged: stream.sender.acknowledged(),
                 is_dialling: stream.is_dialling,
                 reminder: notices.remove(key).or_else(|| stream.receiver.poll_frame()),
-                messages: stream.messages().filter(|_| self.resumables.repeated(*key, 1) == 0).cloned(),
+                messages: stream
+                    .messages()
+                    .filter(|_| self.resumables.repeated(*key, 1) == 0)
+                    .cloned(),
             };
             Some((*id, resting))
         });

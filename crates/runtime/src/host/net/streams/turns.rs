@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use driftwood_http::websocket::Messages;
-use driftwood_protocol::stream::Opening;
+use driftwood_http::websocket::frame::{CONTROL_PAYLOAD_MAX, Header, PONG};
+use driftwood_protocol::stream::{Opening, Receiver, ReceiverState};
 use driftwood_protocol::turn::Cause;
+use driftwood_protocol::{Frame, StreamId};
 
-use super::{Arrival, Key, Streams};
+use super::{Arrival, InvalidArrival, Key, Streams};
 use crate::format::{Convert, Malformed, stored};
 use crate::host::net::dialogue::Dialogue;
 use crate::host::net::reply::Reply;
@@ -42,6 +45,38 @@ impl Streams {
     pub fn has_open_work(&self) -> bool {
         // Effects are nearly always the newest streams.
         self.all.values().rev().any(|it| it.is_open_effect() || it.is_unanswered())
+    }
+
+    pub fn raw_traffic(&self) -> u64 {
+        let raw = self.all.iter().filter(|(key, _)| self.is_raw(**key));
+        raw.map(|(_, it)| it.receiver.progress().offset.0)
+            .fold(self.raw_bytes_written, u64::wrapping_add)
+    }
+
+    /// A copy of `frame`, if that is a user's pong and the guest could read it at once. The pong itself waits
+    /// behind a message, and RFC 6455 has a server ignore one that it does not wait for.
+    pub fn early_pong<'a>(&self, id: StreamId, frame: &'a Frame) -> Option<Arrival<'a>> {
+        let (Frame::Data { bytes, .. }, key) = (frame, self.key_of(id)?) else { return None };
+        let is_pong = Header::parse(bytes).is_some_and(|it| {
+            let is_short = it.short_length <= CONTROL_PAYLOAD_MAX;
+            (it.opcode, it.frame_bytes) == (PONG, bytes.len())
+                && it.fin
+                && !it.reserved_bits
+                && is_short
+                && it.mask.is_some()
+        });
+        (is_pong && self.get(key).awaits_frame()).then_some(Arrival::EarlyPong(key, bytes))
+    }
+
+    /// It is no part of the stream, and has no offset.
+    pub(super) fn insert_pong(&mut self, key: Key, pong: &[u8]) -> Result<(), InvalidArrival> {
+        let stream = self.all.get_mut(&key).filter(|it| it.awaits_frame()).ok_or(InvalidArrival)?;
+        let unread = Bytes::copy_from_slice(pong);
+        stream.receiver = Receiver::restore(ReceiverState { unread, ..stream.receiver.state() });
+        if let Some(user) = self.resumables.open.get_mut(&key) {
+            user.pings.unread_pong_bytes = pong.len() as u64;
+        }
+        Ok(())
     }
 
     /// Follows the answer on this new stream, if it brings a request.
@@ -86,6 +121,12 @@ impl Stream {
         };
         self.sender.is_open() && self.reply.as_ref().is_some_and(|it| it.is_owed())
             || self.messages().is_some_and(awaits_rest)
+    }
+
+    fn awaits_frame(&self) -> bool {
+        self.messages().is_some_and(|it| it.is_between_messages() && !it.is_closed)
+            && self.receiver.unread().is_empty()
+            && self.ending().is_none()
     }
 
     /// The user's side of a WebSocket that the guest still reads.

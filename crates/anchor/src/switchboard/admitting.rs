@@ -1,0 +1,72 @@
+//! Keeps new requests from a busy executor, until it has room for their turns.
+//!
+//! A request that waits has not been announced. So the anchor alone decides when it has waited for too long, and
+//! can promise that nothing of it has reached the program.
+
+use driftwood_protocol::link::FromAnchor;
+use driftwood_protocol::{ProgramId, Serial};
+
+use super::{LinkId, Slot, Switchboard};
+
+impl Switchboard {
+    /// Announces a user's stream, or else has it wait.
+    pub(super) fn offer(&mut self, link: LinkId, slot: Slot) {
+        let asks_first = self.links.get(link).is_some_and(|it| it.asks_first);
+        let stream = &mut self.streams[slot.0];
+        let (id, serial) = (stream.program, stream.serial);
+        if asks_first && stream.may_be_refused() {
+            stream.set_waiting(true);
+            self.record(id).waiting.insert(serial);
+            return self.links.notify(link, FromAnchor::Waiting(id, true));
+        }
+        // A program takes a lower serial for a repeat, so one that may not wait brings those before it.
+        self.let_in(link, id, serial);
+        self.record(id).waiting.remove(&serial);
+        self.announce(link, slot);
+    }
+
+    pub(super) fn handle_let_in(&mut self, link: LinkId, id: ProgramId) {
+        if self.programs.get(&id).is_some_and(|it| it.link() == Some(link)) {
+            self.let_in(link, id, Serial::Ingress(u64::MAX));
+        }
+    }
+
+    fn let_in(&mut self, link: LinkId, id: ProgramId, before: Serial) {
+        while let Some(program) = self.programs.get_mut(&id)
+            && let Some(serial) = program.waiting.first().copied().filter(|it| *it < before)
+        {
+            program.waiting.remove(&serial);
+            let slot = program.streams[&serial];
+            // Its user may have been told already that the program has not had it.
+            if self.streams[slot.0].is_cut() {
+                self.with(slot, |stream| stream.orphan());
+            } else {
+                self.announce(link, slot);
+            }
+        }
+    }
+
+    /// A move or a failover is no reason for a refusal. The next executor says whether it has room.
+    pub(super) fn suspend_waits(&mut self, id: ProgramId) {
+        let Some(program) = self.programs.get_mut(&id) else { return };
+        for serial in std::mem::take(&mut program.waiting) {
+            self.streams[program.streams[&serial].0].set_waiting(false);
+        }
+    }
+
+    /// Whether its users are turned away because it has too many of them, and not only their own programs.
+    pub fn is_full(&self) -> bool {
+        self.descriptors.is_mostly_held() && !self.turned_away.is_empty()
+    }
+
+    /// The program will never hear of this stream, if it has been waiting.
+    pub(super) fn end_wait(&mut self, id: ProgramId, serial: Serial) {
+        let Some(program) = self.programs.get_mut(&id) else { return };
+        if program.waiting.remove(&serial)
+            && program.waiting.is_empty()
+            && let Some(link) = program.link()
+        {
+            self.links.notify(link, FromAnchor::Waiting(id, false));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+use driftwood_protocol::pressure::Load;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(50);
+const WAITING: Stage = Stage::Waiting { is_asleep: false, is_announced: false };
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A turn is silent for a while, and then uses so many cores for a while.
+#[derive(Clone, Copy)]
+struct Work {
+    silent: Duration,
+    cores: f64,
+    lasts: Duration,
+}
+
+const ANSWER: Work = Work { silent: Duration::ZERO, cores: 0.1, lasts: seconds(2) };
+
+/// An executor of four cores, whose load is what its turns ask of them.
+struct Rig {
+    admission: Admission,
+    now: Duration,
+    asked: BTreeMap<ProgramId, (&'static str, Work)>,
+    running: BTreeMap<ProgramId, Duration>,
+    admitted: Vec<Admitted>,
+    conditions: Conditions,
+    demand: f64,
+    programs: u64,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (now, asked, running, admitted, conditions, demand, programs) = Default::default();
+        Self {
+            admission: Admission::new(4),
+            now,
+            asked,
+            running,
+            admitted,
+            conditions,
+            demand,
+            programs,
+        }
+    }
+
+    fn state(&mut self, app: &'static str, work: Work, stage: Stage) -> ProgramId {
+        self.programs += 1;
+        let program = ProgramId(self.programs);
+        self.asked.insert(program, (app, work));
+        self.admission.handle_stage(self.now, program, app, stage);
+        self.collect();
+        program
+    }
+
+    fn ask(&mut self, app: &'static str, work: Work, count: usize) {
+        (0..count).for_each(|_| _ = self.state(app, work, WAITING));
+    }
+
+    fn collect(&mut self) {
+        while let Some(admitted) = self.admission.poll_admitted() {
+            self.running.insert(admitted.program, self.now);
+            self.admitted.push(admitted);
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        self.demand = 0.0;
+        for (program, began) in self.running.clone() {
+            let (app, work) = self.asked[&program];
+            if self.now > began + work.silent + work.lasts {
+                self.running.remove(&program);
+                self.admission.handle_stage(self.now, program, app, Stage::Idle);
+            } else if self.now > began + work.silent {
+                self.admission.handle_use(self.now, program, app, STEP.mul_f64(work.cores));
+                self.demand += work.cores;
+            }
+        }
+        let used = &mut self.conditions.used_cores;
+        *used += (self.demand - *used) * 0.4;
+        let demand_millicores = millis(seconds(1).mul_f64(*used));
+        self.conditions.load = Load { demand_millicores, supply_millicores: 4_000 };
+        self.admission.handle_sample(self.now, self.conditions);
+        self.collect();
+    }
+
+    /// Returns the highest demand for cores, and the mean.
+    fn play(&mut self, steps: u32, mut each: impl FnMut(&mut Self, u32)) -> (f64, f64) {
+        let (mut highest, mut sum) = (0.0, 0.0);
+        for step in 0..steps {
+            each(self, step);
+            self.step();
+            (highest, sum) = (self.demand.max(highest), sum + self.demand);
+        }
+        (highest, sum / f64::from(steps))
+    }
+
+    fn waits(&self, app: &str) -> Vec<Duration> {
+        self.admitted.iter().filter(|it| *it.app == *app).map(|it| it.waited).collect()
+    }
+}
+
+#[test]
+fn below_the_capacity_no_turn_waits() {
+    let mut rig = Rig::new();
+    rig.play(400, |rig, step| rig.ask("app", ANSWER, usize::from(step % 4 != 0)));
+    assert_eq!(rig.waits("app"), [Duration::ZERO; 300]);
+}
+
+#[test]
+fn at_twice_the_capacity_the_cores_are_just_full_and_nine_turns_in_ten_begin_on_time() {
+    for silent in [Duration::ZERO, Duration::from_millis(700)] {
+        let (mut rig, work) = (Rig::new(), Work { silent, ..ANSWER });
+        rig.play(400, |rig, _| rig.ask("app", work, 2));
+        rig.admitted.clear();
+        let (highest, mean) = rig.play(400, |rig, _| rig.ask("app", work, 2));
+        assert!(highest < 4.8 && mean > 3.6, "{highest} and {mean} after {silent:?}");
+        let waits = rig.waits("app");
+        let late = waits.iter().filter(|it| **it > seconds(2)).count();
+        assert!(late.abs_diff(waits.len() / 10) <= 1, "{late} of {}", waits.len());
+        let unmet = rig.admission.unmet_cores(rig.now);
+        assert!((3.0..9.0).contains(&unmet), "{unmet}");
+    }
+}
+
+#[test]
+fn a_burst_of_turns_far_dearer_than_the_apps_last_does_not_swamp_the_cores() {
+    let mut rig = Rig::new();
+    let cheap = Work { cores: 0.001, lasts: seconds(1), ..ANSWER };
+    rig.play(200, |rig, step| rig.ask("app", cheap, usize::from(step < 100)));
+    rig.ask("app", ANSWER, 300);
+    let (highest, _) = rig.play(400, |_, _| {});
+    assert!(highest < 5.2, "{highest}");
+    assert_eq!(rig.admitted.len(), 400);
+}
+
+#[test]
+fn a_quiet_app_does_not_wait_behind_one_that_floods() {
+    let mut rig = Rig::new();
+    rig.ask("noisy", Work { lasts: seconds(30), ..ANSWER }, 500);
+    rig.play(40, |_, _| {});
+    rig.play(200, |rig, step| rig.ask("quiet", ANSWER, usize::from(step % 5 == 0)));
+    assert_eq!(rig.waits("quiet"), [Duration::ZERO; 40]);
+}
+
+#[test]
+fn apps_that_both_flood_get_equal_cores_whatever_their_turns_cost() {
+    let mut rig = Rig::new();
+    rig.play(1_000, |rig, _| {
+        rig.ask("dear", Work { cores: 0.4, ..ANSWER }, 3);
+        rig.ask("cheap", ANSWER, 1);
+    });
+    let ratio = rig.waits("cheap").len() as f64 / rig.waits("dear").len() as f64;
+    assert!((3.0..5.0).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn a_turn_that_waits_for_a_slow_tool_holds_no_place_and_nor_do_endless_ones_keep_all_out() {
+    let mut rig = Rig::new();
+    rig.ask("app", Work { silent: seconds(3_600), ..ANSWER }, 500);
+    rig.play(400, |_, _| {});
+    assert_eq!((rig.admission.counts("app"), rig.admission.is_busy()), ((500, 0), false));
+
+    rig.ask("app", Work { cores: 1.0, lasts: seconds(3_600), ..ANSWER }, 5);
+    rig.play(100, |_, _| {});
+    rig.ask("app", ANSWER, 1);
+    assert_eq!(rig.admission.counts("app").1, 1);
+    rig.play(120, |_, _| {});
+    assert_eq!(rig.admission.counts("app").1, 0);
+}
+
+#[test]
+fn a_limit_counts_turns_that_were_never_asked_for_and_its_waits_are_no_load() {
+    let mut rig = Rig::new();
+    rig.admission.set_limit(rig.now, "app", Some(2));
+    let called_by_parent = rig.state("app", ANSWER, Stage::UnderWay);
+    rig.ask("app", ANSWER, 3);
+    assert_eq!(rig.admission.counts("app"), (2, 2));
+    assert_eq!(
+        (rig.admission.queue(rig.now), rig.admission.unmet_cores(rig.now)),
+        (Queue::default(), 0.0)
+    );
+
+    rig.admission.set_limit(rig.now, "app", Some(0));
+    rig.admission.handle_stage(rig.now, called_by_parent, "app", Stage::Idle);
+    rig.play(400, |_, _| {});
+    assert_eq!((rig.admission.counts("app"), rig.admission.asks_first(rig.now)), ((0, 2), true));
+    rig.admission.set_limit(rig.now, "app", None);
+    assert_eq!(rig.admission.counts("app"), (2, 0));
+}
+
+#[test]
+fn a_slow_journal_lets_few_turns_begin_and_a_lack_of_memory_wakes_few_sleepers() {
+    let asleep = Stage::Waiting { is_asleep: true, is_announced: false };
+    for (shortage, counts) in [(Shortage::Journal, (4, 8)), (Shortage::Memory, (10, 2))] {
+        let mut rig = Rig::new();
+        rig.conditions.is_journal_slow = shortage == Shortage::Journal;
+        rig.conditions.is_short_of_memory = shortage == Shortage::Memory;
+        rig.step();
+        [asleep, WAITING]
+            .iter()
+            .flat_map(|it| [*it; 6])
+            .for_each(|it| _ = rig.state("app", ANSWER, it));
+        assert_eq!(
+            (rig.admission.counts("app"), rig.admission.shortage(rig.now)),
+            (counts, Some(shortage))
+        );
+        assert!(rig.admission.unmet_cores(rig.now) == 0.0);
+    }
+}
+
+#[test]
+fn in_a_standing_line_a_retry_keeps_its_age_and_an_announced_request_goes_first() {
+    let mut rig = Rig::new();
+    rig.admission.set_limit(rig.now, "app", Some(0));
+    let retrying = rig.state("app", ANSWER, WAITING);
+    let announced =
+        rig.state("app", ANSWER, Stage::Waiting { is_asleep: false, is_announced: true });
+    rig.play(80, |_, _| {});
+    rig.admission.handle_stage(rig.now, retrying, "app", Stage::Idle);
+    let fresh = rig.state("app", ANSWER, WAITING);
+    rig.play(20, |_, _| {});
+    rig.admission.handle_stage(rig.now, retrying, "app", WAITING);
+    rig.admission.set_limit(rig.now, "app", None);
+    rig.collect();
+    assert_eq!(
+        Vec::from_iter(rig.admitted.iter().map(|it| it.program)),
+        [announced, fresh, retrying]
+    );
+}

@@ -1,0 +1,87 @@
+//! Reads the counts that the [pressure](crate::pressure) is made of, for the admission and for the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::ProgramId;
+use driftwood_protocol::pressure::{Pressure, Queue};
+
+use crate::admission::{self, Conditions};
+use crate::incarnation::{Ports, Waits};
+use crate::pressure::{PressureGauge, SLOW_COMMIT, Sample};
+
+/// Placement should not follow one burst, and a scrape should see more than the last moment.
+const REPORTED_WINDOW: Duration = Duration::from_secs(1);
+
+/// What one guest has done since the last sample.
+pub struct Use {
+    pub program: ProgramId,
+    pub app: Arc<str>,
+    pub cpu: Duration,
+    pub waits: Waits,
+}
+
+pub struct Sampler {
+    /// Those of all guests of this boot.
+    guests_cpu: Duration,
+    waits: Waits,
+    prompt: PressureGauge,
+    reported: PressureGauge,
+    sampled_at: Duration,
+}
+
+impl Default for Sampler {
+    fn default() -> Self {
+        let [prompt, reported] = [admission::WINDOW, REPORTED_WINDOW].map(PressureGauge::new);
+        let (guests_cpu, waits, sampled_at) = Default::default();
+        Self { guests_cpu, waits, prompt, reported, sampled_at }
+    }
+}
+
+impl Sampler {
+    /// When a busy admission wants its next sample.
+    pub fn next_at(&self) -> Duration {
+        self.sampled_at + admission::WINDOW / 2
+    }
+
+    pub fn sample(&mut self, ports: &Ports, uses: &[Use]) {
+        let Ports { platform, log, restorer, clock, admission, .. } = ports;
+        for it in uses {
+            // That is a worker's word, and a guest may have taken it over.
+            self.guests_cpu = self.guests_cpu.saturating_add(it.cpu);
+            self.waits += it.waits;
+        }
+        let sample = Sample {
+            cpu: platform.cpu_times().unwrap_or_default(),
+            guests_cpu: self.guests_cpu,
+            waits: self.waits,
+            commits: log.durable().0,
+            commit_time: Duration::from_micros(restorer.layers.meters.commit_us.get()),
+            is_short_of_memory: platform.is_short_of_memory(),
+        };
+        self.sampled_at = clock.uptime();
+        self.prompt.handle_sample(self.sampled_at, sample);
+        self.reported.handle_sample(self.sampled_at, sample);
+        let conditions = Conditions {
+            load: self.prompt.pressure().load,
+            used_cores: self.prompt.used_cores(),
+            is_journal_slow: self.prompt.has_slow_commits() || log.stalled_for() >= SLOW_COMMIT,
+            is_short_of_memory: sample.is_short_of_memory,
+        };
+        admission.with(|admission, now| {
+            for Use { program, app, cpu, .. } in uses.iter().filter(|it| !it.cpu.is_zero()) {
+                admission.handle_use(now, *program, app, (*cpu).min(REPORTED_WINDOW));
+            }
+            admission.handle_sample(now, conditions);
+        });
+    }
+
+    /// A shortage that the admission keeps in check shows only there.
+    pub fn report(&mut self, ports: &Ports) -> (Pressure, Queue) {
+        let (unmet, shortage, queue) =
+            ports.admission.with(|it, now| (it.unmet_cores(now), it.shortage(now), it.queue(now)));
+        self.reported.set_unmet_cores(unmet);
+        let pressure = self.reported.pressure();
+        (Pressure { shortage: shortage.or(pressure.shortage), ..pressure }, queue)
+    }
+}

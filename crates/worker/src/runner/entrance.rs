@@ -1,0 +1,132 @@
+//! Keeps back the inputs that would begin a turn, until the executor has room for one.
+//!
+//! Nothing that waits here is journaled or acknowledged. So after a crash or a move it comes again from
+//! its anchor, like any frame that was on its way.
+
+use std::time::Duration;
+
+use driftwood_protocol::turn::Cause;
+use driftwood_protocol::{Frame, StreamId};
+use driftwood_runtime::{Input, Program};
+
+use crate::Asking;
+
+/// A message that follows the last within this time goes on with it, as pieces of speech do.
+const MESSAGE_GAP_MAX: Duration = Duration::from_millis(150);
+/// So does any message while a raw connection has carried something within this time.
+const RAW_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// Times are the machine's uptime.
+#[derive(Default)]
+pub struct Entrance {
+    /// Until the executor has said, nothing waits.
+    asking: Option<Asking>,
+    /// In the order of their arrival. The streams' windows bound it.
+    waiting: Vec<(StreamId, Frame)>,
+    has_asked: bool,
+    /// Whether a message is among them.
+    has_message: bool,
+    /// Until when a message goes on with what the program is doing already.
+    continues_until: Duration,
+    raw_traffic: Option<u64>,
+}
+
+impl Entrance {
+    pub fn set_asking(&mut self, asking: Asking, program: &mut Program) {
+        self.asking = Some(asking);
+        program.bar_alarms();
+    }
+
+    /// Takes a frame of a user's or a parent's stream. Returns those that may be delivered now, in order.
+    pub fn handle_frame(
+        &mut self,
+        now: Duration,
+        (stream, frame): (StreamId, Frame),
+        program: &Program,
+    ) -> impl Iterator<Item = (StreamId, Frame)> + use<> {
+        let must_wait = match frame {
+            Frame::Ack(_) => false,
+            _ if self.holds(stream) => true,
+            _ => self.begins_new_work(now, stream, &frame, program),
+        };
+        if must_wait {
+            self.waiting.push((stream, frame));
+            return Vec::new().into_iter().chain(None);
+        }
+        // A program takes a lower serial for a repeat, so a connection that may not wait brings those before it.
+        let is_open = |frame: &Frame| matches!(frame, Frame::Open(_));
+        let overtakes = is_open(&frame)
+            && self.waiting.iter().any(|(other, it)| other.anchor == stream.anchor && is_open(it));
+        let before = if overtakes { std::mem::take(&mut self.waiting) } else { Vec::new() };
+        before.into_iter().chain(Some((stream, frame)))
+    }
+
+    /// Whether the stream's next frame would wait behind another.
+    pub fn holds(&self, stream: StreamId) -> bool {
+        self.waiting.iter().any(|(other, _)| *other == stream)
+    }
+
+    fn begins_new_work(
+        &mut self,
+        now: Duration,
+        stream: StreamId,
+        frame: &Frame,
+        program: &Program,
+    ) -> bool {
+        let Some(asking) = self.asking else { return false };
+        let cause = program.turn_begun_by(&Input::Frame(stream, frame.clone()));
+        let continues = asking == Asking::ForNewWork && now < self.continues_until;
+        match cause {
+            Some(Cause::Request) => true,
+            Some(Cause::Message) if !continues => {
+                self.has_message = true;
+                true
+            }
+            _ => {
+                // What joins a turn counts too, or a user who speaks throughout one would wait at its end.
+                // The first bytes of a stream are its request, and an idle program's others may be a pong.
+                let is_input = matches!(frame, Frame::Data { offset, .. } if offset.0 > 0);
+                if cause == Some(Cause::Message) || is_input && !program.is_idle() {
+                    self.continues_until = self.continues_until.max(now + MESSAGE_GAP_MAX);
+                }
+                false
+            }
+        }
+    }
+
+    /// Returns whether the executor must now be asked for leave.
+    pub fn poll_asking(&mut self, now: Duration, program: &Program) -> bool {
+        if self.asking.is_none() || !program.is_idle() {
+            return false;
+        }
+        let traffic = program.raw_traffic();
+        if self.raw_traffic.replace(traffic).is_some_and(|before| before != traffic) {
+            self.continues_until = now + RAW_GAP_MAX;
+        }
+        let waits = !self.waiting.is_empty() || program.has_waiting_alarm();
+        waits && !std::mem::replace(&mut self.has_asked, true)
+    }
+
+    pub fn has_request(&self) -> bool {
+        self.waiting.iter().any(|(_, frame)| matches!(frame, Frame::Open(_)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.has_asked && self.waiting.is_empty()
+    }
+
+    /// A turn may begin, or has. Returns the frames to deliver.
+    pub fn open(&mut self, now: Duration, program: &mut Program) -> Vec<(StreamId, Frame)> {
+        self.has_asked = false;
+        if std::mem::take(&mut self.has_message) {
+            self.continues_until = self.continues_until.max(now + MESSAGE_GAP_MAX);
+        }
+        program.allow_alarm();
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// What came over a link that has gone will come again over the next.
+    pub fn retain(&mut self, is_linked: impl Fn(StreamId) -> bool) {
+        self.waiting.retain(|(stream, _)| is_linked(*stream));
+    }
+}
