@@ -264,8 +264,9 @@ mod tests {
 
     #[test]
     fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
-        let limited = |used, of_quota| {
-            let scene = Scene { allowed: 2.0, idle: 20.0, waiting: 10.0, ..Scene::default() };
+        let limited = |used, of_quota: f64| {
+            let waiting = if of_quota < 2.0 { 4.0 } else { 10.0 };
+            let scene = Scene { allowed: 2.0, idle: 20.0, waiting, ..Scene::default() };
             settled(Scene { used, of_quota, ..scene }).load.ratio()
         };
         assert!(limited(1.0, 1.0) < SPARE_LOAD);

@@ -62,6 +62,10 @@ pub struct Appetite {
     renewed_charge: f64,
     places: u32,
     unproven: u32,
+    /// What each of its turns used in the last sample, and the sum and count for the next. A turn's first
+    /// sample is left out, since that has the cost of its prompt.
+    present_cores: f64,
+    present: (f64, u32),
     /// Sums over its last turns, in which each counts for less than the next.
     past_turns: f64,
     past_cpu_s: f64,
@@ -172,9 +176,7 @@ impl Room {
     }
 
     pub fn take_place(&mut self, now: Duration, app: &mut Appetite) -> Place {
-        let present =
-            if app.places > app.unproven { app.cores / f64::from(app.places) } else { 0.0 };
-        let charge = app.cores_per_turn().max(present).min(1.0);
+        let charge = app.cores_per_turn().max(app.present_cores).min(1.0);
         self.apps += u32::from(app.places == 0);
         (app.places, app.unproven, app.charge) =
             (app.places + 1, app.unproven + 1, app.charge + charge);
@@ -217,6 +219,9 @@ impl Room {
         place.charge = charge;
         self.endless += usize::from(place.cpu < ENDLESS_AFTER && place.cpu + cpu >= ENDLESS_AFTER);
         place.cpu += cpu;
+        if place.runs > 0 {
+            app.present = (app.present.0 + cpu.div_duration_f64(passed), app.present.1 + 1);
+        }
         if !cpu.is_zero() && place.runs < PROVEN_AFTER {
             place.runs += 1;
             app.unproven -= u32::from(place.runs == PROVEN_AFTER);
@@ -239,6 +244,8 @@ impl Room {
             let cpu = std::mem::take(&mut app.unsampled);
             app.cores = app.cores * left + cpu.div_duration_f64(passed) * (1.0 - left);
             app.charge = app.charge * left + std::mem::take(&mut app.renewed_charge);
+            let (sum, count) = std::mem::take(&mut app.present);
+            app.present_cores = sum / f64::from(count.max(1));
             self.guests_cores += app.cores;
             self.charge += app.unmet_charge();
         }

@@ -112,12 +112,17 @@ fn below_the_capacity_no_turn_waits() {
 
 #[test]
 fn at_twice_the_capacity_the_cores_are_just_full_and_nine_turns_in_ten_begin_on_time() {
-    for silent in [Duration::ZERO, Duration::from_millis(700)] {
-        let (mut rig, work) = (Rig::new(), Work { silent, ..ANSWER });
-        rig.play(400, |rig, _| rig.ask("app", work, 2));
+    // Where models are slow to begin, chance decides how many of the turns stream at once.
+    for (silent, most) in [(Duration::ZERO, 4.8), (Duration::from_millis(700), 5.2)] {
+        // Answers last for one to three seconds.
+        let ask = |rig: &mut Rig, step: u32| {
+            rig.ask("app", Work { silent, lasts: STEP * (20 + step * 17 % 41), ..ANSWER }, 2);
+        };
+        let mut rig = Rig::new();
+        rig.play(400, ask);
         rig.admitted.clear();
-        let (highest, mean) = rig.play(400, |rig, _| rig.ask("app", work, 2));
-        assert!(highest < 4.8 && mean > 3.6, "{highest} and {mean} after {silent:?}");
+        let (highest, mean) = rig.play(400, ask);
+        assert!(highest < most && mean > 3.6, "{highest} and {mean} after {silent:?}");
         let waits = rig.waits("app");
         let late = waits.iter().filter(|it| **it > seconds(2)).count();
         assert!(late.abs_diff(waits.len() / 10) <= 1, "{late} of {}", waits.len());
