@@ -104,7 +104,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)
 - [Moving a live program](live-moves.md), and [shedding load](shedding-load.md)†
-- [One measure of pressure](one-measure-of-pressure.md), and [placing by load](placing-by-load.md)
+- [One measure of pressure](one-measure-of-pressure.md), [admitting turns](admitting-turns.md), and [placing by load](placing-by-load.md)
 - [Replacing an anchor in place](replacing-an-anchor.md), and [wildcards, children and rotated URLs](wildcards-and-children.md)
 - [Two stalls that only separate machines showed](a-busy-survivor.md), and [what twelve executors did](twelve-executors.md)†
 - [Upgrading a program](upgrading-programs.md), [keeping its files](files-across-upgrades.md), and [forking one](forking-programs.md)†

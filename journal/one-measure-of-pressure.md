@@ -2,6 +2,8 @@
 
 2027-01-10
 
+The factor for the wait has since been [fitted anew](admitting-turns.md#where-the-load-is-1), and now counts the turns that wait.
+
 ## The problem
 
 An executor had three signals of load, and an independent review under stress found that none told how near the limit it was.

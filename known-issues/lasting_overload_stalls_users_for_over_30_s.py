@@ -1,9 +1,9 @@
-"""Users wait for over 30 s, with no error, if work keeps coming faster than the only executor can do it.
+"""Users wait for over 30 s, with no error, if requests keep coming faster than their one program can answer them.
 
 Promise 8: a stall ends within 30 s.
 
 Each request takes about a second of CPU time. Two more are sent for each that is answered, which is twice
-the capacity on any machine. All are accepted, and so the queue only grows.
+the capacity on any machine. All join the turn that is under way, which is never refused, and so the queue only grows.
 
 Takes about 90 s.
 """

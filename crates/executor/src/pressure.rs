@@ -4,7 +4,7 @@
 //! guests wait for a core says that, but hardly moves before the limit. So the demand is the cores in use, times a
 //! factor that grows with the wait:
 //!
-//! | Wait for each turn on a core | none | 16 ms | 45 ms | 600 ms |
+//! | Wait for each turn on a core | none | 24 ms | 48 ms | 600 ms |
 //! |---|---|---|---|---|
 //! | Load, if no core is idle | 0.8 | 1 | 1.2 | 2 |
 //!
@@ -22,7 +22,7 @@ use crate::platform::CpuTimes;
 /// A busier executor works in larger batches, so its cores are full at under half of its capacity.
 const FACTOR_WITHOUT_WAIT: f64 = 0.8;
 /// The wait at which the factor is 1. With longer ones, the dearest answers fall behind their models.
-const FULL_WAIT: Duration = Duration::from_millis(16);
+const FULL_WAIT: Duration = Duration::from_millis(24);
 /// Far past that, guests pile up. So the factor is no more than this, and the square root of the wait in
 /// the next unit.
 const FACTOR_BELOW_ROOT: f64 = 0.9;
@@ -231,7 +231,7 @@ mod tests {
 
     #[test]
     fn the_load_rises_with_use_and_then_with_waits_and_passes_one_between_the_two() {
-        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 20.0), (4.0, 80.0), (4.0, 600.0)];
+        let steps = [(1.0, 0.2), (2.0, 1.0), (3.6, 4.0), (4.0, 30.0), (4.0, 80.0), (4.0, 600.0)];
         let pressures = steps.map(|(used, waiting)| settled(alone(used, waiting)));
         let loads = pressures.map(|it| it.load.ratio());
         assert!(loads.is_sorted_by(|one, next| one + 0.1 < *next), "{loads:?}");
@@ -265,7 +265,7 @@ mod tests {
     #[test]
     fn a_quota_is_the_supply_however_idle_the_machine_is_and_whoever_uses_it_up() {
         let limited = |used, of_quota: f64| {
-            let waiting = if of_quota < 2.0 { 4.0 } else { 10.0 };
+            let waiting = if of_quota < 2.0 { 4.0 } else { 15.0 };
             let scene = Scene { allowed: 2.0, idle: 20.0, waiting, ..Scene::default() };
             settled(Scene { used, of_quota, ..scene }).load.ratio()
         };

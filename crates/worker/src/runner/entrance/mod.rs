@@ -130,3 +130,6 @@ impl Entrance {
         self.waiting.retain(|(stream, _)| is_linked(*stream));
     }
 }
+
+#[cfg(test)]
+mod tests;
