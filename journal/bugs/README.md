@@ -376,6 +376,7 @@ The independent reviews that found these were made by models.
 - [Programs step back in silence if every disk that has an entry goes back](disks-that-all-go-back.md)
 - [`drain` gave up before its deadline](drain-gave-up-before-its-deadline.md)
 - [Users were 20 s behind, and the only figure of delay said 50 ms](delay-metric-missed-a-backlog.md)
+- [A move let every waiting message in](a-move-let-waiting-messages-in.md)
 - [Dropped answers used up a JavaScript program's streams](dropped-answers-used-up-the-streams.md)
 - [A stop or a trap gave up its output in an outage](stop-gave-up-its-output-in-an-outage.md)
 - [A stop or a trap dropped a long request that had been written and closed](ending-dropped-a-long-request.md)

@@ -79,7 +79,7 @@ pub enum Command {
     },
     /// Whether the program's effects must wait. It comes before `GoLive`, and whenever it changes.
     Hold(Hold),
-    /// From now on, new turns wait for leave. It comes before `GoLive`, and whenever it changes.
+    /// From now on, new turns wait for leave. It comes before any `Frame`, and whenever it changes.
     Admission(Asking),
     /// The answer to [`Event::Waiting`].
     LetIn,

@@ -377,13 +377,20 @@ impl Live {
 
     /// What waits joins a turn that has begun meanwhile, and a guest that has exited begins none.
     fn advance_entrance(&mut self, program: &mut Program, world: &dyn World, outbox: &mut Outbox) {
-        if !self.entrance.is_empty() && (!program.is_idle() || program.exit_code().is_some()) {
+        let (has_waited, is_idle) = (!self.entrance.is_empty(), program.is_idle());
+        if !has_waited && !is_idle {
+            return;
+        }
+        let now = world.uptime();
+        if self.entrance.poll_asking(now, program) {
+            outbox.events.push_back(Event::Waiting { has_request: self.entrance.has_request() });
+        } else if has_waited
+            && (!is_idle || program.exit_code().is_some() || self.entrance.holds_up_exchange(now))
+        {
             self.let_in(program, world);
             if matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync) {
                 self.phase = Phase::Runnable;
             }
-        } else if self.entrance.poll_asking(world.uptime(), program) {
-            outbox.events.push_back(Event::Waiting { has_request: self.entrance.has_request() });
         }
     }
 

@@ -99,6 +99,8 @@ impl Incarnation {
             self.command(Command::Sought(anchor));
         }
         self.command(Command::Anchors(self.anchors.clone()));
+        // Frames come as soon as an anchor has answered, which is before the worker goes live.
+        self.command(Command::Admission(self.entry.asking()));
     }
 
     /// Whatever was on its way to the last worker comes again.

@@ -79,9 +79,7 @@ impl Incarnation {
 
     pub(super) fn handle_limited(&mut self, is_limited: bool) {
         self.entry.is_limited = is_limited;
-        if let State::Live(_) = self.state {
-            self.command(Command::Admission(self.entry.asking()));
-        }
+        self.command(Command::Admission(self.entry.asking()));
     }
 
     /// Returns whether the frame is for a sleeper's next turn, and must wait with it.

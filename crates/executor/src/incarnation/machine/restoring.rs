@@ -147,7 +147,6 @@ impl Incarnation {
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));
-        self.command(Command::Admission(self.entry.asking()));
         // A worker may run its guest between any two commands.
         self.resume_stop(now);
         self.command(Command::GoLive { stopped_at, is_from_backup });
@@ -412,7 +411,8 @@ mod tests {
                 ..,
                 Action::Command(Command::SeekWitnesses),
                 Action::Command(Command::Sought(Boot(2))),
-                Action::Command(Command::Anchors(_))
+                Action::Command(Command::Anchors(_)),
+                Action::Command(Command::Admission(_))
             ]
         ));
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::turn::Cause;
+use driftwood_protocol::turn::{Cause, Turn};
 use driftwood_protocol::{Frame, StreamId};
 use driftwood_runtime::{Input, Program};
 
@@ -28,12 +28,20 @@ pub struct Entrance {
     has_message: bool,
     /// Until when a message goes on with what the program is doing already.
     continues_until: Duration,
+    may_be_speaking: bool,
     raw_traffic: Option<u64>,
 }
 
 impl Entrance {
     pub fn set_asking(&mut self, asking: Asking, program: &mut Program) {
-        self.asking = Some(asking);
+        // A user may have been speaking when the program moved here. Its pieces make very short turns.
+        let is_piece = |turn: Turn| {
+            let took = turn.took_ms.map(Duration::from_millis);
+            turn.cause == Cause::Message && took.is_some_and(|it| it < MESSAGE_GAP_MAX)
+        };
+        if self.asking.replace(asking).is_none() {
+            self.may_be_speaking = program.last_turn().is_some_and(is_piece);
+        }
         program.bar_alarms();
     }
 
@@ -75,7 +83,9 @@ impl Entrance {
     ) -> bool {
         let Some(asking) = self.asking else { return false };
         let cause = program.turn_begun_by(&Input::Frame(stream, frame.clone()));
-        let continues = asking == Asking::ForNewWork && now < self.continues_until;
+        let was_speaking = cause.is_some() && std::mem::take(&mut self.may_be_speaking);
+        let continues =
+            asking == Asking::ForNewWork && (was_speaking || now < self.continues_until);
         match cause {
             Some(Cause::Request) => true,
             Some(Cause::Message) if !continues => {
@@ -105,6 +115,11 @@ impl Entrance {
         }
         let waits = !self.waiting.is_empty() || program.has_waiting_alarm();
         waits && !std::mem::replace(&mut self.has_asked, true)
+    }
+
+    /// Whether a message waits beside a raw connection that has since become busy.
+    pub fn holds_up_exchange(&self, now: Duration) -> bool {
+        self.has_message && self.asking == Some(Asking::ForNewWork) && now < self.continues_until
     }
 
     pub fn has_request(&self) -> bool {

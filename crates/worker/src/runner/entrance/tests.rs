@@ -104,6 +104,16 @@ fn of_a_users_speech_only_the_first_piece_waits_unless_the_app_has_a_quota() {
 }
 
 #[test]
+fn speech_goes_on_at_once_after_a_move_and_a_later_message_waits() {
+    let mut rig = Rig::new(Asking::ForNewWork);
+    assert_eq!((rig.say(0, MESSAGE), rig.let_in()), (0, 1));
+    let was_short = rig.program.last_turn().unwrap().took_ms < Some(150);
+    rig.entrance = Entrance::default();
+    rig.entrance.set_asking(Asking::ForNewWork, &mut rig.program);
+    assert_eq!([rig.say(900, MESSAGE), rig.say(900, MESSAGE)], [was_short.into(), 0]);
+}
+
+#[test]
 fn a_parents_call_never_waits_and_brings_the_requests_whose_serials_it_would_pass() {
     let mut rig = Rig::new(Asking::Always);
     assert_eq!(rig.offer(user(2), Frame::Open(Opening::Ingress.into())), 0);
