@@ -16,7 +16,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Interrupting a guest that spins](interruption.md)
 - [Where the boundary of record and replay lies](record-and-replay.md)
 - [What counts as a failure, and how more memory rescues a program](failing-and-retrying.md)
-- [One definition of a turn](turns.md)
+- [One definition of a turn](turns.md), and [keeping and reading a history](history.md)
 - [No verdict by the clock](no-verdict-by-the-clock.md)
 - [Components](components.md), [SDKs for Python and TypeScript](guest-sdks.md), [their memory](interpreters-memory.md) and [their CPU](cheaper-interpreters.md)
 - [Stock networking for Go](go-networking.md), and [preempting goroutines](preempting-goroutines.md)

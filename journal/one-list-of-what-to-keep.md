@@ -16,7 +16,7 @@ The leader worked out the store's list in three places. Eight callers deleted ex
 | `Reported` | Sent to a leader, and in no record yet | Yes | Yes | Yes |
 | `Forked` | A fork begins with it | Yes | Yes | No, since memory could not mend it |
 | `Rescue` | The refuge, and the fallback of a program that has ended | Yes | Yes | No, likewise |
-| `Pinned` | Kept for later, by the store alone. Nothing is yet. | No | No | No |
+| `Pinned` | A point of a [history](history.md), which the store alone keeps | No | No | No |
 
 What the store may delete, what the audit reads and writes again under a new key, and what each holder keeps all follow from it. An owner gets it in `Order::Keep`, adds its own reports, and passes it on in its outline.
 A standby that nobody feeds gets it in `Order::Hold`. Both take a leader's list by the same rule: it answers every report up to its newest entry, and later reports stay. A new owner deletes nothing until it has a list.

@@ -44,6 +44,8 @@ pub enum Work {
     Heap,
     /// Merging or verifying stored layers, which needs them in memory.
     Maintenance,
+    /// Copying a program's records for its history.
+    History,
     /// Uploading a small layer, or listing.
     StoreCall,
     /// Uploading a heap.
@@ -63,7 +65,7 @@ enum Resource {
 }
 
 impl Work {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Restore,
         Self::Download,
         Self::Draft,
@@ -71,6 +73,7 @@ impl Work {
         Self::Bulk,
         Self::Heap,
         Self::Maintenance,
+        Self::History,
         Self::StoreCall,
         Self::Upload,
         Self::Seed,
@@ -85,7 +88,7 @@ impl Work {
             Self::Prefetch => (Resource::Cpu, cores / 4),
             Self::Bulk => (Resource::Cpu, cores / 2),
             Self::Heap => (Resource::Memory, HEAPS_MAX),
-            Self::Maintenance => (Resource::Cpu, 2),
+            Self::Maintenance | Self::History => (Resource::Cpu, 2),
             Self::Download => (Resource::Store, 6),
             Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
             Self::Upload => (Resource::Store, 2),
@@ -139,7 +142,8 @@ impl RunQueue {
     fn has_room(&self, work: Work) -> bool {
         let (resource, limit) = work.limit(self.cores);
         // Sending runs ahead of guests, and takes up to a core. See `journal/losing-a-full-rack.md`.
-        let idle_cores = self.idle_cores.filter(|_| work == Work::SpareSeed);
+        let idle_cores =
+            self.idle_cores.filter(|_| matches!(work, Work::SpareSeed | Work::History));
         let limit = idle_cores.map_or(limit, |idle| idle.min(limit));
         let sharing = Work::ALL.into_iter().filter(|other| other.limit(self.cores).0 == resource);
         let in_use: usize = sharing.map(|other| self.running[other as usize]).sum();

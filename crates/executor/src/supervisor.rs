@@ -12,9 +12,11 @@ use driftwood_protocol::control::{
 };
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
+use driftwood_protocol::past::{COPY_TIMEOUT, Copying, Past};
+use driftwood_protocol::trace::Poll;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
-use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec};
+use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec, Tag};
 use driftwood_worker::Anchors;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -30,6 +32,7 @@ use crate::idlers::{self, Idlers};
 use crate::incarnation::{CheckpointLimits, Driver, Gauges, Ports, Stirred, Usage, Waits};
 use crate::mail::{Mail, Mailbox, News, Query};
 use crate::preloads::Preloads;
+use crate::readings::Readings;
 use crate::repair::Repairer;
 use crate::restore::Preparation;
 use crate::roster::Roster;
@@ -89,6 +92,7 @@ pub struct Supervisor {
     checks: JoinSet<()>,
     repairer: Repairer,
     consoles: Consoles,
+    readings: Readings,
     /// An operator is waiting for each.
     errands: JoinSet<()>,
     assignment_pages: Pages<Assignment>,
@@ -99,6 +103,7 @@ impl Supervisor {
         Self {
             repairer: Repairer::new(ports.restorer.clone()),
             consoles: Consoles::new(ports.restorer.clone()),
+            readings: Readings::new(ports.restorer.clone()),
             holders: ports.restorer.holders.clone(),
             ports,
             keys: executor.keys.clone(),
@@ -195,6 +200,8 @@ impl Supervisor {
             Order::ReadConsole { request, program, from } => {
                 self.post(program, Mail::Query(request, Query::Console(from)));
             }
+            Order::CopyRecords(order) => self.copy_records(order),
+            Order::ReadPast(request, poll, past) => self.read_past(request, poll, *past),
             Order::KeepTime(time) => self.sleep_time = Some((time, self.now())),
             Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {
@@ -291,6 +298,9 @@ impl Supervisor {
         let reports = self.roster.poll_reports(now, chunks);
         self.report(reports);
         self.ports.restorer.tails.expire();
+        self.ports.restorer.background_tails.expire();
+        self.ports.restorer.recent.expire();
+        self.readings.expire();
         self.connections.handle_tick(now, TICK);
         self.announce_anchors();
 
@@ -535,6 +545,26 @@ impl Supervisor {
         self.run_errand(async move {
             Some(Report::Rescued(request, ports.restorer.rescue(&parent).await))
         });
+    }
+
+    fn copy_records(&mut self, order: Box<Copying>) {
+        let (restorer, tag) = (self.ports.restorer.clone(), Tag(self.ports.platform.random()));
+        self.run_errand(async move {
+            let copied =
+                tokio::time::timeout(COPY_TIMEOUT, restorer.copy_records(&order, tag)).await;
+            Some(Report::RecordsCopied(order.program, order.ticket, copied.ok()?))
+        });
+    }
+
+    /// The leader's word of how far our log is durable may be older than the turn that a user has just seen.
+    fn read_past(&mut self, request: u64, poll: Poll, mut past: Past) {
+        let own = self.slots.get(&past.program).map(|it| it.id.epoch);
+        let last = past.points.last_mut().and_then(|it| it.lineage.spans.last_mut());
+        if let Some(span) = last.filter(|it| Some(it.epoch) == own) {
+            span.to = span.to.max(Some(self.ports.log.durable()));
+        }
+        let polled = self.readings.poll(poll, past);
+        self.run_errand(async move { Some(Report::PastRead(request, polled.await)) });
     }
 
     fn run_errand(&mut self, errand: impl Future<Output = Option<Report>> + Send + 'static) {

@@ -25,11 +25,13 @@ use crate::inquiry::{Fate, Inquiry};
 use crate::keep::KeepList;
 use crate::long_sleep::{Disuse, ModuleUse, Resting, SleepTime};
 use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
+use crate::past::{Copied, Copying, Past};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 use crate::pressure::Pressure;
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::ticket::{IssuedTicket, Terms};
+use crate::trace::{Poll, Polled, Unread};
 use crate::upgrade::{NotUpgraded, Successor};
 use crate::{
     Boot, Checkpoint, ClockShift, ClusterId, Epoch, FormatRange, History, KeyProgress, KeyRing,
@@ -283,6 +285,10 @@ pub enum Order {
     Credentials(EncryptedCredentials),
     /// The answer to `Errand`, for that anchor.
     ErrandDone(Boot, Box<ErrandDone>),
+    /// Answered by `RecordsCopied`.
+    CopyRecords(Box<Copying>),
+    /// Answer with `PastRead`, and with this number.
+    ReadPast(u64, Poll, Box<Past>),
     /// Count on from this, and tell each new leader how far it has come.
     KeepTime(SleepTime),
 }
@@ -450,6 +456,10 @@ pub enum Report {
     CredentialsPassed(CredentialsVersion),
     /// This anchor has no leader, and asks through us. Answered by `ErrandDone`.
     Errand(Boot, Box<Errand>),
+    /// The answer to `CopyRecords`, with its ticket.
+    RecordsCopied(ProgramId, u64, Result<Copied, Unread>),
+    /// The answer to `ReadPast`.
+    PastRead(u64, Polled),
     /// On a new connection: the last `KeepTime`, and all the time since.
     TimeKept(SleepTime),
 }

@@ -25,6 +25,9 @@ pub struct Parent {
     pub name: String,
     /// From its lineage then, which had no parent of its own.
     pub checkpoint: Checkpoint,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<crate::past::Segment>,
     /// Likewise. They are all closed.
     pub spans: Vec<Span>,
     /// Likewise.
@@ -58,7 +61,8 @@ pub struct FailedFork {
 impl Parent {
     /// The past of the program `spec`.
     pub fn new(spec: &Spec, lineage: Lineage, rescue: Option<Rescue>) -> Self {
-        let Lineage { checkpoint, spans, clock_shift, slept_until_ns, parent, .. } = lineage;
+        let Lineage { checkpoint, segments, spans, clock_shift, slept_until_ns, parent, .. } =
+            lineage;
         let (id, uid, name) = (spec.id, spec.uid.clone(), spec.name.clone());
         if let Some(mut parent) = parent {
             let rescue = rescue.expect("a living fork is forked only once it has a checkpoint");
@@ -72,6 +76,7 @@ impl Parent {
             uid,
             name,
             checkpoint,
+            segments,
             spans,
             clock_shift,
             slept_until_ns,
@@ -118,7 +123,8 @@ impl Parent {
         }
         let (checkpoint, spans) = (self.checkpoint.clone(), self.spans.clone());
         let Self { clock_shift, slept_until_ns, .. } = *self;
-        Lineage { checkpoint, spans, clock_shift, slept_until_ns, ..Lineage::default() }
+        let segments = self.segments.clone();
+        Lineage { checkpoint, segments, spans, clock_shift, slept_until_ns, ..Lineage::default() }
     }
 
     /// What to replay the parent's past with. Limits and egress rules may have changed since the fork,

@@ -54,6 +54,8 @@ impl Kept {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeepList {
     entries: BTreeSet<Kept>,
+    /// The keys of the program's [segments](crate::past::Segment) that kept points and forks name.
+    segments: BTreeSet<String>,
     /// Set for a fork that has no checkpoint of its own saved. Only its drafts are apart from its parent.
     keeps_drafts: bool,
 }
@@ -90,6 +92,23 @@ impl KeepList {
         self.entries.insert(Kept { reason, layers: layers.to_vec() });
     }
 
+    /// Adds the checkpoint of a [kept point](crate::past). Call it last, since what the saved record has decides
+    /// whether one that is not `is_saved` may count as such.
+    pub fn pin(&mut self, layers: &[Layer], is_saved: bool) {
+        let may_condemn = is_saved || layers.last().is_none_or(|top| !self.is_after_saved(top));
+        self.add(if may_condemn { Reason::Pinned } else { Reason::Pending }, layers);
+    }
+
+    /// Adds the segment with this key.
+    pub fn add_segment(&mut self, key: String) {
+        self.segments.insert(key);
+    }
+
+    /// Those keys.
+    pub fn segments(&self) -> &BTreeSet<String> {
+        &self.segments
+    }
+
     /// Every entry, in the order of their reasons.
     pub fn iter(&self) -> impl Iterator<Item = &Kept> + Clone {
         self.entries.iter()
@@ -117,7 +136,7 @@ impl KeepList {
 
     /// Whether nothing at all is needed of the program.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && !self.keeps_drafts
+        self.entries.is_empty() && self.segments.is_empty() && !self.keeps_drafts
     }
 
     /// The newest capture in it.
@@ -129,6 +148,7 @@ impl KeepList {
     #[must_use]
     pub fn for_holders(mut self) -> Self {
         self.entries.retain(|it| it.reason != Reason::Pinned);
+        self.segments.clear();
         self
     }
 
@@ -143,11 +163,18 @@ impl KeepList {
     /// The layers to name to [`is_superseded`](crate::is_superseded). Only a saved layer can condemn older ones,
     /// so those that are newer than all saved ones are left out. They are spared anyway.
     pub fn layers_to_spare(&self) -> BTreeSet<Layer> {
-        use Reason::{Fallback, Latest, Pinned, Rescue};
-        let saved = self.kept_for(&[Latest, Fallback, Rescue, Pinned]);
-        let newest = saved.flat_map(|it| &it.layers).max();
+        let newest = self.newest_saved();
         let is_at_risk = |it: &&Layer| newest.is_some_and(|newest| !it.is_newer_than(newest));
         self.iter().flat_map(|it| &it.layers).filter(is_at_risk).copied().collect()
+    }
+
+    fn newest_saved(&self) -> Option<&Layer> {
+        use Reason::{Fallback, Latest, Pinned, Rescue};
+        self.kept_for(&[Latest, Fallback, Rescue, Pinned]).flat_map(|it| &it.layers).max()
+    }
+
+    fn is_after_saved(&self, layer: &Layer) -> bool {
+        self.newest_saved().is_none_or(|newest| layer.is_newer_than(newest))
     }
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fork::Parent;
 use crate::holding::Moment;
+use crate::past::Segment;
 use crate::refuge::Refuge;
 use crate::{Boot, Epoch, Position, ProgramId, Tag};
 
@@ -119,6 +120,9 @@ impl Span {
 pub struct Lineage {
     /// Where to start.
     pub checkpoint: Checkpoint,
+    /// What happened first, if the checkpoint is a [kept point](crate::past) whose records the store has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub segments: Vec<Segment>,
     /// What happened since. Only the last can be open.
     pub spans: Vec<Span>,
     /// Set if an incarnation has taken the program over without running it.

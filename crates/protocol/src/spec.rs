@@ -49,6 +49,9 @@ pub struct Spec {
     pub resume_ms: u64,
     /// Where it may connect to. Everything else is refused.
     pub egress: Vec<EgressRule>,
+    /// How much of its past is kept beyond what recovery needs, if any.
+    #[serde(default)]
+    pub history: Option<crate::past::Retention>,
 }
 
 impl Spec {

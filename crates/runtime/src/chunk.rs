@@ -105,6 +105,18 @@ fn append(buffer: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, buffer).expect("a vector takes any bytes");
 }
 
+/// The records of a chunk, which is not verified. They end at the first that cannot be decoded.
+pub(crate) fn records_in(chunk: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    let body = chunk.split_last_chunk::<4>().and_then(|(rest, _checksum)| rest.get(1..));
+    let summary = body.and_then(|it| postcard::take_from_bytes::<stored::Summary>(it).ok());
+    let mut rest = summary.map_or(&[][..], |(_, records)| records);
+    std::iter::from_fn(move || {
+        let ((_, record), after) = postcard::take_from_bytes::<(u64, stored::Record)>(rest).ok()?;
+        rest = after;
+        Record::load(record).ok()
+    })
+}
+
 /// The chunk being replayed.
 #[derive(Default)]
 pub(crate) struct Reader {

@@ -14,6 +14,8 @@ use crate::host::{Arrival, Key, Mark, Seed, SocketId};
 pub(crate) enum Record<'a> {
     Network(Arrival<'a>),
     Turn(Mark),
+    /// A [note](driftwood_protocol::trace::Note), encoded. It changes nothing.
+    Note(&'a [u8]),
     /// The guest's clock catches up with the real one.
     Elapsed {
         us: u64,
@@ -146,6 +148,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Turn(Mark::Turn(turn)) => Stored::Turn(turn.store()),
             Self::Turn(Mark::Finish { calls, took_ms }) => Stored::FinishTurn { calls, took_ms },
             Self::Turn(Mark::Rest { calls }) => Stored::Rest { calls },
+            Self::Note(bytes) => Stored::Note(bytes),
             Self::EmptyStack => Stored::EmptyStack,
             Self::Elapsed { us } => Stored::Elapsed { us },
             Self::Waiting { after_us } => Stored::Waiting { after_us },
@@ -244,6 +247,7 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
                 return Ok(Self::Turn(Mark::Finish { calls, took_ms }));
             }
             Stored::Rest { calls } => return Ok(Self::Turn(Mark::Rest { calls })),
+            Stored::Note(bytes) => return Ok(Self::Note(bytes)),
             Stored::EmptyStack => return Ok(Self::EmptyStack),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),

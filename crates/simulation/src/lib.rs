@@ -32,6 +32,7 @@ mod quiet_links;
 mod scenario;
 mod short_links;
 mod stores;
+mod traces;
 mod trials;
 mod unsaved_anchor;
 mod world;

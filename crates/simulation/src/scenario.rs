@@ -17,6 +17,7 @@ use crate::last_copies::{self, Risk};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::peers::server;
+use crate::traces::{self, Keeping};
 use crate::trials::Trial;
 use crate::world::{Host, chance, net, now, sleep, tally, timeout, violate};
 use crate::{changes, long_sleeps, outages, overload, quiet_links, short_links, unsaved_anchor};
@@ -94,6 +95,8 @@ pub enum Scenario {
     ResumingAnswers,
     /// Any of the usual faults, or upgrades and forks, among programs that are put away again and again.
     LongSleeps,
+    /// The same, with or without long sleeps, among programs that keep a history.
+    Histories,
     /// A parent writes and closes requests to its child and to a server, while anchors and others fail.
     ClosedRequests,
     /// That parent is stopped while the journal is out, with most of those requests still in its host.
@@ -227,6 +230,7 @@ impl FromStr for Scenario {
             Self::UnsavedAnchor,
             Self::TrapsAmidCorruption,
             Self::LongSleeps,
+            Self::Histories,
             Self::ClosedRequests,
             Self::StopAmidClosedRequests,
             Self::Overload,
@@ -239,7 +243,18 @@ impl FromStr for Scenario {
 
 pub async fn play(scenario: Option<Scenario>) {
     let is_overloaded = matches!(scenario, Some(Scenario::Overload | Scenario::OverloadOfRequests));
+    let keeping = match scenario {
+        Some(Scenario::Histories) if chance::one_in(5) => Keeping::Briefly,
+        Some(Scenario::Histories) => Keeping::ForGood,
+        _ => Keeping::Nothing,
+    };
     let (scenario, lulls) = match scenario {
+        Some(Scenario::Histories) if chance::one_in(2) => {
+            (Scenario::Changes, chance::pick(&[Lulls::None, Lulls::Plain]))
+        }
+        Some(Scenario::Histories) => {
+            (Scenario::draw(), chance::pick(&[Lulls::None, Lulls::WithAlarms]))
+        }
         Some(Scenario::Overload) => match chance::within(0..4) {
             0 => (Scenario::Resuming, Lulls::None),
             1 => (Scenario::Random, Lulls::WithAlarms),
@@ -267,6 +282,7 @@ pub async fn play(scenario: Option<Scenario>) {
         matches!(scenario, Scenario::LastCopy(Risk::FreshFork) | Scenario::Outages);
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
+    cluster.history().keeping = keeping;
     if is_overloaded {
         cluster.history().overloaded_until = overload::LASTS;
     }
@@ -281,6 +297,9 @@ pub async fn play(scenario: Option<Scenario>) {
     server::start(&operator.cluster);
     if lulls != Lulls::None {
         operator.tasks.spawn(long_sleeps::watch(operator.clone()));
+    }
+    if keeping != Keeping::Nothing {
+        operator.tasks.spawn(traces::keep_reading(operator.clone()));
     }
     let opening = operator.tasks.spawn(open(operator.clone()));
     if scenario.awaits_programs() || is_overloaded || !chance::one_in(10) {
@@ -300,7 +319,9 @@ pub async fn play(scenario: Option<Scenario>) {
 async fn inject(operator: &Operator, scenario: Scenario) -> bool {
     match scenario {
         Scenario::Resuming | Scenario::ResumingAnswers | Scenario::LongSleeps => unreachable!(),
-        Scenario::Overload => unreachable!("another has been drawn in the place of each of these"),
+        Scenario::Overload | Scenario::Histories => {
+            unreachable!("another has been drawn in the place of each of these")
+        }
         Scenario::OverloadOfRequests => unreachable!("it has programs of its own"),
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),
         Scenario::Random => random_faults(operator, None).await,
@@ -569,6 +590,7 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     } else if operator.cluster.objects.has_damage() && chance::one_in(2) {
         await_whole_store(operator).await;
     }
+    traces::judge(operator).await;
     let programs = operator.programs();
     join_all(programs.iter().map(|(name, user)| operator.remove(name, user.program))).await;
     // Waiting for the slowest housekeeping costs more than all the rest of a seed.

@@ -105,6 +105,10 @@ pub enum Command {
     },
     /// Answer with stdout and stderr from an offset on.
     ReadConsole(Offset),
+    /// Write down what the replay receives, sends and prints from here on.
+    BeginTranscript,
+    /// Answer with that.
+    EndTranscript,
     /// Answer with the program's connections and effects.
     ListStreams,
     /// Carry out a request of `driftwood cp`.
@@ -246,6 +250,8 @@ pub enum Event {
     Parted,
     /// The answer to `ReadConsole`.
     Console(Excerpt),
+    /// A piece of the encoded answer to `EndTranscript`. The last is empty.
+    Transcript(Bytes),
     /// The answer to `ListStreams`.
     Streams(Vec<Summary>),
     /// The answer to `Copy`, after any chunk that it made. Without a reply, it must be asked again.

@@ -62,6 +62,7 @@ impl Route {
             // Another protocol, such as `h2c`, would carry requests that nobody has checked.
             headers.set("Upgrade", "websocket");
         }
+        driftwood_http::websocket::forbid_server_context(headers);
         Ok(Self { to, site, request, body, wants_websocket, wants_reuse })
     }
 }

@@ -39,6 +39,7 @@ use crate::view::{
 use crate::view::{
     Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, TurnView, Upgrade,
 };
+use crate::view::{Replaying, TracedTurn, TurnList, TurnQuery};
 use crate::{check_name, check_program_name};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -222,6 +223,42 @@ impl Client {
     /// Its last turn, if it has had one and is on an executor. It waits as [`Self::streams`] does.
     pub async fn last_turn(&self, name: &str) -> Result<Option<TurnView>, Refusal> {
         self.get(&program_path(name, "/turn")?).await
+    }
+
+    /// Some of its turns, with their calls.
+    pub async fn turns(
+        &self,
+        program: &ProgramView,
+        query: &TurnQuery,
+    ) -> Result<TurnList, Refusal> {
+        let TurnQuery { since, after, before, limit } = query;
+        let mut path = self.path_to(program.into(), "/turns").await?;
+        path.extend(since.as_ref().map(|it| format!("&since={}", escape(it))));
+        path.extend(after.map(|it| format!("&after={it}")));
+        path.extend(before.map(|it| format!("&before={it}")));
+        path.extend(limit.map(|it| format!("&limit={it}")));
+        self.get(&path).await
+    }
+
+    /// One turn, with all that was said in it. If the replay takes a while, `tell` hears how many per cent are done.
+    pub async fn turn(
+        &self,
+        program: &ProgramView,
+        number: u64,
+        tell: impl Fn(u8),
+    ) -> Result<TracedTurn, Refusal> {
+        let first =
+            self.path_to(program.into(), &format!("/turns/{number}")).await? + "&progress=true";
+        let mut path = first.clone();
+        loop {
+            let answer = self.call(Method::GET, &path, Bytes::new()).await?;
+            if answer.status() != http::StatusCode::ACCEPTED {
+                return parse(&answer);
+            }
+            let Replaying { percent, reading } = parse(&answer)?;
+            path = format!("{first}&reading={}", escape(&reading));
+            tell(percent);
+        }
     }
 
     /// One step of `driftwood cp`. It waits while the program is between executors. `mark` is kept from

@@ -17,8 +17,8 @@ use serde::Serialize;
 use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
-    KeysView, NodeView, ProgramView, Quota, RefusalKind, RevisionView, SecretView, StatusView,
-    StreamView, Token, TokenRole, TurnView,
+    KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, SecretView,
+    StatusView, StreamView, Token, TokenRole, TracedTurn, TurnList, TurnView,
 };
 
 tokio::task_local! {
@@ -228,6 +228,30 @@ impl Filter for Option<TurnView> {
         if let Some(last) = self {
             pass!(last => TurnView { turn, cause, at_ms, under_way, ms });
         }
+        grant.role >= TokenRole::Start
+    }
+}
+
+impl Filter for TurnList {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => TurnList { missing, more; turns });
+        turns.filter(grant) && grant.role >= TokenRole::Start
+    }
+}
+
+/// All of it is a conversation.
+impl Filter for TracedTurn {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => TracedTurn {
+            turn, at, cause, ms, revision, missing_before, incomplete, left_behind, said, calls
+        });
+        grant.role >= TokenRole::Start
+    }
+}
+
+impl Filter for Replaying {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Replaying { percent, reading });
         grant.role >= TokenRole::Start
     }
 }

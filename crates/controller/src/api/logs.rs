@@ -16,7 +16,7 @@ use crate::view::{Refusal, RefusalKind};
 use crate::{Answer, Command, stored_console};
 
 /// The end of the year 9999. A time is a worker's word, and no later one can be printed.
-const TIME_MS_MAX: u64 = 253_402_300_799_999;
+pub const TIME_MS_MAX: u64 = 253_402_300_799_999;
 
 #[derive(Deserialize)]
 pub struct LogsQuery {

@@ -27,6 +27,7 @@ mod status;
 mod table;
 mod teams;
 mod transport;
+mod turns;
 
 use std::sync::Arc;
 

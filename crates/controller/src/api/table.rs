@@ -7,7 +7,7 @@ use axum::routing::{MethodRouter, delete, get, post, put};
 use super::guard::Reach::{self, Apps, Cluster, Conversation, Past};
 use super::{
     UPLOAD_BYTES_MAX, backups, deploy, listing, logs, machines, malformed, replay, restores,
-    revisions, routes, status, teams,
+    revisions, routes, status, teams, turns,
 };
 use crate::view::TokenRole::{self, Admin, Deploy, Join, Read, Start};
 
@@ -46,6 +46,8 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/copy", post(routes::copy), Start, Conversation, ID),
         ("/v1/programs/{name}/streams", get(routes::streams), Start, Apps, ID),
         ("/v1/programs/{name}/turn", get(routes::last_turn), Start, Apps, ID),
+        ("/v1/programs/{name}/turns", get(turns::list), Start, Conversation, &["id", "since", "after", "before", "limit"]),
+        ("/v1/programs/{name}/turns/{number}", get(turns::read), Start, Conversation, &["id", "progress", "reading"]),
         ("/v1/programs/{name}/logs", get(logs::logs), Start, Conversation, &["id", "from", "timestamps"]),
         ("/v1/programs/{name}/upgrade", post(routes::upgrade), Deploy, Apps, ID),
         ("/v1/programs/{name}/migrate", post(routes::migrate), Admin, Apps, ID),

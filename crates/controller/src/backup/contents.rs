@@ -92,17 +92,20 @@ pub enum Wanted {
     Layer(String, u64),
     /// A program that has ended may have left none.
     Console(String),
+    /// A layer or a segment that only `[history]` keeps.
+    Archived(String, u64),
 }
 
 impl Wanted {
     pub fn key(&self) -> &str {
-        let (Self::Module(key) | Self::Layer(key, _) | Self::Console(key)) = self;
+        let (Self::Module(key) | Self::Layer(key, _) | Self::Console(key) | Self::Archived(key, _)) =
+            self;
         key
     }
 
     /// Its size, or zero if that is not known.
     pub fn bytes(&self) -> u64 {
-        if let Self::Layer(_, bytes) = self { *bytes } else { 0 }
+        if let Self::Layer(_, bytes) | Self::Archived(_, bytes) = self { *bytes } else { 0 }
     }
 }
 
@@ -113,17 +116,27 @@ impl SavedProgram {
         let layers = record.history.layers().map(|it| Wanted::Layer(it.key(*id), it.bytes));
         let consoles =
             record.outcome.iter().flat_map(|_| [id.console_key(uid), id.level_1_console_key()]);
-        layers.chain(consoles.map(Wanted::Console)).collect()
+        let pinned = record.archive.checkpoints().flat_map(|it| &it.layers);
+        let pinned = pinned.filter(|layer| record.history.layers().all(|it| it != *layer));
+        let segments = record.archive.segments().map(|it| (it.key(*id), it.bytes));
+        let archived = pinned.map(|it| (it.key(*id), it.bytes)).chain(segments);
+        let archived = archived.map(|(key, bytes)| Wanted::Archived(key, bytes));
+        layers.chain(consoles.map(Wanted::Console)).chain(archived).collect()
     }
 
     /// What other programs may need too: its module, and a fork's parent's layers.
     pub fn shared_objects(&self) -> impl Iterator<Item = Wanted> {
         let may_run = !matches!(self.record.outcome, Some(Outcome::Exited(_) | Outcome::Stopped));
         let inherited = self.record.history.parent().into_iter().flat_map(|parent| {
-            parent.checkpoint.layers.iter().map(|it| Wanted::Layer(it.key(parent.id), it.bytes))
+            let layers = parent.checkpoint.layers.iter().map(|it| (it.key(parent.id), it.bytes));
+            let segments = parent.segments.iter().map(|it| (it.key(parent.id), it.bytes));
+            layers.chain(segments).map(|(key, bytes)| Wanted::Layer(key, bytes))
         });
         let needs_module = may_run || self.record.stopping;
-        inherited.chain(needs_module.then(|| Wanted::Module(self.spec.module.key())))
+        let archived = self.record.archive.modules().into_iter().map(|it| Wanted::Module(it.key()));
+        inherited
+            .chain(archived)
+            .chain(needs_module.then(|| Wanted::Module(self.spec.module.key())))
     }
 }
 

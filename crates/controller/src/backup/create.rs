@@ -119,7 +119,7 @@ impl Backup<'_> {
             }
             for program in &page.programs {
                 survey.programs += 1;
-                survey.spans.add(&program.record.history);
+                survey.spans.add(program.record.spans());
                 survey.shared_objects.extend(program.shared_objects());
                 survey.layer_bytes += program.own_objects().iter().map(Wanted::bytes).sum::<u64>();
             }
@@ -254,10 +254,10 @@ async fn read_object(client: Client, wanted: Wanted) -> Result<Option<Object>, R
     }
 }
 
-/// Only a console that the store itself lacks, or has spoilt. Nothing may be left to repair that from,
+/// Only a console or old history that the store itself lacks, or has spoilt. Nothing may be left to repair that from,
 /// and the restored cluster rebuilds it or reports it, as this one does.
 fn may_leave_out(wanted: &Wanted, refusal: &Refusal) -> bool {
-    let Wanted::Console(key) = wanted else { return false };
+    let (Wanted::Console(key) | Wanted::Archived(key, _)) = wanted else { return false };
     // Other refusals are of the same kinds, so only the words tell.
     [StoreError::NotFound, StoreError::Corrupt]
         .iter()

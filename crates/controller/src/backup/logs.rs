@@ -41,8 +41,8 @@ pub struct Needs {
 }
 
 impl Needs {
-    pub fn add(&mut self, history: &History) {
-        for &Span { log, from, to, .. } in history.spans() {
+    pub fn add<'a>(&mut self, spans: impl Iterator<Item = &'a Span>) {
+        for &Span { log, from, to, .. } in spans {
             let closed = self.closed.entry(log).or_default();
             match to {
                 Some(to) => closed.push(from..to),
@@ -103,12 +103,16 @@ impl Relocation {
         }
         for lineage in history.kept_mut() {
             let inherited = lineage.parent.iter_mut().flat_map(|parent| parent.all_spans_mut());
-            for span in inherited.chain(&mut lineage.spans) {
-                let log = self.0.get(&span.log)?;
-                (span.log, span.from, span.to) =
-                    (log.name, log.place(span.from), Some(log.place(span.to?)));
-            }
+            inherited.chain(&mut lineage.spans).try_for_each(|span| self.relocate(span))?;
         }
+        Some(())
+    }
+
+    /// The same for one closed span.
+    pub fn relocate(&self, span: &mut Span) -> Option<()> {
+        let log = self.0.get(&span.log)?;
+        (span.log, span.from, span.to) =
+            (log.name, log.place(span.from), Some(log.place(span.to?)));
         Some(())
     }
 }
@@ -143,7 +147,7 @@ mod tests {
                 history
             }));
             let (mut needs, mut relocation) = (Needs::default(), Relocation::default());
-            histories.iter().for_each(|history| needs.add(history));
+            histories.iter().for_each(|history| needs.add(history.spans()));
             let ends = needs.open_logs().into_iter().map(|log| (log, END)).collect();
             let copy = needs.plan(&ends).remove(0);
             let copied = Vec::from_iter(copy.ranges.iter().flat_map(|it| it.start.0..it.end.0));

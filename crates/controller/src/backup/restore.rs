@@ -118,6 +118,8 @@ impl Restore<'_> {
             let mut programs = unpack(&page)?;
             for program in &mut programs {
                 relocation.apply(&mut program.record.history).ok_or_else(lacks_entries)?;
+                let mut uncopied = program.record.archive.spans_mut();
+                uncopied.try_for_each(|it| relocation.relocate(it)).ok_or_else(lacks_entries)?;
             }
             self.client.restore_programs(self.archive.id(), &programs).await?;
             self.progress.advance(programs.len());

@@ -19,7 +19,7 @@ pub struct Apps {
     deployed: BTreeMap<String, App>,
     /// How many current revisions and programs use each module. One has no user only while it is `kept`.
     modules: BTreeMap<ModuleHash, usize>,
-    /// How many revisions name each module.
+    /// How many revisions and archives name each module.
     kept: BTreeMap<ModuleHash, usize>,
 }
 
@@ -57,23 +57,28 @@ impl Apps {
         self.deployed.remove(name);
         if let Some(new) = new {
             crate::metrics::begin_at_zero(name);
-            for module in new.modules() {
-                *self.kept.entry(module.clone()).or_default() += 1;
-                self.modules.entry(module.clone()).or_default();
-            }
+            new.modules().for_each(|module| self.keep_module(module));
             self.deployed.insert(name.to_owned(), new.current().app.clone());
             self.revisions.insert(name.to_owned(), new);
         } else {
             crate::metrics::forget(name);
         }
-        for module in old.iter().flat_map(Revisions::modules) {
-            match self.kept.get_mut(module) {
-                Some(count @ 2..) => *count -= 1,
-                _ => _ = self.kept.remove(module),
-            }
-            self.forget_if_unneeded(module);
-        }
+        old.iter().flat_map(Revisions::modules).for_each(|module| self.stop_keeping(module));
         old
+    }
+
+    /// Has the store keep it, whether or not anything runs it.
+    pub fn keep_module(&mut self, module: &ModuleHash) {
+        *self.kept.entry(module.clone()).or_default() += 1;
+        self.modules.entry(module.clone()).or_default();
+    }
+
+    pub fn stop_keeping(&mut self, module: &ModuleHash) {
+        match self.kept.get_mut(module) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.kept.remove(module),
+        }
+        self.forget_if_unneeded(module);
     }
 
     /// Returns whether that is its first.
@@ -170,6 +175,7 @@ fn specify(deployed: &App, start: &Start) -> Result<Spec, Refusal> {
         max_delay_ms: manifest.max_delay_ms,
         resume_ms: manifest.ingress.resume_ms,
         egress: manifest.egress,
+        history: manifest.history,
     };
     if to_json(&spec).len() > SPEC_BYTES_MAX {
         let error = format!(

@@ -13,6 +13,7 @@ use driftwood_protocol::control::{Binding, Order, Secret};
 use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::edition::Edition;
 use driftwood_protocol::ticket::{IssuedTicket, Terms};
+use driftwood_protocol::trace::{Poll, Polled};
 use driftwood_protocol::turn::Turn;
 use driftwood_protocol::{Boot, Epoch, History, ModuleHash, Offset, ProgramId, Spec};
 
@@ -93,6 +94,8 @@ pub enum Command {
     ReadConsole(String, Offset),
     /// List the program's connections and effects.
     ListStreams(String),
+    /// Ask about the program's past, on the executor that has begun with that, if one has.
+    ReadPast(String, Poll, Option<Boot>),
     /// Have the program's host carry out a request of `driftwood cp`.
     Copy(String, Encoded),
     /// Carry out a command that names a program, unless that name is no longer this program's.
@@ -143,6 +146,7 @@ impl Command {
             | Self::Ticket(name, _)
             | Self::ReadConsole(name, _)
             | Self::Copy(name, _)
+            | Self::ReadPast(name, ..)
             | Self::ListStreams(name) => Some(name),
             _ => None,
         }
@@ -163,6 +167,8 @@ pub enum Answer {
     /// A program's connections and effects.
     /// With the last turn, if an executor has the program and it has had one.
     Streams(Vec<StreamView>, Option<Turn>),
+    /// What that executor says of a program's past.
+    PastRead(Boot, Polled),
     /// A ticket.
     Ticket(IssuedTicket),
     /// The reply to a request of `driftwood cp`, unless it must be sent again.
@@ -274,6 +280,7 @@ impl Cluster {
                 Ok(Goal::Console(id, from))
             }
             Command::Copy(name, work) => self.copy(request, &name, work),
+            Command::ReadPast(name, poll, begun) => self.read_past(request, &name, poll, begun),
             Command::ListStreams(name) => {
                 let order = |program| Order::ListStreams { request: request.0, program };
                 self.ask_owner(&name, order).map(Goal::Streams)
@@ -391,6 +398,7 @@ impl Cluster {
     pub(super) fn delete_program(&mut self, id: ProgramId) {
         let Some(program) = self.fleet.program(id) else { return };
         self.door.reservations.handle_removal(&program.spec.name, &mut self.unsaved);
+        self.change_archive(id, |it, _| it.trim(None, &History::default(), 0));
         self.fleet.change(id, |it| (it.removed, it.record.history) = (true, History::default()));
         self.review_standbys(id);
         self.unsaved.urgently(Key::Program(id));

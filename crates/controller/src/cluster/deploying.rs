@@ -142,6 +142,7 @@ fn changes(old: &App, new: &App) -> Vec<String> {
         ("max_delay", a.max_delay_ms != b.max_delay_ms),
         ("egress", a.egress != b.egress),
         ("ingress", a.ingress != b.ingress),
+        ("history", a.history != b.history),
         ("lifetime", a.lifetime != b.lifetime),
     ];
     keys.into_iter().filter(|(_, differs)| *differs).map(|(key, _)| key.to_owned()).collect()

@@ -174,6 +174,8 @@ impl Cluster {
             }
             Report::Usage(usage) => _ = self.fleet.executor_mut(boot).map(|it| it.usage = usage),
             Report::Copied(request, reply) => self.handle_copied(request, reply),
+            Report::RecordsCopied(id, ticket, it) => self.handle_records_copied(id, ticket, it),
+            Report::PastRead(request, polled) => self.handle_past_read(boot, request, polled),
             Report::Leaving => self.handle_leaving(boot),
         }
     }
@@ -194,6 +196,7 @@ impl Cluster {
 
     /// Tells a newly connected executor what it needs in order to take orders.
     fn welcome(&mut self, boot: Boot) {
+        self.ask_again_for_copies(boot);
         let Some(executor) = self.fleet.executor(boot) else { return };
         let (path, restate) =
             (executor.heartbeats.path(), self.restatements.handle_connected(executor));

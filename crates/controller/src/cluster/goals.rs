@@ -62,7 +62,7 @@ pub enum Goal {
     Console(ProgramId, Offset),
     Streams(ProgramId),
     Copied(Incarnation),
-    /// An executor has said how far its log is durable.
+    /// An executor has said how far its log is durable, or what it has read of a past.
     Located,
     AllSaved(Vec<Key>),
 }

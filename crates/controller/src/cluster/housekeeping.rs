@@ -195,6 +195,7 @@ impl Housekeeping {
         let passes_epoch = newest_epoch(old) != newest_epoch(new) && new.epoch.0 > 1;
         if drops_layer
             || passes_epoch
+            || old.archive != new.archive
             || old.outcome != new.outcome
             || old.stopping && !new.stopping
         {
@@ -302,8 +303,13 @@ impl Housekeeping {
                 Some(it) if it.has_ended() && list.is_empty() => {
                     return Some(Job::Collect(id, Layers::All));
                 }
-                Some(it) if it.saved.is_some() => {
-                    return Some(Job::Collect(id, Layers::Superseded(list.layers_to_spare())));
+                Some(Program { saved: Some(saved), .. }) => {
+                    let (layers, segments) = (list.layers_to_spare(), list.segments().clone());
+                    let which = match saved.archive.next_serial() {
+                        0 => Layers::Superseded(layers),
+                        below => Layers::AndSegments { layers, segments, below },
+                    };
+                    return Some(Job::Collect(id, which));
                 }
                 _ => {}
             }
@@ -315,7 +321,7 @@ impl Housekeeping {
         let owners = facts.fleet.executors().values().filter(|it| !it.owned().is_empty());
         let mut open = BTreeSet::from_iter(owners.map(|it| it.boot));
         let records = facts.fleet.with_old_spans().flat_map(Program::records);
-        for span in records.flat_map(|record| record.history.spans()) {
+        for span in records.flat_map(ProgramRecord::spans) {
             match span.to {
                 Some(_) => closed.entry(span.log).or_default().push(span.range()),
                 None => _ = open.insert(span.log),
@@ -491,7 +497,8 @@ impl Housekeeping {
             let Some((id, stored)) = self.scanned.pop_first() else { return };
             let needs_cleanup = match facts.fleet.program(id) {
                 Some(_) => {
-                    stored > keep::list(id, facts.fleet, facts.forks).layers_to_spare().len()
+                    let list = keep::list(id, facts.fleet, facts.forks);
+                    stored > list.layers_to_spare().len() + list.segments().len()
                 }
                 None => id < facts.fleet.next_id(),
             };

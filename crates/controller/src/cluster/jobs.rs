@@ -76,6 +76,12 @@ pub enum Layers {
     All,
     /// Those that these have [superseded](driftwood_protocol::is_superseded).
     Superseded(BTreeSet<Layer>),
+    /// The same, and every segment but those with these keys whose serial is below that.
+    AndSegments {
+        layers: BTreeSet<Layer>,
+        segments: BTreeSet<String>,
+        below: u64,
+    },
 }
 
 /// The result of a job that succeeded.

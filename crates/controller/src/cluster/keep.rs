@@ -18,7 +18,23 @@ pub fn list(id: ProgramId, fleet: &Fleet, forks: &Forks) -> KeepList {
         let inherited = fork.records().flat_map(|it| it.history.checkpoints_of(fork.id(), id));
         inherited.for_each(|it| list.add(Reason::Forked, &it.layers));
     }
+    for program in fleet.program(id).into_iter().chain(fleet.each(forks.of(id))) {
+        let parents =
+            program.records().filter_map(|it| it.history.parent().filter(|it| it.id == id));
+        parents.flat_map(|it| &it.segments).for_each(|it| list.add_segment(it.key(id)));
+    }
+    fleet.program(id).inspect(|it| pin_archives(&mut list, it));
     list
+}
+
+fn pin_archives(list: &mut KeepList, program: &Program) {
+    let saved = program.saved.as_ref().map(|it| &it.archive);
+    let later = program.records().map(|it| &it.archive).filter(|it| Some(*it) != saved);
+    for archive in saved.into_iter().chain(later) {
+        let is_saved = Some(archive) == saved;
+        archive.checkpoints().for_each(|it| list.pin(&it.layers, is_saved));
+        archive.segments().for_each(|it| list.add_segment(it.key(program.id())));
+    }
 }
 
 fn own_list(program: &Program) -> KeepList {

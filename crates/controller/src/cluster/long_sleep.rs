@@ -79,6 +79,7 @@ impl Cluster {
             self.sleeper_copies.handle_put_away(program, owner, &self.fleet, self.now);
         }
         self.review_standbys(id);
+        self.review_archive_soon(id);
     }
 
     /// Call it in each tick.

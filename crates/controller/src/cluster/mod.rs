@@ -16,6 +16,7 @@ mod accusations;
 mod anchor_states;
 mod anchors;
 mod apps;
+mod archiving;
 mod askers;
 mod audit;
 mod backups;
@@ -52,6 +53,7 @@ mod long_sleep;
 mod membership;
 mod names;
 mod overload;
+mod past;
 mod pending_fork;
 mod pending_release;
 mod placement;
@@ -326,6 +328,7 @@ pub struct Cluster {
     unused_modules: unused_modules::UnusedModules,
     audit: Audit,
     consoles: consoles::Consoles,
+    archiving: archiving::Archiving,
 }
 
 impl Cluster {
@@ -372,6 +375,7 @@ impl Cluster {
             policies: Policies::new(now),
             unused_modules: Default::default(),
             consoles: Default::default(),
+            archiving: Default::default(),
             events: Events::default(),
         }
     }
@@ -450,6 +454,7 @@ impl Cluster {
         if !self.policies.victims.is_in_head_start(self.now) {
             self.restate_some();
             self.tell_carriers();
+            self.tick_archiving();
         }
         self.askers.handle_tick(self.now);
         self.tick_lookups();

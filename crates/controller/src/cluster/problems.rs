@@ -39,6 +39,7 @@ impl Cluster {
             Kind::Cleanup.of(self.housekeeping.problems()),
             self.audit.problems(&self.audit_facts(), nodes),
             self.console_problems(),
+            self.archive_problems(),
             Kind::Capacity.of(self.anchors_problem(nodes)),
             Kind::Capacity.of(self.first_request_problem()),
             self.program_problems(),

@@ -20,6 +20,7 @@ impl Cluster {
         if program.keeps_history() {
             self.use_module(&program.spec.module);
         }
+        self.add_archive(&program);
         self.forks.add(id, &program.record);
         if let Some(of) = &program.record.child_of {
             self.families.handle_parent(id, of.clone());
@@ -52,6 +53,7 @@ impl Cluster {
         if program.record.history.parent().is_some() {
             self.forks.remove(id);
         }
+        self.unload_archive(&program);
         self.families.forget_record(id);
         self.consoles.forget(id);
     }
@@ -296,6 +298,7 @@ impl Cluster {
         if checkpoint.is_none() && adoption.is_none() && !drop_fallback {
             return;
         }
+        let from = checkpoint.as_ref().filter(|_| program.spec.history.is_some()).map(|it| it.1);
         let History { latest, fallback, .. } = &program.record.history;
         let is_damaged = |lineage: &Lineage| self.audit.is_damaged(id, &lineage.checkpoint);
         // A damaged checkpoint must not take the fallback's place, which may be good or about to be repaired.
@@ -304,6 +307,7 @@ impl Cluster {
         let history = &mut program.record.history;
         adoption.into_iter().for_each(|shift| history.adopt(shift));
         let displaced = history.fallback.clone().filter(|_| spared.is_none());
+        let archived = from.map(|from| (history.latest.clone(), from));
         let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
         let is_new = advanced == Some(Ok(true));
         if let Some(displaced) = displaced.filter(|_| is_new) {
@@ -321,6 +325,10 @@ impl Cluster {
             program.forget_give_ups();
         }
         drop(program);
+        if let Some((lineage, from)) = archived.filter(|_| is_new) {
+            self.archive_displaced(id, lineage, (from, watermarks.latest));
+        }
+        self.review_archive_soon(id);
         self.save_history(id, owner);
         match advanced {
             Some(Ok(true)) => self.tell_unfed_standbys(id),

@@ -25,7 +25,12 @@ impl Cluster {
             match decision {
                 Decision::Check(executor, check) => self.order(executor, Order::Check(check)),
                 Decision::List(objects) => self.outputs.push_back(Output::FindMissing(objects)),
-                Decision::SaveDamage(subject) => self.unsaved.routinely(Key::Damage(subject)),
+                Decision::SaveDamage(subject) => {
+                    if let Subject::Program(id) = subject {
+                        self.review_archive_soon(id);
+                    }
+                    self.unsaved.routinely(Key::Damage(subject));
+                }
                 Decision::Announce(text) => self.record_event("the checkpoint store".into(), text),
                 Decision::Rebase(id, layer) => {
                     if let Some(owner) = self.fleet.program(id).and_then(|it| it.record.owner()) {
@@ -107,6 +112,7 @@ impl Cluster {
                 self.unsaved.routinely(Key::Program(id));
             }
         }
+        self.change_archive(of, |it, _| it.rewrite(old, base));
         self.tell_unfed_standbys(of);
         self.housekeeping.collect_soon(of, self.now);
     }

@@ -140,7 +140,7 @@ impl Cluster {
     /// Commits take programs in the order of their ids, so all below the next id are here already.
     fn restore_programs(&mut self, programs: Vec<SavedProgram>) -> Result<Goal, Refusal> {
         let is_sound = |it: &SavedProgram| {
-            it.spec.id < ID_MAX && it.record.history.spans().all(|span| span.to.is_some())
+            it.spec.id < ID_MAX && it.record.spans().all(|span| span.to.is_some())
         };
         if !programs.iter().all(is_sound) || !programs.is_sorted_by_key(|it| it.spec.id) {
             return Err(Invalid.because("these are not the programs of a backup"));

@@ -126,6 +126,7 @@ impl Cluster {
             self.order(owner, Order::Abandon(id));
             return self.reassign(id, None);
         };
+        self.close_history(id, None);
         self.fleet.change(id, |program| {
             let lineage = std::mem::replace(&mut program.record.history, history).latest;
             let was_paused = program.record.hold == Hold::Paused;
@@ -171,6 +172,7 @@ impl Cluster {
         (program.is_spec_dirty, program.upgrade) = (true, None);
         drop(program);
         self.release_module(&old.module, Key::Program(id));
+        self.review_archive_soon(id);
         self.unsaved.urgently(Key::Program(id));
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),

@@ -12,6 +12,7 @@ use driftwood_journal::Journal;
 use driftwood_net::{Encoding, Network, handshake};
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::Greeting;
+use driftwood_protocol::past::Segment;
 use driftwood_protocol::timeouts::STORE_TRIAL_TIMEOUT;
 use driftwood_protocol::{Boot, ClusterId, ModuleHash, Position, ProgramId, Term, is_superseded};
 use tokio::time::{sleep, timeout};
@@ -156,6 +157,13 @@ async fn perform(stores: &Stores, job: &Job) -> Result<Finding, Failure> {
         }
         Job::Collect(id, Layers::Superseded(named)) => {
             delete(store, &id.prefix(), |key| is_superseded(key, *id, named)).await?;
+        }
+        Job::Collect(id, Layers::AndSegments { layers, segments, below }) => {
+            let goes = |key: &str| match Segment::serial_in(key) {
+                Some(serial) => serial < *below && !segments.contains(key),
+                None => is_superseded(key, *id, layers),
+            };
+            delete(store, &id.prefix(), goes).await?;
         }
         Job::Purge(id) => delete(store, &id.prefix(), |_| true).await?,
         Job::DeleteModule(module) => delete(store, &module.prefix(), |_| true).await?,

@@ -1,6 +1,7 @@
 //! `driftwood.toml`: what an app is made of and what it may do.
 
 mod door;
+mod history;
 mod mistakes;
 mod workspace;
 
@@ -62,6 +63,9 @@ pub struct Manifest {
     /// When its programs are removed.
     #[serde(default)]
     pub lifetime: Lifetime,
+    /// How much of its programs' pasts is kept.
+    #[serde(default, deserialize_with = "history::retention")]
+    pub history: Option<driftwood_protocol::past::Retention>,
 }
 
 impl FromStr for Manifest {
@@ -324,6 +328,9 @@ mod tests {
                 "cannot be fetched",
             ),
             ("lifetime.idle = '0s'", "leave it out"),
+            ("history.size = '1GiB'", "missing field `keep`"),
+            ("history.keep = '7'", "like \"7d\""),
+            ("history = { keep = '7d', size = '1KiB' }", "at least \"1MiB\""),
             ("max_delay = '15'", "must be a time"),
             ("journal = 'loose'", "`pipelined` or `strict`"),
             ("[env]\n'A=B' = 'c'", "A=B"),

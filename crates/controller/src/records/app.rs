@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use driftwood_protocol::naming::JwtAuth;
+use driftwood_protocol::past::Retention;
 use driftwood_protocol::{EgressRule, FileLimits, JournalMode, ModuleHash, Spec};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +36,7 @@ impl App {
             && (ours.memory_bytes, ours.file_limits) == (spec.memory_bytes, spec.file_limits)
             && (ours.journal, ours.max_delay_ms) == (spec.journal, spec.max_delay_ms)
             && ours.ingress.resume_ms == spec.resume_ms
-            && ours.egress == spec.egress
+            && (&ours.egress, ours.history) == (&spec.egress, spec.history)
     }
 }
 
@@ -57,6 +58,8 @@ struct AppRecord {
     egress: Vec<EgressRule>,
     /// Level 1 has none.
     door: Option<DoorRecord>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    history: Option<Retention>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +103,7 @@ impl From<App> for AppRecord {
             egress,
             ingress,
             lifetime,
+            history,
         } = manifest;
         Self {
             name,
@@ -114,6 +118,7 @@ impl From<App> for AppRecord {
             env,
             egress,
             resume_ms: ingress.resume_ms,
+            history,
             door: Some(DoorRecord::new(ingress, lifetime)),
         }
     }
@@ -135,6 +140,7 @@ impl From<AppRecord> for App {
             egress,
             resume_ms,
             door,
+            history,
         } = record;
         let (ingress, lifetime) = door.map(DoorRecord::into_tables).unwrap_or_default();
         let manifest = Manifest {
@@ -150,6 +156,7 @@ impl From<AppRecord> for App {
             egress,
             ingress: Ingress { resume_ms, ..ingress },
             lifetime,
+            history,
         };
         Self { manifest, module }
     }

@@ -20,6 +20,7 @@ pub struct Stored<'a> {
 }
 
 /// A record, or that there is none.
+#[allow(clippy::large_enum_variant, reason = "each is taken in as soon as it has been decoded")]
 pub enum Record {
     DataKeys(Option<KeyRing>),
     Calls(u32, Option<Vec<AuditEntry>>),

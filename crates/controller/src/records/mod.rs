@@ -23,6 +23,7 @@
 //! These types and all that they contain are a stored format: `tests/fixtures` has a sample of each.
 
 mod app;
+mod archive;
 mod changes;
 mod compression;
 mod decoding;
@@ -47,6 +48,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::app::App;
+pub use self::archive::Archive;
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
 pub use self::family::{ChildName, ChildOf, Removal};
@@ -343,9 +345,17 @@ pub struct ProgramRecord {
     /// The epoch for which `migrate` woke it from a long sleep, and the date.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migrated_asleep: Option<(Epoch, u64)>,
+    /// What is kept of its past beyond its history, because of `[history]`.
+    #[serde(default, skip_serializing_if = "Archive::is_default")]
+    pub archive: Archive,
 }
 
 impl ProgramRecord {
+    /// Every span that must be kept.
+    pub fn spans(&self) -> impl Iterator<Item = &driftwood_protocol::Span> {
+        self.history.spans().chain(self.archive.spans())
+    }
+
     pub fn owner(&self) -> Option<Boot> {
         self.history.latest.open_span().map(|span| span.log)
     }

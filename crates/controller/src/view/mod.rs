@@ -10,6 +10,7 @@ mod programs;
 mod refusal;
 mod requests;
 mod teams;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,6 +34,10 @@ pub use self::requests::{
     Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Start, Upgrade,
 };
 pub use self::teams::{AuditEntry, Grant, IssuedToken, Quota, Token, TokenRequest, TokenRole};
+pub use self::turns::{
+    Bodies, CallView, MessageView, MissingTurns, Replaying, Said, Text, TracedTurn, TurnList,
+    TurnQuery,
+};
 
 /// Prints a plain enum as it is spelt in JSON.
 macro_rules! display_as_json {

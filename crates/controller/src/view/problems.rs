@@ -81,6 +81,8 @@ kinds! {
     Cleanup: Warning,
     /// A program has failed, turns users away, or stores no checkpoint.
     Program: Warning,
+    /// Records cannot be copied for `[history]`.
+    History: Warning,
     /// Programs have lost their executor, and are being rebuilt.
     Recovering: Warning,
     /// Programs are starting or moving.

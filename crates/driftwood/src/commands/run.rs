@@ -114,6 +114,7 @@ impl Args {
             let (module, memory_bytes) = (self.file.clone(), 4 << 30);
             return Ok(Manifest {
                 lifetime: Default::default(),
+                history: None,
                 name,
                 module,
                 files,

@@ -25,6 +25,7 @@ mod resuming;
 mod rig;
 mod status;
 mod teams;
+mod traces;
 mod turns;
 mod upgrades;
 mod urls;

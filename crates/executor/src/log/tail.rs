@@ -126,6 +126,7 @@ struct Kept {
 pub struct Tails {
     journal: Journal,
     scheduler: Scheduler,
+    work: Work,
     budget: Arc<Budget>,
     kept: Mutex<VecDeque<Kept>>,
     pub forwarded: Arc<Received>,
@@ -138,10 +139,21 @@ impl Tails {
         Self {
             journal,
             scheduler,
+            work: Work::Restore,
             budget,
             kept: Mutex::default(),
             forwarded: Arc::new(Received::new(capacity_bytes)),
         }
+    }
+
+    /// For reads that no user waits for. They take little memory, and only spare cores.
+    pub fn in_background(journal: Journal, scheduler: Scheduler) -> Self {
+        const CAPACITY_BYTES: u64 = 1 << 30;
+        Self { work: Work::History, ..Self::new(journal, scheduler, CAPACITY_BYTES) }
+    }
+
+    pub fn work(&self) -> Work {
+        self.work
     }
 
     /// What `program` wrote to these parts of spans, in order. None may be empty.
@@ -274,14 +286,14 @@ impl Tails {
     ) -> (Arc<Mutex<Readers>>, Task<Segment>) {
         let readers = Arc::new(Mutex::new(Readers { incarnations, is_final: false }));
         let (scheduler, joining) = (self.scheduler.clone(), readers.clone());
-        let (journal, budget) = (self.journal.clone(), self.budget.clone());
+        let (journal, budget, work) = (self.journal.clone(), self.budget.clone(), self.work);
         let segment = spawn(async move {
             let (read, _turn) = entries.fetch(&journal, &budget).await?;
             let split = move || {
                 let readers = joining.lock().finalise();
                 Segment::split(entries.log, entries.range.start, &read, &readers)
             };
-            scheduler.run(Work::Restore, split).await
+            scheduler.run(work, split).await
         });
         (readers, segment)
     }

@@ -7,6 +7,7 @@
 mod console;
 mod error;
 mod fork;
+mod past;
 mod preparation;
 mod rehearsal;
 mod replica;
@@ -35,8 +36,10 @@ pub use self::preparation::{Bequest, Preparation};
 use self::replica::cursor_after;
 pub use self::replica::{Cost, Replica, Restored};
 pub use self::trial::{Candidate, Start};
+use crate::history::recent::Recent;
 use crate::holder::{Holders, Opened, Point};
 use crate::layers::{LayerError, Layers};
+use crate::log::Log;
 use crate::log::batch::Chunk;
 use crate::log::tail::{ReadError, Stretch, Tails};
 use crate::mail::{News, Outbox};
@@ -67,6 +70,11 @@ pub struct Restorer {
     /// The way to other holders.
     pub network: (Arc<dyn driftwood_net::Network>, driftwood_protocol::ClusterId),
     pub tails: Tails,
+    pub background_tails: Tails,
+    pub recent: Arc<Recent>,
+    pub copying: past::CopyingLimits,
+    /// This boot's own.
+    pub log: Arc<Log>,
     pub scheduler: Scheduler,
     pub outbox: Outbox,
 }
@@ -518,7 +526,7 @@ impl Restorer {
         Ok(())
     }
 
-    /// What the closed spans of `lineage` hold from `cursor` on.
+    /// What the segments of `lineage` hold, and then its closed spans from `cursor` on.
     fn read(
         &self,
         spec: &Spec,
@@ -526,7 +534,12 @@ impl Restorer {
         cursor: (Epoch, Position),
         use_forwarded: bool,
     ) -> impl Stream<Item = (Span, Result<Stretch, ReadError>)> {
-        self.tails.read_spans(spec.id, unread_spans(lineage, cursor), use_forwarded)
+        let stored_until = lineage.segments.last().map_or(0, |it| it.chunks.end);
+        let logged = self.tails.read_spans(spec.id, unread_spans(lineage, cursor), use_forwarded);
+        self.read_segments(spec.id, lineage).chain(logged.map(move |(span, mut stretch)| {
+            stretch.iter_mut().for_each(|it| it.chunks.retain(|it| it.1.sequence >= stored_until));
+            (span, stretch)
+        }))
     }
 
     /// Whether the journal has every record of `lineage` that the program's next owner would replay.

@@ -6,4 +6,6 @@ mod messages;
 mod resumption;
 
 pub use messages::{FramePart, Messages};
-pub use resumption::{RESUMED, check_resumption, forbid_client_context, resumption};
+pub use resumption::{
+    RESUMED, check_resumption, forbid_client_context, forbid_server_context, resumption,
+};

@@ -12,6 +12,7 @@ pub const RESUMED: &str = "Driftwood-Resumed";
 const EXTENSIONS: &str = "Sec-WebSocket-Extensions";
 const PROTOCOL: &str = "Sec-WebSocket-Protocol";
 const NO_CLIENT_CONTEXT: &str = "client_no_context_takeover";
+const NO_SERVER_CONTEXT: &str = "server_no_context_takeover";
 const WINDOW_BITS_MAX: u8 = 15;
 
 /// The terms of `permessage-deflate`.
@@ -37,7 +38,7 @@ impl Deflate {
             let (name, value) = parameter.split_once('=').unwrap_or((parameter, ""));
             let bits = || value.trim().trim_matches('"').parse().ok();
             match name.trim() {
-                "server_no_context_takeover" => terms.server_keeps_context = false,
+                NO_SERVER_CONTEXT => terms.server_keeps_context = false,
                 NO_CLIENT_CONTEXT => terms.client_keeps_context = false,
                 "server_max_window_bits" => terms.server_window_bits = bits()?,
                 "client_max_window_bits" => terms.client_window_bits = bits()?,
@@ -65,6 +66,24 @@ pub fn forbid_client_context(answer: &mut Headers) {
     let agreed = joined(answer, EXTENSIONS);
     if Deflate::parse(&agreed).is_some_and(|terms| terms.client_keeps_context) {
         answer.set(EXTENSIONS, format!("{agreed}; {NO_CLIENT_CONTEXT}"));
+    }
+}
+
+/// Amends a client's offers so that the server compresses each message by itself too, and a trace can read one
+/// without those before it. A client must accept that whatever it has offered.
+pub fn forbid_server_context(request: &mut Headers) {
+    let offers = joined(request, EXTENSIONS);
+    let amended = offers.split(',').map(|offer| {
+        let mut parameters = offer.split(';').map(str::trim);
+        let is_deflate = parameters.next() == Some("permessage-deflate");
+        match is_deflate && parameters.all(|it| it != NO_SERVER_CONTEXT) {
+            true => format!("{offer}; {NO_SERVER_CONTEXT}"),
+            false => offer.to_owned(),
+        }
+    });
+    let amended = Vec::from_iter(amended).join(",");
+    if amended != offers {
+        request.set(EXTENSIONS, amended);
     }
 }
 

@@ -117,7 +117,7 @@ impl Host {
                 self.net.streams.handle_time(self.clock.now());
                 self.net.streams.expire_resumables(self.clock.now());
             }
-            Record::EmptyStack => {}
+            Record::EmptyStack | Record::Note(_) => {}
             Record::KeyTag(tag) => self.net.set_key_tag(tag),
             Record::Waiting { after_us } => {
                 self.wait.since =
@@ -167,6 +167,12 @@ impl Host {
         for note in self.net.streams.take_notes() {
             let line = format!("driftwood: {note}\n");
             self.console.write(Channel::Stderr, line.as_bytes(), self.console_time());
+        }
+    }
+
+    pub fn pass_logs_to_tap(&mut self) {
+        if self.net.streams.is_tapped() {
+            self.console.take_tapped().iter().for_each(|(_, it)| self.net.streams.tap_logs(it));
         }
     }
 

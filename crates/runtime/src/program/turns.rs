@@ -1,5 +1,6 @@
 //! What an embedder can ask about turns. `recorder/turns.rs` defines them.
 
+use driftwood_protocol::trace::Transcript;
 use driftwood_protocol::turn::{Cause, Turn};
 
 use super::Program;
@@ -55,5 +56,17 @@ impl Program {
     /// within a slice is given once, finished.
     pub fn take_turn(&mut self) -> Option<Turn> {
         self.recorder.lock().take_turn()
+    }
+
+    /// Writes down all that the replay receives, sends and prints from here on.
+    pub fn begin_transcript(&mut self) {
+        let host = &mut self.recorder.lock().state.host;
+        host.console.tap();
+        host.net.streams.begin_tap();
+    }
+
+    /// What that has been.
+    pub fn end_transcript(&mut self) -> Transcript {
+        self.recorder.lock().state.host.net.streams.end_tap()
     }
 }

@@ -52,6 +52,8 @@ impl Recorder {
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
         self.begin_turns();
+        self.count_chunk(0);
+        self.state.host.net.streams.set_noting(true);
         self.limit_memory(self.state.host.spec().memory_bytes);
         let file_limits = self.state.host.spec().file_limits;
         if self.state.host.fs.lacks(file_limits, self.state.calls > 0) {
@@ -94,6 +96,7 @@ impl Recorder {
     /// Goes back to where a replay of all its chunks would be.
     pub fn end_live(&mut self) {
         assert!(self.is_covered(), "a chunk has not been taken");
+        self.state.host.net.streams.set_noting(false);
         self.mode = Mode::Replay { reader: Reader::default(), has_invalid_record: false };
     }
 
@@ -377,10 +380,11 @@ impl Recorder {
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
         let State { host, calls, steps, boundary, .. } = &mut self.state;
-        (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
+        let chunk = (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
             live.writer
                 .finish(boundary, Summary { calls: *calls, steps: *steps, digest: host.digest() })
-        })
+        });
+        chunk.inspect(|_| self.count_chunk(1))
     }
 
     /// Whether all that has happened is in chunks that the embedder holds.

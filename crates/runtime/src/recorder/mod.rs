@@ -7,6 +7,7 @@
 
 mod burst;
 mod live;
+mod notes;
 mod own_host;
 mod question;
 mod replay;
@@ -22,6 +23,7 @@ use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FormatLevel, JournalMode, Spec, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::notes::notes_in;
 pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing};
 pub(crate) use self::survey::Surveyor;
 pub use self::survey::{Cause, Juncture, Survey, Written};
@@ -132,6 +134,8 @@ pub(crate) struct Recorder {
     pub native_stack: (usize, usize),
     /// Whether a replay must empty that before the guest goes on.
     pub must_empty_stack: bool,
+    /// How many chunks have ended since the guest last waited outside a turn, unless it was restored since.
+    chunks_since_rest: Option<u32>,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -180,6 +184,7 @@ impl Recorder {
             cut: None,
             native_stack: (0, 0),
             must_empty_stack: false,
+            chunks_since_rest: None,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -188,6 +193,7 @@ impl Recorder {
 
     /// Journals a record and applies it. All nondeterminism passes through here.
     pub fn admit(&mut self, record: Record<'_>) -> Result<(), InvalidArrival> {
+        self.note_inputs(record);
         self.mark_input(record);
         self.journal(record)?;
         if let Mode::Live(live) = &mut self.mode {

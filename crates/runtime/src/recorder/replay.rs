@@ -69,6 +69,8 @@ impl Recorder {
     /// Checks that the chunk led where it did the first time.
     pub fn finish_chunk(&mut self) -> Result<(), Fault> {
         self.state.host.net.streams.discard_output();
+        self.count_chunk(1);
+        self.state.host.pass_logs_to_tap();
         if self.is_cut() {
             self.state.boundary.move_to(self.state.calls, self.state.steps);
             return Ok(());

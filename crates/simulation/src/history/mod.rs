@@ -25,6 +25,7 @@ use self::impairments::Impairments;
 pub use self::impairments::{Impairment, Needs};
 use self::programs::ProgramHistory;
 use crate::guest::Record;
+use crate::traces::Keeping;
 use crate::world::{Host, tally, violate};
 
 /// Stated here again, so that the nodes cannot move the limit that they are held to.
@@ -60,6 +61,7 @@ pub struct History {
     /// Whether the model's streams can be taken up again, and those that it has begun.
     pub has_resuming_model: bool,
     pub resumable_answers: Vec<resumed_answers::ResumableAnswer>,
+    pub keeping: Keeping,
     has_faulty_processor: bool,
     programs: BTreeMap<ProgramId, ProgramHistory>,
     /// Each program's records, by its identity and their serial.
@@ -84,6 +86,7 @@ impl History {
             has_resuming_users: false,
             has_resuming_model: false,
             resumable_answers: Vec::new(),
+            keeping: Keeping::Nothing,
             has_faulty_processor,
             programs: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -108,6 +111,15 @@ impl History {
         }
         self.check_changes(program, record);
         self.add(record);
+    }
+
+    /// What some peer has seen under that serial.
+    pub fn record(&self, identity: u64, serial: u64) -> Option<Record> {
+        self.records.get(&(identity, serial)).copied()
+    }
+
+    pub fn records_of(&self, identity: u64) -> Vec<Record> {
+        self.records.range((identity, 0)..=(identity, u64::MAX)).map(|it| *it.1).collect()
     }
 
     fn add(&mut self, record: Record) {

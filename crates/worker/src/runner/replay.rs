@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_protocol::Position;
+use driftwood_protocol::copy::Encoded;
 use driftwood_runtime::{Fault, Program, World};
 
 use super::Outbox;
@@ -68,4 +69,11 @@ impl Replay {
         self.calls = Some((calls, if is_slow { now } else { since }));
         is_slow
     }
+}
+
+/// Sends the transcript of the replay.
+pub fn tell(program: &mut Program, outbox: &mut Outbox) {
+    let Encoded(whole) = Encoded::new(&program.end_transcript());
+    let pieces = whole.chunks(crate::EVENT_BYTES_MAX / 4).chain([&[][..]]);
+    outbox.events.extend(pieces.map(|it| Event::Transcript(whole.slice_ref(it))));
 }

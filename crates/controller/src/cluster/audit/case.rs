@@ -117,7 +117,9 @@ impl Case {
             }
             Wait::Restore(id) => facts.fleet.program(id).is_some_and(Program::awaits_repair),
         });
-        (replaced, self.waits.extract_if(.., |_, _| named.is_empty()).map(|it| it.0).collect())
+        let is_needed = !named.is_empty() && !facts.needed(subject).is_empty();
+        let is_over = |wait: &Wait| named.is_empty() || !is_needed && *wait != Wait::Scrub;
+        (replaced, self.waits.extract_if(.., |wait, _| is_over(wait)).map(|it| it.0).collect())
     }
 }
 
@@ -199,9 +201,17 @@ impl Case {
     }
 
     pub fn check(&self, ticket: Ticket, subject: &Subject, facts: &Facts) -> Check {
-        let mut objects = Vec::from_iter(facts.named(subject));
-        let checkpoints =
-            if let &Subject::Program(id) = subject { facts.checkpoints(id) } else { Vec::new() };
+        // Kept points may be many times the size of the rest, and must hold nothing up.
+        let is_scrub = self.damaged.is_empty() && self.waits.keys().all(|it| *it == Wait::Scrub);
+        let mut objects =
+            Vec::from_iter(if is_scrub { facts.named(subject) } else { facts.needed(subject) });
+        let mut checkpoints = Vec::new();
+        if let &Subject::Program(id) = subject {
+            checkpoints = facts.checkpoints(id);
+            for layers in facts.pinned(id).filter(|_| is_scrub) {
+                checkpoints.extend((!checkpoints.contains(layers)).then(|| layers.clone()));
+            }
+        }
         // A fallback is no better off than the latest checkpoint for the layers that they share.
         if self.damaged.is_empty()
             && self.waits.keys().all(|it| matches!(it, Wait::DropFallback(..)))

@@ -37,6 +37,25 @@ impl<'a> Facts<'a> {
         }
     }
 
+    /// The same, without those that only kept points name. Nothing waits for those but the scrub.
+    pub(super) fn needed(&self, subject: &Subject) -> BTreeSet<Object> {
+        let &Subject::Program(id) = subject else { return self.named(subject) };
+        let list = keep::list(id, self.fleet, self.forks).for_holders();
+        list.recorded().flat_map(|it| &it.layers).map(|it| Object::Layer(id, *it)).collect()
+    }
+
+    /// Whether the leader's latest decisions name `layer` for kept points, and nothing else does.
+    pub fn is_only_pinned(&self, id: ProgramId, layer: Layer) -> bool {
+        self.pinned(id).any(|it| it.contains(&layer))
+            && !self.needed(&Subject::Program(id)).contains(&Object::Layer(id, layer))
+    }
+
+    /// The checkpoints of the program's kept points, by the leader's latest decisions.
+    pub(super) fn pinned(&self, id: ProgramId) -> impl Iterator<Item = &'a Vec<Layer>> + use<'a> {
+        let all = self.fleet.program(id).into_iter().flat_map(|it| it.record.archive.checkpoints());
+        all.map(|it| &it.layers).filter(|it| !it.is_empty())
+    }
+
     /// The checkpoints that the leader's latest decisions make of the program's layers, its own latest first.
     pub fn checkpoints(&self, id: ProgramId) -> Vec<Vec<Layer>> {
         let mut all = Vec::new();

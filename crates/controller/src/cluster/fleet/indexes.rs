@@ -50,7 +50,7 @@ impl Links {
             is_troubled: program.slow_replay.is_some() || program.give_ups.is_some(),
             has_old_spans: program
                 .records()
-                .flat_map(|it| it.history.spans())
+                .flat_map(|it| it.spans())
                 .any(|it| it.to.is_some() || Some(it.log) != program.record.owner()),
             is_unassigned: program.needs_owner_at.is_some(),
             is_waking: program.is_waking(),

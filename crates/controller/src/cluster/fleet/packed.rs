@@ -64,6 +64,7 @@ impl Program {
             && self.saved.as_ref() == Some(&self.record)
             && self.record.standbys.is_empty()
             && self.saving.is_none()
+            && self.record.archive.spans().next().is_none()
             && !(self.is_spec_dirty || self.record.stopping)
     }
 }

@@ -78,6 +78,7 @@ impl Command {
             Self::Reserve(..)
             | Self::CountKeys
             | Self::ListStreams(_)
+            | Self::ReadPast(..)
             | Self::Backup(
                 BackupStep::Renew(..) | BackupStep::Freeze(..) | BackupStep::Locate(_),
             )

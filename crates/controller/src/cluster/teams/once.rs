@@ -63,6 +63,7 @@ impl Command {
             | Self::Ticket(..)
             | Self::ReadConsole(..)
             | Self::ListStreams(_)
+            | Self::ReadPast(..)
             | Self::Record(_)
             | Self::Copy(..) => return None,
         })

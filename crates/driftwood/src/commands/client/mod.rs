@@ -20,6 +20,7 @@ mod selector;
 mod teams;
 mod ticket;
 mod top;
+mod trace;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -55,6 +56,7 @@ pub enum Command {
     /// Show a program's incarnations, checkpoints, connections and effects
     Inspect(programs::Named),
     Logs(logs::Args),
+    Trace(trace::Args),
     Connect(connect::Args),
     Cp(cp::Args),
     Migrate(programs::Migrate),
@@ -129,6 +131,7 @@ impl Command {
             Self::Top(args) => args.run(client).await,
             Self::Inspect(it) => inspect::run(client, it).await,
             Self::Logs(args) => args.run(client).await,
+            Self::Trace(args) => args.run(client).await,
             Self::Connect(args) => args.run(client).await,
             Self::Cp(args) => args.run(client).await,
             Self::Migrate(args) => args.run(client).await,

@@ -36,6 +36,7 @@ use super::gauges::Gauges;
 use super::limits::CheckpointLimits;
 use super::machine::Incarnation;
 use crate::admission::{SharedAdmission, Stage};
+use crate::history::recent::Appender;
 use crate::holder::Peers;
 use crate::link::Links;
 use crate::log::forwarding::Route;
@@ -83,6 +84,8 @@ pub struct Driver {
     jobs: Jobs,
     captures: Captures,
     route: Route,
+    /// Set if the program keeps a history.
+    recent: Option<Appender>,
     /// The tick at whose end the worker's answer is looked for, and how many more it may take.
     tick: Option<(Tick, u8)>,
     alarm: Pin<Box<Sleep>>,
@@ -118,6 +121,7 @@ impl Driver {
             restores: Restores::new(id, spec.clone(), ports.clone(), preparation),
             upgrades: Upgrades::new(id, ports.clone()),
             jobs: Jobs::new(ports.jobs.clone()),
+            recent: ports.restorer.recent.appender(id, &spec),
             route: ports.log.forwarder.route(id),
             incarnation: Incarnation::new(assignment, limits, anchors),
             id,
@@ -309,7 +313,12 @@ impl Driver {
                     worker.send(command);
                 }
             }
-            Action::Append(sequence, records) => ports.log.append(self.id, sequence, &records),
+            Action::Append(sequence, records) => {
+                ports.log.append(self.id, sequence, &records);
+                if let Some(recent) = &mut self.recent {
+                    recent.append(sequence, &records, self.incarnation.usage().busy);
+                }
+            }
             Action::Send(anchor, link, message, urgency) => {
                 if let Some(link) = ports.links.get(anchor, link) {
                     ports.log.hold(Output::Anchor(link, message), urgency);

@@ -192,4 +192,6 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// From level 4 on. Holds a `Note`.
+    Note(#[serde(with = "serde_bytes")] &'a [u8]),
 }

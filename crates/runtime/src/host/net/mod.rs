@@ -266,7 +266,9 @@ impl Net {
 
     pub(super) fn apply(&mut self, arrival: Arrival<'_>) -> Result<(), InvalidArrival> {
         let is_mid_stream = self.streams.is_mid_stream(arrival);
+        let unread = self.streams.observe_arrival(arrival);
         self.streams.apply(arrival)?;
+        self.streams.observe_input(unread);
         if let Arrival::Refuse(key) = arrival {
             for socket in self.sockets.values_mut() {
                 if let Socket::Http(connection) = socket {

@@ -424,8 +424,9 @@ impl Connection {
 
     fn receive_pieces(&mut self, streams: &mut Streams, keys: &mut EffectKeys) {
         let Answer::Resumable(answer) = &mut self.answer else { return };
-        let had_begun = answer.has_begun();
+        let (had_begun, shown) = (answer.has_begun(), answer.shown().len());
         answer.receive(&self.rule, streams);
+        streams.observe_pieces(&answer.effect.key, &answer.shown()[shown..], !had_begun);
         if answer.has_begun() && !had_begun {
             self.sdk_try.take_if(|it| !keys.repeats.handle_answer(*it, answer.shown()));
         }

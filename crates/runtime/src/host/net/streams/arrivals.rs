@@ -143,24 +143,7 @@ impl Streams {
         arrival: Arrival<'_>,
     ) -> Result<(), InvalidArrival> {
         match arrival {
-            Arrival::Data(key, bytes) => {
-                let Stream { receiver, dialogue, place, .. } =
-                    self.all.get_mut(&key).ok_or(InvalidArrival)?;
-                let (repeated, bytes) =
-                    bytes.split_at(self.resumables.handle_input(key, bytes.len()));
-                if !repeated.is_empty() {
-                    receiver.skip(repeated);
-                    // The user may need their acknowledgement to send more.
-                    if let Place::At(id) = place {
-                        self.touched.insert(*id);
-                    }
-                }
-                let before = receiver.progress();
-                receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
-                dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
-                self.skip_repeated(key, before, bytes);
-                self.outgoing.closed.handle_change(key);
-            }
+            Arrival::Data(key, bytes) => self.handle_data(key, bytes)?,
             Arrival::End(key, ending) => {
                 let receiver = &mut self.touch_existing(key)?.receiver;
                 receiver
@@ -243,6 +226,26 @@ impl Streams {
         }
         self.close_answered();
         self.advance_closed();
+        Ok(())
+    }
+
+    fn handle_data(&mut self, key: Key, bytes: &[u8]) -> Result<(), InvalidArrival> {
+        let Stream { receiver, dialogue, place, .. } =
+            self.all.get_mut(&key).ok_or(InvalidArrival)?;
+        let (repeated, bytes) = bytes.split_at(self.resumables.handle_input(key, bytes.len()));
+        if !repeated.is_empty() {
+            receiver.skip(repeated);
+            // The user may need their acknowledgement to send more.
+            if let Place::At(id) = place {
+                self.touched.insert(*id);
+            }
+        }
+        let before = receiver.progress();
+        receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
+        dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
+        self.observe_data(key, before.offset, bytes);
+        self.skip_repeated(key, before, bytes);
+        self.outgoing.closed.handle_change(key);
         Ok(())
     }
 

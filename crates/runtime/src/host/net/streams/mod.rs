@@ -13,6 +13,7 @@ mod departures;
 mod dials;
 mod handover;
 mod holding;
+mod observer;
 mod outgoing;
 mod output;
 mod parents_calls;
@@ -20,6 +21,7 @@ mod pings;
 mod resting;
 mod resumables;
 mod severing;
+mod tap;
 mod turns;
 mod unread;
 
@@ -135,6 +137,7 @@ pub(crate) struct Streams {
     is_held: bool,
     parents_calls: ParentsCalls,
     resumables: Resumables,
+    observer: observer::Observer,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
     /// The `Release` or `Reset` frames of streams that have been removed. If one is lost, the next
@@ -181,6 +184,7 @@ impl Streams {
         request: &[u8],
         avoid: Option<Boot>,
     ) -> Key {
+        self.observe_request(&opening, request);
         let stream = self.insert_outgoing(opening, avoid);
         let Stream { sender, reply, .. } = self.touch(stream);
         *reply = Reply::to_subscription(request).map(Box::new);
@@ -244,6 +248,7 @@ impl Streams {
     }
 
     pub(super) fn write(&mut self, key: Key, bytes: &[u8]) {
+        self.observe_output(key, bytes);
         let stream = self.touch(key);
         if matches!(stream.place, Place::Alarm) {
             return;
@@ -286,6 +291,7 @@ impl Streams {
 
     /// Removes a stream at once, discarding any unacknowledged output, and queues its final frame.
     pub(super) fn forget(&mut self, key: Key, final_frame: Frame) {
+        self.observe_end(key);
         self.parents_calls.handle_end(key);
         self.resumables.handle_end(key);
         self.remove_closed(key);
@@ -352,7 +358,7 @@ convert!(struct Serials as stored::Serials { ingress, egress });
 convert!(struct Streams as stored::Streams {
     all, last_key, serials, route = outgoing, backlog, refusing, is_held, parents_calls, resumables,
 } without {
-    placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
+    observer, placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
     writes_to_users, raw_bytes_written
 } then Self::indexed);
 

@@ -1,0 +1,336 @@
+//! Keeps programs' [archives](crate::records::Archive): has their records copied out of the logs, and drops what
+//! is too old, too large or lost.
+//!
+//! Nothing waits for any of this. Spans that cannot be copied are given up, and leave a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use driftwood_protocol::audit::{Object, Subject};
+use driftwood_protocol::control::Order;
+use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
+use driftwood_protocol::trace::Unread;
+use driftwood_protocol::turn::TurnNumber;
+use driftwood_protocol::{Boot, KeyId, Lineage, Position, ProgramId, Spec};
+use rand::Rng;
+
+use super::Cluster;
+use super::fleet::Program;
+use super::names::Names;
+use super::policies::recovery;
+use crate::records::{Archive, Key};
+use crate::view::{Problem, ProblemKind};
+
+const REVIEWS_PER_TICK: usize = 256;
+/// For how long spans may keep a part of a log, while no copy succeeds.
+const GIVE_UP_AFTER: Duration = Duration::from_mins(15);
+/// Reading a lost log would compete with the failovers from it.
+const LOST_LOG_WAITS: Duration = Duration::from_secs(5);
+/// A copy's executor is looked at this often, and a failed copy is tried again after this long, doubling.
+const PAUSE: Duration = Duration::from_secs(1);
+const DOUBLINGS_MAX: u32 = 5;
+const FAILURES_TO_REPORT: u32 = 3;
+/// The wall clock may be set meanwhile.
+const REVIEW_WITHIN: Duration = Duration::from_hours(1);
+/// The sweep goes on only while fewer segments than this are being written.
+const RENEWALS_AT_ONCE: usize = 64;
+
+#[derive(Default)]
+pub struct Archiving {
+    /// When each program that has a point is next reviewed.
+    due_at: BTreeMap<ProgramId, Duration>,
+    due: BTreeSet<(Duration, ProgramId)>,
+    work: BTreeMap<ProgramId, Work>,
+    /// The key that segments should be under.
+    key: KeyId,
+    /// A new leader and a new key have every program reviewed, in turn. This one is next.
+    sweep: Option<ProgramId>,
+}
+
+/// For a program that has a segment to be written.
+#[derive(Default)]
+struct Work {
+    /// Who is writing it, and since when.
+    under_way: Option<(Boot, Duration, Copying)>,
+    /// Those that it has had since its last segment.
+    old_specs: Vec<Arc<Spec>>,
+    failures: u32,
+    /// Who has failed last, and why.
+    failure: Option<(Boot, String)>,
+    rests_until: Duration,
+}
+
+impl Archiving {
+    fn review_at(&mut self, id: ProgramId, at: Option<Duration>) {
+        self.due_at.remove(&id).inspect(|before| _ = self.due.remove(&(*before, id)));
+        self.due_at.extend(at.map(|at| (id, at)));
+        self.due.extend(at.map(|at| (at, id)));
+    }
+
+    pub fn old_specs(&self, id: ProgramId) -> &[Arc<Spec>] {
+        self.work.get(&id).map_or(&[], |it| &it.old_specs)
+    }
+}
+
+/// What the rest of the leader tells it.
+impl Cluster {
+    /// A record has been found, perhaps by a follower, which does not know the date.
+    pub(super) fn add_archive(&mut self, program: &Program) {
+        let (id, archive) = (program.id(), &program.record.archive);
+        archive.modules().iter().for_each(|it| self.apps.keep_module(it));
+        if archive.points().next().is_some() {
+            let is_urgent = archive.uncopied_since_ms().is_some();
+            self.archiving.review_at(id, Some(if is_urgent { self.now } else { Duration::MAX }));
+            self.archiving.sweep = self.archiving.sweep.min(Some(id)).or(Some(id));
+        }
+    }
+
+    /// Undoes that.
+    pub(super) fn unload_archive(&mut self, program: &Program) {
+        program.record.archive.modules().iter().for_each(|it| self.apps.stop_keeping(it));
+        self.archiving.review_at(program.id(), None);
+    }
+
+    /// A checkpoint has `displaced` the latest lineage. No later record lies before `from`, and none of the
+    /// lineage's own before the `watermark`.
+    pub(super) fn archive_displaced(
+        &mut self,
+        id: ProgramId,
+        mut displaced: Lineage,
+        (from, watermark): (Position, Position),
+    ) {
+        let Some(Program { record, .. }) = self.fleet.program(id) else { return };
+        let checkpoint = &record.history.latest.checkpoint;
+        let is_own = checkpoint.layers.last().is_some_and(|top| top.epoch == record.epoch);
+        if let Some(mut open) = displaced.spans.pop_if(|it| it.to.is_none()).filter(|_| is_own) {
+            // A checkpoint can fall between two chunks of one entry.
+            (open.from, open.to) = (open.from.max(watermark.min(from)), Some(from.next()));
+            displaced.spans.push(open);
+        }
+        self.archive(id, displaced, Some(checkpoint.chunks));
+    }
+
+    /// The program has no owner, and its history and its spec are about to be replaced or dropped. A rewind says
+    /// which is the first turn that it leaves behind.
+    pub(super) fn close_history(&mut self, id: ProgramId, left_behind_from: Option<TurnNumber>) {
+        let Some(program) = self.fleet.program(id).filter(|it| it.spec.history.is_some()) else {
+            return;
+        };
+        let (spec, latest) = (program.spec.clone(), program.record.history.latest.clone());
+        self.archive(id, latest, None);
+        self.change_archive(id, |it, _| {
+            left_behind_from.into_iter().for_each(|n| it.leave_behind(n))
+        });
+        self.archiving.work.entry(id).or_default().old_specs.push(spec);
+        self.review_archive_soon(id);
+    }
+
+    /// Its spec has changed, or what recovery keeps of it.
+    pub(super) fn review_archive_soon(&mut self, id: ProgramId) {
+        if self.archiving.due_at.contains_key(&id) || self.archiving.work.contains_key(&id) {
+            self.archiving.review_at(id, Some(self.now));
+        }
+    }
+
+    pub(super) fn handle_records_copied(
+        &mut self,
+        id: ProgramId,
+        ticket: u64,
+        outcome: Result<Copied, Unread>,
+    ) {
+        let Some(work) = self.archiving.work.get_mut(&id) else { return };
+        let Some((executor, _, order)) = work.under_way.take_if(|it| it.2.ticket == ticket) else {
+            return;
+        };
+        match outcome {
+            Ok(copied) => {
+                let (key, now_ms) = (self.archiving.key, self.fleet.wall.date_ms(self.now));
+                let is_key_old = copied.segment.as_ref().is_some_and(|it| it.key_id < key);
+                (work.failures, work.failure) = (0, None);
+                work.rests_until = if is_key_old { self.now + PAUSE } else { self.now };
+                self.change_archive(id, |it, _| it.handle_copied(&order, copied, key, now_ms));
+            }
+            Err(why) => {
+                work.handle_failure(executor, why.to_string(), self.now);
+                if matches!(why, Unread::Lost(_)) && work.failures >= FAILURES_TO_REPORT {
+                    self.give_up_copying(id);
+                }
+            }
+        }
+        self.review_archive(id);
+    }
+
+    /// Every change to an archive goes through here. One that is no change costs no commit.
+    pub(super) fn change_archive(
+        &mut self,
+        id: ProgramId,
+        change: impl FnOnce(&mut Archive, &Program),
+    ) {
+        let Some(program) = self.fleet.program(id) else { return };
+        let (old, mut new) = (&program.record.archive, program.record.archive.clone());
+        change(&mut new, program);
+        if new == *old {
+            return;
+        }
+        let (before, after) = (old.modules(), new.modules());
+        self.fleet.change(id, |it| it.record.archive = new);
+        self.unsaved.routinely(Key::Program(id));
+        self.archiving.review_at(id, Some(self.now));
+        after.difference(&before).for_each(|it| self.apps.keep_module(it));
+        for module in before.difference(&after) {
+            self.unused_modules.handle_release(module, Key::Program(id));
+            self.apps.stop_keeping(module);
+            if !self.apps.modules().contains_key(module) {
+                self.send_modules();
+            }
+        }
+    }
+
+    pub(super) fn archive_problems(&self) -> Vec<Problem> {
+        let failing = self.archiving.work.iter().filter(|it| it.1.failures >= FAILURES_TO_REPORT);
+        let why = failing.clone().find_map(|(_, work)| work.failure.as_ref());
+        let names =
+            Names::from_iter(self.fleet.each(failing.map(|it| it.0)).map(|it| &it.spec.name));
+        ProblemKind::History.of(names.list().zip(why).map(|(names, (_, why))| {
+            format!("the history of {names} is not being kept, and may get a gap: {why}")
+        }))
+    }
+}
+
+/// Its own steps.
+impl Cluster {
+    pub(super) fn tick_archiving(&mut self) {
+        if self.settings.restoring().is_some() || self.metadata_outage().is_some() {
+            return;
+        }
+        if let Some(key) =
+            self.keys.saved().map(|it| it.current).filter(|it| *it != self.archiving.key)
+        {
+            (self.archiving.key, self.archiving.sweep) = (key, Some(ProgramId::default()));
+        }
+        for _ in 0..REVIEWS_PER_TICK {
+            let Some(id) = self.next_to_review() else { return };
+            self.review_archive(id);
+        }
+    }
+
+    fn next_to_review(&mut self) -> Option<ProgramId> {
+        let Archiving { due, due_at, work, sweep: cursor, .. } = &mut self.archiving;
+        if let Some(&(_, id)) = due.first().filter(|it| it.0 <= self.now) {
+            return Some(id);
+        }
+        let from = cursor.filter(|_| work.len() < RENEWALS_AT_ONCE)?;
+        let id = due_at.range(from..).next().map(|it| *it.0);
+        *cursor = id.map(|it| ProgramId(it.0 + 1));
+        id
+    }
+
+    fn archive(&mut self, id: ProgramId, lineage: Lineage, end: Option<u64>) {
+        let now_ms = self.now_ms();
+        let Some(Program { spec, .. }) = self.fleet.program(id) else { return };
+        let Lineage { checkpoint, mut spans, parent, .. } = lineage;
+        spans.retain(|it| it.to.is_some() && !it.range().is_empty());
+        let point = Point {
+            lineage: Lineage { checkpoint, spans, ..Lineage::default() },
+            end,
+            // It would keep another program's past.
+            lacks_checkpoint: parent.is_some(),
+            ..self.point_of(spec)
+        };
+        let retention = spec.history;
+        self.change_archive(id, |it, _| {
+            retention.into_iter().for_each(|to| it.extend(point.clone(), to, now_ms))
+        });
+    }
+
+    fn review_archive(&mut self, id: ProgramId) {
+        let (now_ms, has_damage) = (self.now_ms(), self.forget_lost_points(id));
+        self.change_archive(id, |it, of| it.trim(of.spec.history, &of.record.history, now_ms));
+        let since_ms = self.fleet.program(id).and_then(|it| it.record.archive.uncopied_since_ms());
+        let waited = since_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
+        // A new leader tries for itself first.
+        if waited > Some(GIVE_UP_AFTER)
+            && self.archiving.work.get(&id).is_some_and(|it| it.failures > 0)
+        {
+            self.give_up_copying(id);
+        }
+        let program = self.fleet.program(id);
+        let expires_ms = program.and_then(|it| it.record.archive.expires_ms(it.spec.history));
+        let mut wait = expires_ms.map(|it| Duration::from_millis(it.saturating_sub(now_ms)));
+        wait = wait.min(Some(if has_damage { PAUSE } else { REVIEW_WITHIN }));
+        match program.and_then(|it| it.record.archive.next_copy(self.archiving.key)) {
+            Some(order) => {
+                self.advance_copy(Copying { program: id, ..order }, waited);
+                wait = wait.min(Some(PAUSE));
+            }
+            None => _ = self.archiving.work.remove(&id),
+        }
+        self.archiving.review_at(id, wait.map(|it| self.now.saturating_add(it)));
+    }
+
+    fn advance_copy(&mut self, mut order: Copying, waited: Option<Duration>) {
+        let is_up = |it: Boot| self.fleet.executor(it).is_some_and(|it| it.eviction.is_none());
+        let work = self.archiving.work.entry(order.program).or_default();
+        let is_lost = |it: &mut (Boot, Duration, _)| !is_up(it.0) || self.now > it.1 + COPY_TIMEOUT;
+        if let Some((executor, ..)) = work.under_way.take_if(is_lost) {
+            work.handle_failure(executor, "no executor has answered in time".into(), self.now);
+        }
+        let has_lost_log = order.spans.iter().any(|it| !is_up(it.log));
+        if work.under_way.is_some()
+            || self.now < work.rests_until
+            || has_lost_log && waited < Some(LOST_LOG_WAITS)
+        {
+            return;
+        }
+        let avoid = work.failure.as_ref().map(|it| it.0);
+        let Some(program) = self.fleet.program(order.program) else { return };
+        // Whoever has written the last of them has them in memory.
+        let writer = order.spans.last().map(|it| it.log).filter(|it| Some(*it) != avoid);
+        let reader = || self.place(&recovery::reader(program, avoid)).ok().or(avoid);
+        let executor = writer.filter(|it| self.is_responsive(*it)).or_else(reader);
+        let Some(executor) = executor.filter(|it| self.is_responsive(*it)) else { return };
+        order.spec = self.specs_of(program).into_iter().find(|it| it.uid == order.uid);
+        order.ticket = self.leader.rng.random();
+        let work = self.archiving.work.entry(order.program).or_default();
+        work.under_way = Some((executor, self.now, order.clone()));
+        self.order(executor, Order::CopyRecords(order.into()));
+    }
+
+    /// An answer may have been lost with its last connection.
+    pub(super) fn ask_again_for_copies(&mut self, executor: Boot) {
+        for work in self.archiving.work.values_mut() {
+            work.under_way.take_if(|it| it.0 == executor);
+        }
+    }
+
+    fn give_up_copying(&mut self, id: ProgramId) {
+        let Some(work) = self.archiving.work.get_mut(&id) else { return };
+        let why = work.failure.take().map(|it| it.1).unwrap_or_default();
+        work.failures = 0;
+        self.change_archive(id, |it, _| it.give_up_copying());
+        self.record_event_of(id, format!("has a gap in its history: {why}"));
+    }
+
+    /// No holder has a layer that only points name, so nobody could mend it. Returns whether the program has
+    /// any damage, since a layer may come to be such a one.
+    fn forget_lost_points(&mut self, id: ProgramId) -> bool {
+        let damage = Vec::from_iter(self.audit.damage(&Subject::Program(id)).cloned());
+        for object in &damage {
+            if let Object::Layer(_, layer) = *object
+                && self.audit_facts().is_only_pinned(id, layer)
+            {
+                self.change_archive(id, |it, _| it.handle_lost(layer));
+                self.record_event_of(id, "has lost a checkpoint of its history".into());
+            }
+        }
+        !damage.is_empty()
+    }
+}
+
+impl Work {
+    fn handle_failure(&mut self, executor: Boot, why: String, now: Duration) {
+        self.rests_until = now + PAUSE * (1 << self.failures.min(DOUBLINGS_MAX));
+        (self.failures, self.failure) = (self.failures.saturating_add(1), Some((executor, why)));
+    }
+}

@@ -1,0 +1,134 @@
+//! Describes a program's [past](driftwood_protocol::past), and passes operators' questions about it to an executor.
+
+use std::sync::Arc;
+
+use driftwood_protocol::control::Order;
+use driftwood_protocol::past::{Past, Point};
+use driftwood_protocol::trace::{Poll, Polled};
+use driftwood_protocol::{Boot, History, Lineage, Spec};
+
+use super::fleet::Program;
+use super::goals::Goal;
+use super::policies::recovery;
+use super::{Answer, Cluster, RequestId};
+use crate::view::Refusal;
+use crate::view::RefusalKind::Unavailable;
+
+impl Cluster {
+    /// Its archive, and what recovery keeps, up to the last position that is known to be durable.
+    pub(super) fn past_of(&self, program: &Program) -> Past {
+        let (archive, specs) = (&program.record.archive, self.specs_of(program));
+        let mut points = Vec::new();
+        for (point, shortcuts) in archive.points() {
+            points.push(point.clone());
+            let lineages =
+                shortcuts.map(|it| Lineage { checkpoint: it.clone(), ..Lineage::default() });
+            points.extend(lineages.map(|it| shortcut(point, it)));
+        }
+        for point in self.recovery_points(program) {
+            let has_its_records = |it: &&Point| {
+                let end =
+                    if it.lineage.spans.is_empty() { Some(it.stored_until()) } else { it.end };
+                it.uid == point.uid
+                    && (it.start()..end.unwrap_or(u64::MAX)).contains(&point.start())
+            };
+            // A fork of a fork names only spans.
+            let mut kept =
+                archive.points().map(|it| it.0).filter(|_| point.lineage.parent.is_none());
+            points.push(match kept.find(has_its_records) {
+                Some(kept) => shortcut(kept, point.lineage),
+                None => point,
+            });
+        }
+        let uids = Vec::from_iter(points.iter().map(|it| it.uid.clone()));
+        let age = |uid: &String| (*uid == program.spec.uid, uids.iter().position(|it| it == uid));
+        points.sort_by_cached_key(|it| (age(&it.uid), it.start()));
+        Past { program: program.id(), points, specs }
+    }
+
+    fn recovery_points(&self, program: &Program) -> Vec<Point> {
+        if !program.keeps_history() {
+            return Vec::new();
+        }
+        let History { latest, fallback, refuge } = self.fleet.durable_history(program);
+        let point = |spec: &Spec, lineage, end| Point { lineage, end, ..self.point_of(spec) };
+        let refuge = refuge.and_then(|it| match &it.old_code {
+            Some(old) => {
+                let spec = self.apps.before_upgrade(&program.spec, old)?;
+                Some(Point { revision: Some(old.revision), ..point(&spec, it.lineage, None) })
+            }
+            None => Some(point(&program.spec, it.lineage, None)),
+        });
+        let fallback = fallback.map(|it| point(&program.spec, it, Some(latest.checkpoint.chunks)));
+        refuge.into_iter().chain(fallback).chain([point(&program.spec, latest, None)]).collect()
+    }
+
+    /// One with no records yet.
+    pub(super) fn point_of(&self, spec: &Spec) -> Point {
+        let (uid, module, revision) =
+            (spec.uid.clone(), spec.module.clone(), self.apps.revision_of(spec));
+        Point { uid, module, revision, ..Point::default() }
+    }
+
+    /// Those of its past that the leader knows.
+    pub(super) fn specs_of(&self, program: &Program) -> Vec<Arc<Spec>> {
+        let old_code = program.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let before = old_code.and_then(|it| self.apps.before_upgrade(&program.spec, it));
+        let remembered = self.archiving.old_specs(program.id()).iter().cloned();
+        [program.spec.clone()].into_iter().chain(remembered).chain(before.map(Arc::new)).collect()
+    }
+
+    pub(super) fn is_responsive(&self, executor: Boot) -> bool {
+        self.fleet.executor(executor).is_some_and(|it| it.presence.is_responsive())
+    }
+
+    /// A poll goes to the executor that has `begun` the reading, and the first to the one that has the latest records.
+    pub(super) fn read_past(
+        &mut self,
+        request: RequestId,
+        name: &str,
+        poll: Poll,
+        begun: Option<Boot>,
+    ) -> Result<Goal, Refusal> {
+        let program = self.named_program(name)?;
+        let writer = program.record.history.latest.spans.last().map(|it| it.log);
+        let reader = match begun.into_iter().chain(writer).find(|it| self.is_responsive(*it)) {
+            Some(reader) => reader,
+            None => self.place(&recovery::reader(program, None)).map_err(|why| {
+                Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
+            })?,
+        };
+        let past = self.past_of(program);
+        self.order(reader, Order::ReadPast(request.0, poll, past.into()));
+        Ok(Goal::Located)
+    }
+
+    pub(super) fn handle_past_read(&mut self, reader: Boot, request: u64, polled: Polled) {
+        self.handle_reading(RequestId(request), Answer::PastRead(reader, polled));
+    }
+
+    /// The values of the secrets that anchors may have sent for this program.
+    pub(crate) fn secrets_sent_for(&self, name: &str) -> Vec<String> {
+        let Some(program) = self.fleet.named(name) else { return Vec::new() };
+        let shared = self.secrets.record().values.values();
+        let shared = shared.filter(|it| it.binding.apps.contains(&program.spec.app));
+        let own = self
+            .accesses
+            .wanted()
+            .get(&program.id())
+            .into_iter()
+            .flat_map(|it| it.secrets.values());
+        shared.chain(own).map(|it| it.value.0.clone()).collect()
+    }
+}
+
+/// A later start within `point`, which has the records.
+fn shortcut(point: &Point, start: Lineage) -> Point {
+    let Lineage { mut segments, spans, .. } = point.lineage.clone();
+    segments.retain(|it| it.chunks.end > start.checkpoint.chunks);
+    Point {
+        lineage: Lineage { segments, spans, ..start },
+        lacks_checkpoint: false,
+        ..point.clone()
+    }
+}

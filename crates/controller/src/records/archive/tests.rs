@@ -1,0 +1,157 @@
+use driftwood_protocol::{Boot, Epoch, Lineage, Tag};
+
+use super::*;
+
+const DAY_MS: u64 = 86_400_000;
+const WEEK: Retention = Retention { keep_ms: 7 * DAY_MS, size_bytes: 1 << 30 };
+const KEY: KeyId = KeyId(1);
+
+/// Checkpoint `n` is after `10 n` chunks and entries, and has a layer of its own.
+fn displaced(n: u64, layer_bytes: u64) -> Point {
+    let layers = vec![Layer { epoch: Epoch(1), serial: n, tag: Tag(1 << 48), bytes: layer_bytes }];
+    let (from, to) = (Position(10 * n), Some(Position(10 * n + 11)));
+    let lineage = Lineage {
+        checkpoint: Checkpoint { layers, chunks: 10 * n },
+        spans: vec![Span { epoch: Epoch(1), log: Boot(1), from, to }],
+        ..Lineage::default()
+    };
+    Point { lineage, end: Some(10 * n + 10), ..Point::default() }
+}
+
+/// What an executor would report, if the new chunks took so many `bytes`.
+fn copied(order: &Copying, bytes: u64, ran_ms: u64, key_id: KeyId) -> Copied {
+    let segment = Segment {
+        serial: order.serial,
+        tag: Tag(0),
+        chunks: order.merged.first().map_or(order.from, |it| it.chunks.start)..order.end.unwrap(),
+        turns: 0..0,
+        last_turn_ms: 0,
+        bytes: bytes + order.merged.iter().map(|it| it.bytes).sum::<u64>(),
+        index_bytes: 0,
+        key_id,
+    };
+    Copied { segment: Some(segment), ran_ms, is_partial: false }
+}
+
+/// Returns how many bytes that has written.
+fn copy(archive: &mut Archive, bytes: u64, ran_ms: u64) -> u64 {
+    let order = archive.next_copy(KEY).unwrap();
+    let copied = copied(&order, bytes, ran_ms, KEY);
+    let written = copied.segment.as_ref().unwrap().bytes;
+    archive.handle_copied(&order, copied, KEY, 0);
+    written
+}
+
+fn starts(archive: &Archive) -> Vec<u64> {
+    archive.points().map(|it| it.0.start()).collect()
+}
+
+fn assert_is_whole(archive: &Archive, end: u64) {
+    let chunks = Vec::from_iter(archive.segments().map(|it| it.chunks.clone()));
+    assert!(chunks.windows(2).all(|it| it[0].end == it[1].start), "{chunks:?}");
+    assert_eq!((chunks[0].start, chunks[chunks.len() - 1].end), (starts(archive)[0], end));
+    assert_eq!(archive.spans().count(), 0);
+}
+
+#[test]
+fn a_point_is_kept_for_each_twenty_seconds_of_replay_and_the_last_few_checkpoints_too() {
+    let mut archive = Archive::default();
+    for n in 0..11 {
+        archive.extend(displaced(n, 1), WEEK, 0);
+        copy(&mut archive, 1, 3_900);
+    }
+    assert_eq!(starts(&archive), [0, 50, 100]);
+    assert_eq!(
+        Vec::from_iter(archive.checkpoints().map(|it| it.chunks)),
+        [0, 50, 60, 70, 80, 90, 100]
+    );
+    assert_is_whole(&archive, 110);
+}
+
+#[test]
+fn ten_thousand_checkpoints_leave_a_small_record_and_each_byte_is_written_a_few_times() {
+    for (bytes, writes_max) in [(1_000, 100), (300_000, 8)] {
+        let (mut archive, mut written) = (Archive::default(), 0);
+        for n in 0..10_000 {
+            archive.extend(displaced(n, 1), WEEK, 0);
+            written += copy(&mut archive, bytes, 10);
+            archive.trim(Some(WEEK), &History::default(), 0);
+            assert!(archive.bytes(&History::default()) <= WEEK.size_bytes);
+        }
+        assert_is_whole(&archive, 100_000);
+        assert!(archive.segments().count() < 200, "{}", archive.segments().count());
+        assert!(written < writes_max * 10_000 * bytes, "{written}");
+    }
+}
+
+#[test]
+fn points_go_by_age_by_size_and_by_count_oldest_first() {
+    let (mut archive, history) = (Archive::default(), History::default());
+    for day in 0..10 {
+        archive.extend(displaced(day, 100 << 20), WEEK, day * DAY_MS);
+        copy(&mut archive, 1, 1);
+    }
+    archive.trim(Some(WEEK), &history, 9 * DAY_MS);
+    assert_eq!(starts(&archive), [30, 40, 50, 60, 70, 80, 90]);
+
+    // Recovery keeps the last one's layer anyway.
+    let history = History { latest: displaced(9, 100 << 20).lineage, ..history };
+    archive.trim(Some(Retention { size_bytes: 250 << 20, ..WEEK }), &history, 9 * DAY_MS);
+    assert_eq!(starts(&archive), [70, 80, 90]);
+
+    let serial = archive.next_serial();
+    archive.trim(Some(WEEK), &history, 16 * DAY_MS);
+    assert_eq!((starts(&archive), archive.next_serial()), (vec![], serial + 1));
+
+    (0..400).for_each(|n| archive.extend(displaced(n, 1), WEEK, 0));
+    archive.trim(Some(WEEK), &history, 0);
+    assert_eq!(starts(&archive).len(), POINTS_MAX);
+    archive.trim(None, &history, 0);
+    assert!(starts(&archive).is_empty());
+}
+
+#[test]
+fn a_copy_that_a_checkpoint_overtakes_frees_only_its_own_part_of_the_log() {
+    let mut archive = Archive::default();
+    archive.extend(displaced(0, 1), WEEK, 0);
+    let order = archive.next_copy(KEY).unwrap();
+    archive.extend(displaced(1, 1), WEEK, 0);
+    archive.handle_copied(&order, copied(&order, 1, 1, KEY), KEY, 0);
+    assert_eq!(Vec::from_iter(archive.spans().map(Span::range)), [Position(10)..Position(21)]);
+
+    let before = archive.clone();
+    archive.handle_copied(&order, copied(&order, 1, 1, KEY), KEY, 0);
+    assert_eq!(archive, before, "a late report has changed something");
+    copy(&mut archive, 1, 1);
+    assert_is_whole(&archive, 20);
+}
+
+#[test]
+fn spans_that_are_given_up_leave_a_gap_and_the_next_checkpoint_begins_a_point() {
+    let mut archive = Archive::default();
+    archive.extend(displaced(0, 1), WEEK, 0);
+    let order = archive.next_copy(KEY).unwrap();
+    archive.give_up_copying();
+    archive.handle_copied(&order, copied(&order, 1, 1, KEY), KEY, 0);
+    assert_eq!((archive.spans().count(), archive.segments().count()), (0, 0));
+    archive.extend(displaced(1, 1), WEEK, 0);
+    assert_eq!(starts(&archive), [0, 10]);
+}
+
+#[test]
+fn every_segment_is_written_again_under_a_new_key_and_a_lost_one_is_passed_over() {
+    let mut archive = Archive::default();
+    for n in 0..3 {
+        archive.extend(displaced(n, 1), WEEK, n * DAY_MS);
+        copy(&mut archive, 1, 1);
+    }
+    for is_lost in [false, true, false] {
+        let order = archive.next_copy(KeyId(2)).unwrap();
+        let mut copied = copied(&order, 0, 0, KeyId(2));
+        copied.segment.take_if(|_| is_lost);
+        archive.handle_copied(&order, copied, KeyId(2), 0);
+    }
+    assert_eq!(archive.next_copy(KeyId(2)), None);
+    assert_eq!(Vec::from_iter(archive.segments().map(|it| it.serial)), [3, 1, 4]);
+    assert_is_whole(&archive, 30);
+}

@@ -1,0 +1,13 @@
+//! The forms that a program's own records take once they have left the shared log.
+//!
+//! ```text
+//!   chunks ─▶ blocks, in the owner's memory ─▶ a segment, in the store
+//!               └─ their notes ─────────────────▶ its index ─▶ a listing of turns
+//! ```
+//!
+//! The leader decides what is copied and kept, and `restore::past` does the reading and writing.
+
+pub mod block;
+pub mod listing;
+pub mod recent;
+pub mod segment;

@@ -1,0 +1,259 @@
+//! A program's past: the points from which it can be replayed, and its own records after each.
+//!
+//! ```text
+//!   point ─ segments ─▶ point ─ segments ─ spans ─▶ fallback ─ spans ─▶ latest ─ spans ─▶ now
+//!   └──────────── kept because of `[history]` ───┘  └────── kept for recovery ──────┘
+//! ```
+//!
+//! Readers treat both parts alike. New code counts its chunks from zero, under a new `uid`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::turn::TurnNumber;
+use crate::{KeyId, Lineage, ModuleHash, ProgramId, Span, Spec, Tag};
+
+/// An executor gives a [`Copying`] up after this long, and the leader asks again.
+pub const COPY_TIMEOUT: Duration = Duration::from_mins(2);
+
+/// The `[history]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// For how long a turn is kept.
+    pub keep_ms: u64,
+    /// The most that one program's history may take in the store, beyond what recovery keeps.
+    pub size_bytes: u64,
+}
+
+/// An object in the store that has a run of one program's chunks, their index and their spec.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// Counts the program's segments. A record takes on none whose number it has passed.
+    pub serial: u64,
+    /// Random, so that two tries overwrite nothing.
+    pub tag: Tag,
+    /// Their sequence numbers.
+    pub chunks: Range<u64>,
+    /// The numbers of the turns that begin in it.
+    pub turns: Range<u64>,
+    /// When the last of those began, in milliseconds since 1970.
+    pub last_turn_ms: u64,
+    /// Its size.
+    pub bytes: u64,
+    /// How many of those bytes, at its start, are its index.
+    pub index_bytes: u64,
+    /// It is encrypted with this key, or with a later one.
+    pub key_id: KeyId,
+}
+
+impl Segment {
+    /// Its key in the store, which sorts after those of all layers.
+    pub fn key(&self, program: ProgramId) -> String {
+        format!("{}records-{:010}-{}", program.prefix(), self.serial, self.tag)
+    }
+
+    /// The serial in `key`, if that is a segment's.
+    pub fn serial_in(key: &str) -> Option<u64> {
+        key.split_once("/records-")?.1.split('-').next()?.parse().ok()
+    }
+}
+
+/// A checkpoint, and the records that follow it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// From the spec that the program had.
+    pub uid: String,
+    /// Likewise.
+    pub module: ModuleHash,
+    /// The revision of its app that the spec came from, if that is known.
+    pub revision: Option<u64>,
+    /// Its spans are all closed. They may go on beyond `end`.
+    pub lineage: Lineage,
+    /// How many chunks the program had journaled at its end. With none, it has all that its spans hold.
+    pub end: Option<u64>,
+    /// Whether its checkpoint is gone. Its turns can then be listed, but only an earlier point leads to them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_checkpoint: bool,
+    /// A rewind has left its turns behind, from this one on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind_from: Option<TurnNumber>,
+}
+
+impl Point {
+    /// The sequence number of its first chunk.
+    pub fn start(&self) -> u64 {
+        self.lineage.checkpoint.chunks
+    }
+
+    /// That of the first which its segments lack.
+    pub fn stored_until(&self) -> u64 {
+        self.lineage.segments.last().map_or(self.start(), |it| it.chunks.end)
+    }
+
+    /// How far its records lead, if that is known without reading them.
+    fn reach(&self) -> Option<u64> {
+        if self.lineage.spans.is_empty() { Some(self.stored_until()) } else { self.end }
+    }
+}
+
+/// The moment between two chunks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// From the spec that the program had.
+    pub uid: String,
+    /// How many chunks lie before it.
+    pub chunks: u64,
+}
+
+/// All that is kept of one program, as the leader knows it at some moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// The program.
+    pub program: ProgramId,
+    /// Oldest first. They may overlap, and may have gaps between them.
+    pub points: Vec<Point>,
+    /// Those that the leader knows. Any other is in its points' segments.
+    pub specs: Vec<Arc<Spec>>,
+}
+
+impl Past {
+    /// What to restore, and the records that lead from there to `place`. Replay them up to its count of chunks.
+    ///
+    /// Segments are merged and points are dropped as time passes, so a record must take this from the leader's present state.
+    pub fn lineage_to(&self, place: &Place) -> Option<Lineage> {
+        self.lineage_through(&place.uid, place.chunks..place.chunks)
+    }
+
+    /// The same for the start of `chunks`, with as many of their own records as are kept.
+    pub fn lineage_through(&self, uid: &str, chunks: Range<u64>) -> Option<Lineage> {
+        let points = Vec::from_iter(self.points.iter().filter(|it| it.uid == uid));
+        let first =
+            points.iter().rposition(|it| !it.lacks_checkpoint && it.start() <= chunks.start)?;
+        let (mut lineage, mut reach) = (points[first].lineage.clone(), points[first].reach());
+        for next in &points[first + 1..] {
+            let Some(reached) = reach.filter(|it| (next.start()..chunks.end).contains(it)) else {
+                continue;
+            };
+            if next.reach().is_some_and(|it| it <= reached) {
+                continue;
+            }
+            let segments = next.lineage.segments.iter().filter(|it| it.chunks.end > reached);
+            if segments.clone().next().is_some() && !lineage.spans.is_empty() {
+                break;
+            }
+            lineage.segments.extend(segments.cloned());
+            join_spans(&mut lineage.spans, &next.lineage.spans);
+            reach = next.reach();
+        }
+        reach.is_none_or(|it| it >= chunks.start).then_some(lineage)
+    }
+}
+
+/// An order to write one segment: some that exist, and then the chunks that follow those in the logs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copying {
+    /// Random, and repeated in the report.
+    pub ticket: u64,
+    /// Whose records they are.
+    pub program: ProgramId,
+    /// The new segment's.
+    pub serial: u64,
+    /// From the spec that wrote them.
+    pub uid: String,
+    /// That spec, if the leader knows it.
+    pub spec: Option<Arc<Spec>>,
+    /// The segments that it is to replace, in order.
+    pub merged: Vec<Segment>,
+    /// Closed spans that hold the new chunks.
+    pub spans: Vec<Span>,
+    /// The first of those.
+    pub from: u64,
+    /// The one after the last. With none, it is to have all that the spans hold.
+    pub end: Option<u64>,
+}
+
+/// What has come of a [`Copying`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    /// Nothing, if there was no chunk. It leaves out a merged segment that was lost, and those before that.
+    pub segment: Option<Segment>,
+    /// About how long the new chunks take to replay.
+    pub ran_ms: u64,
+    /// Whether there were more than one segment takes.
+    pub is_partial: bool,
+}
+
+/// Adds closed spans to others, such that no entry is in two.
+pub fn join_spans(spans: &mut Vec<Span>, more: &[Span]) {
+    spans.extend(more);
+    spans.sort_by_key(|it| (it.epoch, it.from));
+    spans.dedup_by(|next, last| {
+        let touches = next.epoch == last.epoch && next.from <= last.range().end;
+        if touches {
+            last.to = last.to.max(next.to);
+        }
+        touches
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Boot, Checkpoint, Epoch, Position};
+
+    /// Chunk `n` is in entry `n`.
+    fn point(start: u64, stored: u64, end: Option<u64>) -> Point {
+        let segment = Segment {
+            serial: start,
+            tag: Tag(0),
+            chunks: start..stored,
+            turns: 0..0,
+            last_turn_ms: 0,
+            bytes: 1,
+            index_bytes: 1,
+            key_id: KeyId(1),
+        };
+        let to = Some(Position(end.unwrap_or(99) + 1));
+        let span = Span { epoch: Epoch(1), log: Boot(1), from: Position(stored), to };
+        let lineage = Lineage {
+            checkpoint: Checkpoint { layers: Vec::new(), chunks: start },
+            segments: Vec::from_iter((stored > start).then_some(segment)),
+            spans: Vec::from_iter((Some(stored) != end).then_some(span)),
+            ..Lineage::default()
+        };
+        Point { uid: "u".into(), lineage, end, ..Point::default() }
+    }
+
+    fn parts(past: &Past, chunks: Range<u64>) -> Option<(u64, Vec<u64>, Vec<Range<u64>>)> {
+        let Lineage { checkpoint, segments, spans, .. } = past.lineage_through("u", chunks)?;
+        let spans = spans.iter().map(|it| it.from.0..it.range().end.0);
+        Some((checkpoint.chunks, segments.iter().map(|it| it.serial).collect(), spans.collect()))
+    }
+
+    #[test]
+    #[allow(clippy::single_range_in_vec_init, reason = "they are lists of ranges")]
+    fn a_lineage_begins_at_the_last_point_before_and_has_each_record_once() {
+        let points = [(0, 10, Some(10)), (10, 20, Some(30)), (25, 25, Some(30)), (30, 30, None)];
+        let points = points.map(|(start, stored, end)| point(start, stored, end)).to_vec();
+        let mut past = Past { points, ..Past::default() };
+        assert_eq!(parts(&past, 5..5), Some((0, vec![0], vec![])));
+        assert_eq!(parts(&past, 5..40), Some((0, vec![0, 10], vec![20..100])));
+        assert_eq!(parts(&past, 26..27), Some((25, vec![], vec![25..31])));
+        assert_eq!(past.lineage_through("other", 5..5), None);
+
+        past.points[1].lacks_checkpoint = true;
+        assert_eq!(parts(&past, 15..15), Some((0, vec![0, 10], vec![20..31])));
+    }
+
+    #[test]
+    fn no_lineage_leads_across_a_gap() {
+        let mut points = vec![point(0, 10, Some(10)), point(20, 30, Some(30))];
+        points[1].lacks_checkpoint = true;
+        let past = Past { points, ..Past::default() };
+        assert_eq!(parts(&past, 25..25), None);
+        assert_eq!(parts(&past, 5..25), Some((0, vec![0], vec![])));
+    }
+}

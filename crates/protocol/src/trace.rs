@@ -1,0 +1,270 @@
+//! What can be asked of a program's [past](crate::past): which turns it has had, and what was said in one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::copy::Encoded;
+use crate::past::Place;
+use crate::turn::{Cause, TurnNumber};
+
+/// The most turns in one [`Listing`].
+pub const TURNS_MAX: usize = 20_000;
+/// The most calls that it has of one turn.
+pub const CALLS_MAX: usize = 1_000;
+/// The most that a [`Transcript`] holds of what has passed.
+pub const TRANSCRIPT_BYTES_MAX: usize = 16 << 20;
+
+/// What a journal says of turns and calls, so that they can be listed without a replay.
+///
+/// Chunks and segments store this, so it may only gain variants at its end. Times are milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Entry` and `Call`")]
+pub enum Note {
+    /// A turn begins.
+    Began { number: TurnNumber, cause: Cause, at_ms: u64 },
+    /// It is finished.
+    Finished { took_ms: u64 },
+    /// The guest woke for it so many chunks before this one, or at a moment that its host does not know.
+    Woke(Option<u32>),
+    /// So many requests, messages or alarms have joined it.
+    Joined(u32),
+    /// The program makes an effect.
+    Called { call: u64, key: String, method: String, url: String, at_ms: u64 },
+    /// Its answer begins.
+    Answered { call: u64, status: u16 },
+    /// One of its streams ends.
+    Ended { call: u64, at_ms: u64 },
+}
+
+/// Which turns to list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// Only those with these numbers.
+    pub numbers: Range<u64>,
+    /// Only those that began at this date or later.
+    pub since_ms: u64,
+    /// At most so many.
+    pub limit: usize,
+    /// Whether it is the newest that count towards the limit, and not the oldest.
+    pub prefers_newest: bool,
+}
+
+impl Selection {
+    /// This turn and the later ones.
+    pub fn from_turn(TurnNumber(first): TurnNumber) -> Self {
+        Self { numbers: first..u64::MAX, since_ms: 0, limit: TURNS_MAX, prefers_newest: false }
+    }
+
+    /// The last so many.
+    pub fn newest(limit: usize) -> Self {
+        Self { numbers: 0..u64::MAX, since_ms: 0, limit, prefers_newest: true }
+    }
+}
+
+/// The turns that are kept of a [`Selection`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// Oldest first.
+    pub turns: Vec<Entry>,
+    /// Likewise, those before, among and after them that are not kept.
+    pub gaps: Vec<Gap>,
+    /// Whether the limit has left any out.
+    pub has_more: bool,
+}
+
+/// One turn of a [`Listing`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its number.
+    pub number: TurnNumber,
+    /// What began it.
+    pub cause: Cause,
+    /// When, in milliseconds since 1970.
+    pub at_ms: u64,
+    /// How long it took, if it is known to have been finished.
+    pub took_ms: Option<u64>,
+    /// How many requests, messages, calls and alarms it was given.
+    pub inputs: u32,
+    /// Its first effects.
+    pub calls: Vec<Call>,
+    /// How many more it made.
+    pub unlisted_calls: u64,
+    /// The revision that ran it, if that is known.
+    pub revision: Option<u64>,
+    /// From the spec that ran it.
+    pub uid: String,
+    /// Its chunks, as far as they are kept.
+    pub chunks: Range<u64>,
+    /// Whether the first of those follows the moment just before its cause.
+    pub has_exact_start: bool,
+    /// Whether its later records are missing, so that it may have done more than this says.
+    pub is_cut_short: bool,
+    /// Whether a rewind has left it behind.
+    pub is_left_behind: bool,
+}
+
+impl Entry {
+    /// The moment just before its cause. That is unknown if the program was restored between a timer and the call
+    /// which made a turn of it.
+    pub fn before(&self) -> Option<Place> {
+        self.has_exact_start.then(|| Place { uid: self.uid.clone(), chunks: self.chunks.start })
+    }
+}
+
+/// One effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// Counts the effects of one `uid`.
+    pub call: u64,
+    /// Its `Idempotency-Key`.
+    pub key: String,
+    /// Its method.
+    pub method: String,
+    /// Where it went. A long one is cut short.
+    pub url: String,
+    /// When it began, in milliseconds since 1970.
+    pub at_ms: u64,
+    /// Its answer's, if one came.
+    pub status: Option<u16>,
+    /// How long it took, if it has ended.
+    pub took_ms: Option<u64>,
+}
+
+/// Turns that are not kept, or cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The first.
+    pub first: TurnNumber,
+    /// The last, if that is known. If not, there may be none.
+    pub last: Option<TurnNumber>,
+    /// Why, as a clause.
+    pub why: String,
+}
+
+/// What a replay of one turn has shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transcript {
+    /// What users, the parent, alarms and raw connections brought and were sent, in order.
+    pub messages: Vec<Message>,
+    /// The effects, in order.
+    pub exchanges: Vec<Exchange>,
+    /// Its stdout and stderr.
+    pub logs: Vec<u8>,
+    /// Whether it had more than a transcript may hold.
+    pub is_clipped: bool,
+}
+
+/// A request, an answer, a WebSocket's message, or what a raw connection carried in a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// Whether the program received it.
+    pub is_input: bool,
+    /// The program's own number for the connection.
+    pub connection: u64,
+    /// How to take its content.
+    pub kind: MessageKind,
+    /// What it says.
+    pub content: Content,
+}
+
+/// What a [`Message`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MessageKind {
+    /// A request or an answer. One that began in an earlier turn has no head.
+    Http,
+    /// A WebSocket's message.
+    Websocket,
+    /// The same, in a compressed form that cannot be read without earlier ones.
+    Compressed,
+    /// Bytes of a `tcp://` or `tls://` connection.
+    Raw,
+}
+
+/// An effect's request and answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    /// As in its [`Call`].
+    pub call: u64,
+    /// As the guest wrote it, without the headers that anchors add.
+    pub request: Content,
+    /// As much as arrived.
+    pub response: Content,
+}
+
+/// An HTTP head, if there is one, and the bytes that follow without their framing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the type says it")]
+pub struct Content {
+    pub head: Vec<u8>,
+    pub body: Vec<u8>,
+}
+
+/// What an operator wants to know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Answered by [`Findings::Turns`].
+    Turns(Selection),
+    /// Answered by [`Findings::Turn`].
+    Turn(TurnNumber),
+}
+
+/// Asks an executor a [`Question`], or for more of its answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// Random. The first poll that has it begins the work, and the others join that.
+    pub reading: u64,
+    /// The same in each of those.
+    pub question: Question,
+    /// How many bytes of the answer have been fetched.
+    pub offset: usize,
+}
+
+/// The reply to a [`Poll`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Polled {
+    /// This much of the replay is done.
+    Working { percent: u8 },
+    /// The next bytes of the [encoded](Findings::encode) answer.
+    Piece { piece: Encoded, is_last: bool },
+    /// It has forgotten the reading, or has no room for it.
+    Unknown,
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Findings {
+    /// The turns that were selected.
+    Turns(Listing),
+    /// The turn, and what was said in it.
+    Turn(Entry, Transcript),
+}
+
+impl Findings {
+    /// An answer, or why there is none, as it travels.
+    pub fn encode(answer: &Result<Self, Unread>) -> Bytes {
+        Encoded::new(answer).0
+    }
+
+    /// Nothing, if it is malformed.
+    pub fn decode(bytes: &[u8]) -> Option<Result<Self, Unread>> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// Why part of a past cannot be had.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Unread {
+    /// The program has had no such turn.
+    #[error("it has had no such turn")]
+    NotYet,
+    /// It is gone.
+    #[error("{0}")]
+    Lost(String),
+    /// It may be read later.
+    #[error("{0}")]
+    Unavailable(String),
+}

@@ -1,0 +1,50 @@
+# Keeping a program's history, and reading a turn of it
+
+**The problem.** The journal had all that an agent saw, and was trimmed within minutes. An independent review tried the product as a new author would, and ten minutes after a bad answer nothing could say what the agent had been asked,
+or what it had sent to its model. Logs are shared by all of an executor's programs, so they cannot simply be kept: one busy program would keep every neighbour's conversations, and `rm` could erase nothing.
+
+## What is kept
+
+A *kept point* is a `Lineage`, as the refuge is. When a checkpoint displaces the latest lineage, the leader closes that lineage's spans and adds them to the last point, or begins a point with it. An executor then copies those chunks to a *segment*, which takes the spans' place.
+So a point is whole at every moment, and every reader takes segments first and spans after. An upgrade, a rewind and a program's end hand over their last lineage in the same way.
+Failovers, moves and long sleeps needed no code at all, since they only add spans to a lineage or leave it with none.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who decides on a copy? | The leader, for every case. The executor's part is one job with no state. | The owner, which would write a segment before it reports a checkpoint. That saves a commit for each checkpoint. But old code, an ended program and a long sleeper have no owner, so there would be two mechanisms. |
+| Where does the copy get its chunks? | From the owner's memory, where they are compressed 64 KiB at a time and never again. Only the rest comes from the logs. | Always from the logs. Each of 130 programs would read three minutes of the log that all share. Standbys could keep them too, which would triple the cost to save a reading after a failover. |
+| Where is the list of points? | In the program's record, beside its `History`. It has at most 64 points, of a few segments each. | Inside `History`, which every assignment carries and three places replace. In the store, where the leader could not tell what to delete without reading it. |
+| How many objects? | The last segments are merged like the digits of a counter, and one below 128 KiB always is. | One for each checkpoint. An agent that is used now and then has a checkpoint for each turn, and listing 10,000 turns would take 10,000 reads. |
+| What goes when it is too large? | The oldest point, with its records. | Only its checkpoint. That keeps more turns, but each would then take over 20 s to read. |
+| Where is a point's spec? | In each of its segments. | In the record, where it could take 128 KiB for each point. |
+
+A point takes no more once it has 16 s of replay, an eighth of `size` or an eighth of `keep`. The last is what lets a conversation go with age when an agent computes for a second a week.
+The last four checkpoints that are half a second of replay apart are kept as well, since a sleeper has no fallback, and its last turn would otherwise be the slowest to read.
+
+Two things were nearly missed. The audit reads every named layer before a former holder's files or a fallback may go, which would have read a gigabyte at every move and every sleep. So only the scrub reads kept points now.
+And a damaged layer blocks those same waits until it is mended, which no holder can do for an old one. So a point that has lost its checkpoint stops naming it. Its turns are still listed, and are replayed from the point before.
+
+## The index
+
+| Option | Verdict |
+|---|---|
+| The worker tells its executor of each call, and the executor writes an index | The plan at first. An heir replays from a draft, so the calls between the last checkpoint and that draft would be lost at each failover, or need a second replay. |
+| Replay to list | Up to 20 s for each point. |
+| **Journal a note of each call** | Chosen. The index is then a function of the chunks, whoever copies them, and it works without `[history]` too. A replay could not have told a call's duration anyway. |
+
+A note has a call's method, URL and key. Bodies are still never journaled as output.
+
+## Reading a turn
+
+The tap is in the host's streams, and runs only in a replica. For input it looks at what an arrival has added to a stream's unread bytes. Resuming users, a parent's repeated calls and alarms each reach the guest in a way of their own, and that covers all of them, without the repeats.
+
+A WebSocket that its server compresses with a shared window cannot be read from the middle, and Python's `websockets` does that by default. Keeping an inflater in every checkpoint would cost 43 KB for each connection, and time for each token.
+So the anchor adds `server_no_context_takeover` to a user's offer, as it already did for the other direction.
+
+## What is left
+
+- After a failover or a move, each program reads its last minutes from the old log by itself, in the background. Programs of one heir share that only if they happen to checkpoint together.
+- A checkpoint costs two commits of the program's record instead of one, and a record with 64 points is about 60 KB before compression.
+- A fork's first point begins at its first checkpoint. A turn that it began before then is listed, and can be read only while recovery keeps its parent's past.
+- Turns from before a change of limits are listed under the new revision, back to the last checkpoint.
+- A segment is not read back, and is not scrubbed. Its loss shows when it is read, as a gap.
