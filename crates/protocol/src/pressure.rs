@@ -17,6 +17,9 @@ pub const FULL_LOAD: f64 = 1.0;
 /// From here on it is short of cores, and takes no new programs.
 pub const SHORTAGE_LOAD: f64 = 1.2;
 
+/// The share of its full pace that background work keeps at any load, so that copies are never starved.
+pub const BACKGROUND_FLOOR: f64 = 0.1;
+
 /// An executor's one measure of pressure.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pressure {
@@ -74,6 +77,12 @@ impl Load {
             0 => 0.0,
             supply => self.demand_millicores as f64 / supply as f64,
         }
+    }
+
+    /// The share of its full pace at which work may go that no user waits for. It is 1 with room to spare,
+    /// and falls with the spare cores to [`BACKGROUND_FLOOR`].
+    pub fn background_pace(self) -> f64 {
+        ((FULL_LOAD - self.ratio()) / (FULL_LOAD - SPARE_LOAD)).clamp(BACKGROUND_FLOOR, 1.0)
     }
 }
 

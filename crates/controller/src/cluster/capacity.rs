@@ -40,8 +40,8 @@ impl Fleet {
     }
 
     /// The whole demand for cores, over the supply of the executors that take new programs.
-    pub fn load(&self) -> f64 {
-        self.load_of(is_usable).ratio()
+    pub fn load(&self) -> Load {
+        self.load_of(is_usable)
     }
 
     /// The programs of any other executor are about to need their cores elsewhere.

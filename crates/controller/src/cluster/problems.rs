@@ -160,7 +160,11 @@ impl Cluster {
     /// While other executors have room, programs move there and the problem passes.
     pub(super) fn kind_of_core_shortage(&self) -> Kind {
         let has_lasted = self.fleet.executors().values().any(|it| it.history.is_past_capacity());
-        if has_lasted && self.fleet.load() > FULL_LOAD { Kind::Capacity } else { Kind::Executor }
+        if has_lasted && self.fleet.load().ratio() > FULL_LOAD {
+            Kind::Capacity
+        } else {
+            Kind::Executor
+        }
     }
 
     fn journal_problems(&self) -> Vec<Problem> {

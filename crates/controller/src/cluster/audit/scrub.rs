@@ -68,7 +68,8 @@ impl Scrub {
             if !is_left_out && !named.is_empty() {
                 let bytes = total_bytes(&named).saturating_add(named.len() as u64 * REQUEST_BYTES);
                 let rate = BYTES_PER_MS_PER_EXECUTOR * executors as u64;
-                self.next_at += Duration::from_micros(bytes.saturating_mul(1_000) / rate);
+                let rest = Duration::from_micros(bytes.saturating_mul(1_000) / rate);
+                self.next_at += rest.div_f64(facts.fleet.load().background_pace());
                 self.under_way.push(subject.clone());
             }
         }
