@@ -202,6 +202,7 @@ impl Supervisor {
             }
             Order::CopyRecords(order) => self.copy_records(order),
             Order::ReadPast(request, poll, past) => self.read_past(request, poll, *past),
+            Order::TurnShares(_) => {}
             Order::KeepTime(time) => self.sleep_time = Some((time, self.now())),
             Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {

@@ -291,6 +291,8 @@ pub enum Order {
     ReadPast(u64, Poll, Box<Past>),
     /// Count on from this, and tell each new leader how far it has come.
     KeepTime(SleepTime),
+    /// Its places in apps' quotas of turns. They stay in force when the leader changes. Answered by `TurnUse`.
+    TurnShares(crate::turn_quota::TurnShares),
 }
 
 /// One life of a program on one executor.
@@ -462,6 +464,8 @@ pub enum Report {
     PastRead(u64, Polled),
     /// On a new connection: the last `KeepTime`, and all the time since.
     TimeKept(SleepTime),
+    /// After `TurnShares`, and when its turns of an app that has a quota change.
+    TurnUse(crate::turn_quota::TurnUse),
 }
 
 /// An executor's health.

@@ -193,7 +193,7 @@ impl Filter for SecretView {
 impl Filter for BTreeMap<String, Quota> {
     fn filter(&mut self, grant: &Grant) -> bool {
         self.retain(|app, quota| {
-            pass!(quota => Quota { programs, memory_bytes });
+            pass!(quota => Quota { programs, memory_bytes, turns });
             grant.covers(app)
         });
         true

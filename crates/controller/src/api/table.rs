@@ -2,7 +2,7 @@
 
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::map_request;
-use axum::routing::{MethodRouter, delete, get, post, put};
+use axum::routing::{MethodRouter, delete, get, patch, post, put};
 
 use super::guard::Reach::{self, Apps, Cluster, Conversation, Past};
 use super::{
@@ -93,5 +93,6 @@ pub fn others() -> Vec<Route> {
         ("/v1/audit", get(teams::audit), Admin, Cluster, &["after"]),
         ("/v1/quotas", get(teams::quotas), Read, Apps, &[]),
         ("/v1/quotas/{app}", put(teams::set_quota), Admin, Cluster, &[]),
+        ("/v1/quotas/{app}", patch(teams::change_quota), Admin, Cluster, &[]),
     ]
 }

@@ -12,7 +12,9 @@ use super::routes::{After, Done, Reply, parse};
 use super::{Api, Client, client};
 use crate::cluster::Cluster;
 use crate::records::to_json;
-use crate::view::{AuditEntry, IssuedToken, Quota, Refusal, RefusalKind, Token, TokenRequest};
+use crate::view::{
+    AuditEntry, IssuedToken, Quota, QuotaChange, Refusal, RefusalKind, Token, TokenRequest,
+};
 use crate::{Command, check_name};
 
 pub async fn tokens(Extension(api): Extension<Api>) -> Reply<Vec<Token>> {
@@ -55,6 +57,15 @@ pub async fn set_quota(
     api.carry_out(Command::SetQuota(app, parse(&body)?)).await
 }
 
+pub async fn change_quota(
+    Extension(api): Extension<Api>,
+    Path(app): Path<String>,
+    body: Bytes,
+) -> Done {
+    check_name("an app", &app)?;
+    api.carry_out(Command::ChangeQuota(app, parse(&body)?)).await
+}
+
 impl Client {
     /// The tokens, without their secrets.
     pub async fn tokens(&self) -> Result<Vec<Token>, Refusal> {
@@ -91,5 +102,11 @@ impl Client {
     pub async fn set_quota(&self, app: &str, quota: Quota) -> Result<(), Refusal> {
         check_name("an app", app)?;
         self.call(Method::PUT, &format!("/v1/quotas/{app}"), to_json(&quota)).await.map(drop)
+    }
+
+    /// Changes some parts of an app's quota.
+    pub async fn change_quota(&self, app: &str, change: QuotaChange) -> Result<(), Refusal> {
+        check_name("an app", app)?;
+        self.call(Method::PATCH, &format!("/v1/quotas/{app}"), to_json(&change)).await.map(drop)
     }
 }

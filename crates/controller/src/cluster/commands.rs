@@ -25,7 +25,7 @@ use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
 use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
-use crate::view::{Quota, Release, StreamView, TokenRequest, Upgrade};
+use crate::view::{Quota, QuotaChange, Release, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
 const ANCHOR_DEADLINE: Duration = Duration::from_secs(30);
@@ -106,6 +106,8 @@ pub enum Command {
     RevokeToken(String),
     /// Replace an app's quota.
     SetQuota(String, Quota),
+    /// Change some parts of it.
+    ChangeQuota(String, QuotaChange),
     /// Take a step of a backup.
     Backup(super::BackupStep),
     /// Take a step of restoring the backup with this id.
@@ -212,9 +214,10 @@ impl Cluster {
             Command::RevokeToken(id) => {
                 self.teams.tokens.revoke(&id).map(|()| self.save(Key::Tokens))
             }
-            Command::SetQuota(app, quota) => {
-                self.settings.set_quota(app, quota, &mut self.unsaved)?;
-                Ok(Goal::Saved(Key::Settings))
+            Command::SetQuota(app, quota) => self.set_quota(app, quota),
+            Command::ChangeQuota(app, change) => {
+                let quota = self.settings.record().quotas.get(&app).copied().unwrap_or_default();
+                self.set_quota(app, change.applied_to(quota))
             }
             Command::Reserve(module, edition) => self.reserve(module, edition),
             Command::RemoveApp(name) => self.remove_app(name),

@@ -176,6 +176,7 @@ impl Cluster {
             Report::Copied(request, reply) => self.handle_copied(request, reply),
             Report::RecordsCopied(id, ticket, it) => self.handle_records_copied(id, ticket, it),
             Report::PastRead(request, polled) => self.handle_past_read(boot, request, polled),
+            Report::TurnUse(used) => self.handle_turn_use(boot, used),
             Report::Leaving => self.handle_leaving(boot),
         }
     }
@@ -202,6 +203,7 @@ impl Cluster {
             (executor.heartbeats.path(), self.restatements.handle_connected(executor));
         self.outputs.extend(executor.presence.session.map(|it| Output::HeartbeatPath(it, path)));
         self.order(boot, Order::ClusterInfo(self.cluster_info()));
+        self.restate_turn_quotas(boot);
         self.module_list().into_iter().for_each(|order| self.order(boot, order));
         let Restate::Only(recent) = restate else { return self.sync(boot) };
         let assignments = self.fleet.each(&recent).filter_map(|program| {

@@ -195,6 +195,7 @@ impl Cluster {
             }
         }
         self.policies.victims.handle_seal_ordered(executor.owned(), self.now);
+        self.withhold_turns_of(boot);
         self.accusations.forget(boot);
         self.end_boot(boot);
         self.audit.handle_hang_up(boot, self.now);

@@ -39,6 +39,7 @@ pub struct Waiter {
 pub enum Goal {
     Saved(Key),
     SecretsInForce,
+    QuotaInForce(String),
     AccessInForce(ProgramId),
     /// Only that this controller still leads.
     Confirmed,
@@ -199,6 +200,7 @@ impl Cluster {
         match &waiter.goal {
             Goal::Saved(key) => self.check_saved(key)?,
             Goal::SecretsInForce => self.check_secrets_in_force()?,
+            Goal::QuotaInForce(app) => self.check_quota_in_force(app)?,
             &Goal::AccessInForce(id) => self.check_access_in_force(id)?,
             Goal::AllSaved(keys) => keys.iter().try_for_each(|key| self.check_saved(key))?,
             Goal::Located => return Err(Pending.because("an executor has not answered")),

@@ -78,6 +78,7 @@ mod stopping;
 mod teams;
 #[cfg(test)]
 mod tests;
+mod turn_quotas;
 mod unreadable;
 mod unsaved;
 mod unused_modules;
@@ -306,6 +307,7 @@ pub struct Cluster {
     carriers: credentials::Carriers,
     apps: Apps,
     teams: teams::Teams,
+    turn_quotas: turn_quotas::TurnQuotas,
     idle_modules: IdleModules,
 
     membership: Membership,
@@ -355,6 +357,7 @@ impl Cluster {
             carriers: Default::default(),
             apps: Apps::default(),
             teams: Default::default(),
+            turn_quotas: Default::default(),
             idle_modules: IdleModules::default(),
             askers: Askers::default(),
             witnesses: Witnesses::default(),
@@ -466,6 +469,7 @@ impl Cluster {
         self.release_unused_ports();
         self.forget_silent_backups();
         self.run_policies();
+        self.share_turns();
         self.withdraw_upgrades_in_an_outage();
         if self.knows_all_that_is_named() && self.settings.pinned().is_none() {
             let Self { now, ref apps, ref mut settings, ref mut unsaved, .. } = *self;

@@ -206,6 +206,7 @@ impl Cluster {
         let name_of = |app: &Revisions| app.current().app.manifest.name.clone();
         catalog.apps.iter().try_for_each(|app| check_name("an app", &name_of(app)))?;
         self.settings.restore(&catalog, self.now, &mut self.unsaved)?;
+        self.adopt_turn_quotas();
         self.teams.tokens.forget_clock();
         self.unsaved.urgently(Key::Tokens);
         self.fleet.raise_next_id(catalog.next_id.min(ID_MAX));

@@ -33,7 +33,9 @@ pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{
     Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Start, Upgrade,
 };
-pub use self::teams::{AuditEntry, Grant, IssuedToken, Quota, Token, TokenRequest, TokenRole};
+pub use self::teams::{
+    AuditEntry, Grant, IssuedToken, Quota, QuotaChange, Token, TokenRequest, TokenRole,
+};
 pub use self::turns::{
     Bodies, CallView, MessageView, MissingTurns, Replaying, Said, Text, TracedTurn, TurnList,
     TurnQuery,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Refusal, RefusalKind};
 
@@ -131,4 +131,37 @@ pub struct Quota {
     pub programs: Option<u64>,
     /// What their manifests' `memory` may add up to.
     pub memory_bytes: Option<u64>,
+    /// How many of them may have a turn under way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turns: Option<u32>,
+}
+
+/// A change to some parts of a [`Quota`]. What is left out stays as it is, and a null lifts that limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QuotaChange {
+    /// As in the quota.
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub programs: Option<Option<u64>>,
+    /// Likewise.
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<Option<u64>>,
+    /// Likewise.
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub turns: Option<Option<u32>>,
+}
+
+impl QuotaChange {
+    pub(crate) fn applied_to(self, quota: Quota) -> Quota {
+        Quota {
+            programs: self.programs.unwrap_or(quota.programs),
+            memory_bytes: self.memory_bytes.unwrap_or(quota.memory_bytes),
+            turns: self.turns.unwrap_or(quota.turns),
+        }
+    }
+}
+
+/// Tells a null from a field that is left out.
+fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
 }

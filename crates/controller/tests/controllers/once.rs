@@ -165,7 +165,7 @@ impl Scene {
 }
 
 fn quota(programs: u64) -> Quota {
-    Quota { programs: Some(programs), memory_bytes: None }
+    Quota { programs: Some(programs), memory_bytes: None, turns: None }
 }
 
 fn for_app(app: &str) -> Binding {

@@ -215,7 +215,9 @@ async fn no_route_shows_a_team_anothers_app_and_the_audit_log_has_each_refusal()
     begin_chat(&root).await;
     let shared = Binding { apps: ["chat".into(), "other".into()].into(), ..Binding::default() };
     root.set_secret("K", "x".into(), &shared).await.unwrap();
-    root.set_quota("chat", Quota { programs: Some(9), memory_bytes: None }).await.unwrap();
+    root.set_quota("chat", Quota { programs: Some(9), memory_bytes: None, turns: None })
+        .await
+        .unwrap();
     for role in [Read, Starter, Deploy, Admin] {
         let team = token(&root, role, &["other"]).await;
         let mut refusals = 0;
@@ -489,7 +491,7 @@ async fn an_app_gets_no_more_programs_or_memory_than_its_quota() {
     begin_chat(&root).await;
     let fork = Fork { name: "q".into(), ..Fork::default() };
     for (programs, memory_bytes) in [(Some(1), None), (None, Some(1500 << 20))] {
-        root.set_quota("chat", Quota { programs, memory_bytes }).await.unwrap();
+        root.set_quota("chat", Quota { programs, memory_bytes, turns: None }).await.unwrap();
         assert_eq!(root.start(start("chat", "q")).await.unwrap_err().kind, Overloaded);
         assert_eq!(root.fork("p", fork.clone()).await.unwrap_err().kind, Overloaded);
     }

@@ -20,6 +20,8 @@ use crate::view::{Quota, Refusal};
 const QUOTAS_BYTES_MAX: usize = 512 << 10;
 /// What one takes in the record, besides its app's name.
 const QUOTA_BYTES_MAX: usize = 74;
+/// What it takes on top of that if it limits turns.
+const TURNS_BYTES_MAX: usize = 19;
 /// Long sleepers' timers may be late by this much after a controller has started afresh.
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(1);
 /// A backup whose command has been killed must not let the stores fill up.
@@ -96,18 +98,18 @@ impl ClusterSettings {
         if quota == Quota::default() {
             self.record.quotas.remove(&app);
         } else {
-            self.check_room_for_quota(&app)?;
+            self.check_room_for_quota(&app, &quota)?;
             self.record.quotas.insert(app, quota);
         }
         unsaved.urgently(Key::Settings);
         Ok(())
     }
 
-    fn check_room_for_quota(&self, app: &String) -> Result<(), Refusal> {
+    fn check_room_for_quota(&self, app: &String, quota: &Quota) -> Result<(), Refusal> {
         let quotas = &self.record.quotas;
-        if bytes_of_quotas(quotas.keys().chain([app])) > QUOTAS_BYTES_MAX
-            && !quotas.contains_key(app)
-        {
+        let others = quotas.iter().filter(|(other, _)| *other != app);
+        let bytes = bytes_of_quotas(others.chain([(app, quota)]));
+        if bytes > QUOTAS_BYTES_MAX.max(bytes_of_quotas(quotas.iter())) {
             return Err(Conflict
                 .because(format!("{} apps have quotas, and no more fit", quotas.len()))
                 .help("remove the quotas of apps that are gone; see `driftwood quota --help`"));
@@ -234,7 +236,7 @@ impl ClusterSettings {
         let mut quotas = catalog.quotas.clone();
         quotas.extend(self.record.quotas.clone());
         // The backup's own fitted the original's record, even if its release had no limit.
-        if bytes_of_quotas(quotas.keys()) > QUOTAS_BYTES_MAX && quotas.len() > catalog.quotas.len()
+        if bytes_of_quotas(quotas.iter()) > QUOTAS_BYTES_MAX && quotas.len() > catalog.quotas.len()
         {
             return Err(Conflict
                 .because("this cluster's quotas do not fit beside those of the backup")
@@ -250,6 +252,8 @@ impl ClusterSettings {
     }
 }
 
-fn bytes_of_quotas<'a>(apps: impl Iterator<Item = &'a String>) -> usize {
-    apps.map(|app| app.len() + QUOTA_BYTES_MAX).sum()
+fn bytes_of_quotas<'a>(quotas: impl Iterator<Item = (&'a String, &'a Quota)>) -> usize {
+    quotas
+        .map(|(app, it)| app.len() + QUOTA_BYTES_MAX + it.turns.map_or(0, |_| TURNS_BYTES_MAX))
+        .sum()
 }

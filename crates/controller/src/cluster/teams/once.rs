@@ -32,7 +32,7 @@ impl Command {
             Self::On(_, command) | Self::By(_, command) => return command.target(),
             Self::Deploy(app) => digest(&["app", &app.manifest.name]),
             Self::RemoveApp(app) => digest(&["app", app]),
-            Self::SetQuota(app, _) => digest(&["quota", app]),
+            Self::SetQuota(app, _) | Self::ChangeQuota(app, _) => digest(&["quota", app]),
             Self::Start(Start { name, .. })
             | Self::Fork(_, Fork { name, .. })
             | Self::Stop(name)
@@ -166,10 +166,12 @@ impl Cluster {
             Command::CreateToken(..) | Command::RevokeToken(_) => Goal::Saved(Key::Tokens),
             Command::Drain(node, _) => Goal::Drained(node.clone()),
             Command::Undrain(node) => Goal::Undrained(node.clone()),
-            Command::SetQuota(..)
-            | Command::Cordon(_)
-            | Command::Uncordon(_)
-            | Command::Forget(_) => Goal::Saved(Key::Settings),
+            Command::SetQuota(app, _) | Command::ChangeQuota(app, _) => {
+                Goal::QuotaInForce(app.clone())
+            }
+            Command::Cordon(_) | Command::Uncordon(_) | Command::Forget(_) => {
+                Goal::Saved(Key::Settings)
+            }
             // Nothing undoes the others, or they name their epoch, or the program's host knows a repeat.
             _ => return Ok(Course::Begin),
         };

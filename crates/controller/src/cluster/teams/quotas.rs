@@ -4,9 +4,20 @@
 //! and its memory count from when they are ordered until their end is saved.
 
 use crate::cluster::Cluster;
-use crate::view::{Refusal, RefusalKind};
+use crate::cluster::goals::Goal;
+use crate::view::{Quota, Refusal, RefusalKind};
 
 impl Cluster {
+    pub(in crate::cluster) fn set_quota(
+        &mut self,
+        app: String,
+        quota: Quota,
+    ) -> Result<Goal, Refusal> {
+        self.settings.set_quota(app.clone(), quota, &mut self.unsaved)?;
+        self.adopt_turn_quotas();
+        Ok(Goal::QuotaInForce(app))
+    }
+
     /// Whether the app may have so many more programs, and so much more memory for them.
     pub(in crate::cluster) fn check_quota(
         &self,

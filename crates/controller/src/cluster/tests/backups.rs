@@ -299,7 +299,7 @@ fn a_restore_keeps_the_quotas_that_the_new_cluster_was_given() {
 
 #[test]
 fn a_restore_is_refused_while_the_clusters_own_quotas_do_not_fit_beside_the_backups() {
-    let quota = Quota { programs: Some(1), memory_bytes: None };
+    let quota = Quota { programs: Some(1), memory_bytes: None, turns: None };
     let (_, mut catalog) = World::new(1, 1).back_up();
     catalog.quotas.extend((0..7_000).map(|index| (format!("app{index}"), quota)));
     let mut world = World::restoring();

@@ -232,7 +232,7 @@ fn an_app_whose_lookups_wait_leaves_room_for_anothers() {
 #[test]
 fn a_first_request_beyond_its_apps_quota_is_refused_at_once() {
     let mut world = world(CREATING);
-    let quota = Quota { programs: Some(1), memory_bytes: None };
+    let quota = Quota { programs: Some(1), memory_bytes: None, turns: None };
     world.command(Command::SetQuota("chat".into(), quota)).unwrap();
     assert_eq!(["chat/a", "chat/b"].map(|it| world.visit(it, LOGIN)), [Ok(1), Err(429)]);
 }

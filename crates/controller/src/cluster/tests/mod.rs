@@ -45,6 +45,7 @@ mod status;
 mod succession;
 mod takeover;
 mod tokens;
+mod turn_quotas;
 mod turns;
 mod unreadable;
 mod world;

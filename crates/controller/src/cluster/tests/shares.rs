@@ -34,7 +34,7 @@ fn refusal_of(world: &mut World, command: Command) -> Option<RefusalKind> {
 fn a_retry_counts_towards_the_quota_before_it_is_saved() {
     let mut world = World::with_programs(2, 2, 2);
     ["p0", "p1"].into_iter().for_each(|name| world.end(name, Outcome::Failed("trap".into())));
-    let quota = Quota { programs: Some(1), memory_bytes: None };
+    let quota = Quota { programs: Some(1), memory_bytes: None, turns: None };
     world.command(Command::SetQuota("chat".into(), quota)).unwrap();
     world.is_metadata_down = true;
     let retries = ["p0", "p1"].map(|name| Command::Retry(name.into(), Retry::default()));
@@ -50,7 +50,7 @@ fn an_upgrade_counts_towards_the_quota_from_when_it_is_ordered() {
             let module = ModuleHash(module.into());
             Command::Deploy(App { manifest: manifest.parse().unwrap(), module })
         };
-        let quota = Quota { programs: None, memory_bytes: Some(192 << 20) };
+        let quota = Quota { programs: None, memory_bytes: Some(192 << 20), turns: None };
         let limit = Command::SetQuota("chat".into(), quota);
         for command in [deploy(64, "one"), start("p0"), start("p1"), limit, deploy(128, module)] {
             world.command(command).unwrap();
@@ -66,7 +66,10 @@ fn an_upgrade_counts_towards_the_quota_from_when_it_is_ordered() {
 fn quotas_are_refused_while_the_settings_can_still_be_saved() {
     let mut world = World::new(1, 1);
     let set = |number: u64, programs| {
-        Command::SetQuota(format!("{number:x<10000}"), Quota { programs, memory_bytes: None })
+        Command::SetQuota(
+            format!("{number:x<10000}"),
+            Quota { programs, memory_bytes: None, turns: None },
+        )
     };
     let refusal = (0..).find_map(|number| world.command(set(number, Some(1))).err()).unwrap();
     assert_eq!(refusal.kind, RefusalKind::Conflict);

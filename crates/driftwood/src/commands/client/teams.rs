@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, AuditEntry, TokenRequest, TokenRole};
+use driftwood_controller::view::{self, AuditEntry, QuotaChange, TokenRequest, TokenRole};
 use driftwood_protocol::control::millis;
 
 use crate::commands::print::{self, Format, or_dash};
@@ -117,7 +117,10 @@ impl Audit {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Quota {
-    /// Replace an app's quota. What is left out has no limit. No running program is stopped
+    /// Limit an app. No running program or turn is stopped
+    ///
+    /// With --turns, the other limits stay unless they are given. Without it, --programs and --memory are
+    /// replaced together, and the one that is left out is lifted. With no option, all three are lifted.
     Set {
         /// The app, which need not be deployed yet
         app: String,
@@ -127,22 +130,48 @@ pub enum Quota {
         /// What their manifests' `memory` may add up to, such as 500GiB
         #[arg(long, value_name = "SIZE")]
         memory: Option<ByteSize>,
+        /// How many of them may have a turn under way, or `unlimited`. With 0, no turn begins
+        #[arg(long, value_name = "COUNT", value_parser = turn_limit)]
+        turns: Option<TurnLimit>,
     },
     /// List the quotas
     List(Format),
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct TurnLimit(Option<u32>);
+
+fn turn_limit(text: &str) -> Result<TurnLimit, String> {
+    match text {
+        "unlimited" => Ok(TurnLimit(None)),
+        _ => text
+            .parse()
+            .map(|it| TurnLimit(Some(it)))
+            .map_err(|_| format!("write a whole number from 0 to {}, or `unlimited`", u32::MAX)),
+    }
+}
+
 impl Quota {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
-            Self::Set { app, programs, memory } => Ok(client
-                .set_quota(&app, view::Quota { programs, memory_bytes: memory.map(|it| it.0) })
-                .await?),
+            Self::Set { app, programs: None, memory: None, turns: None } => {
+                Ok(client.set_quota(&app, view::Quota::default()).await?)
+            }
+            Self::Set { app, programs, memory, turns } => {
+                let part = |it: Option<u64>| (it.is_some() || turns.is_none()).then_some(it);
+                let change = QuotaChange {
+                    programs: part(programs),
+                    memory_bytes: part(memory.map(|it| it.0)),
+                    turns: turns.map(|it| it.0),
+                };
+                Ok(client.change_quota(&app, change).await?)
+            }
             Self::List(format) => format.print(&client.quotas().await?, |quotas| {
                 let rows = quotas.iter().map(|(app, it)| {
-                    [app.clone(), or_dash(it.programs), or_dash(it.memory_bytes.map(ByteSize))]
+                    let memory = it.memory_bytes.map(ByteSize);
+                    [app.clone(), or_dash(it.programs), or_dash(memory), or_dash(it.turns)]
                 });
-                print::table(["APP", "PROGRAMS", "MEMORY"], rows)
+                print::table(["APP", "PROGRAMS", "MEMORY", "TURNS"], rows)
             }),
         }
     }
