@@ -27,6 +27,7 @@ pub struct LoadHistory {
     mean_supply: f64,
     /// The demand as it was measured, and among how many programs that were awake.
     measured: (f64, f64),
+    nearness: Evidence,
     overload: Evidence,
     pauses: Evidence,
     /// The same, even while it keeps up.
@@ -62,6 +63,7 @@ impl LoadHistory {
         blend(&mut self.mean_supply, supply_millicores as f64);
         blend(&mut self.measured.0, demand_millicores as f64);
         blend(&mut self.measured.1, awake as f64);
+        self.nearness.handle_tick(load >= SPARE_LOAD);
         self.overload.handle_tick(load > FULL_LOAD);
         // An executor that keeps up has no need of the time that it loses.
         let keeps_up = pressure.wait() < NOTICEABLE_WAIT;
@@ -89,6 +91,10 @@ impl LoadHistory {
         } else {
             0.0
         }
+    }
+
+    pub fn is_near_capacity(&self) -> bool {
+        self.nearness.is_enough()
     }
 
     pub fn is_past_capacity(&self) -> bool {

@@ -78,6 +78,8 @@ pub struct Score<'a> {
     cannot_restore: bool,
     lacks_module: bool,
     is_overloaded: bool,
+    /// Whether it is near its limit, with the programs that it has been given since it measured.
+    is_busy: bool,
     has_shed_lately: bool,
     /// Restores with no copy share one link, so users wait for as long as the longest queue takes.
     fetches: usize,
@@ -101,6 +103,7 @@ impl<'a> Score<'a> {
             cannot_restore: fitness > Fitness::Overloaded,
             lacks_module: !it.modules.contains(case.module),
             is_overloaded: it.is_overloaded(),
+            is_busy: load_as_heir(it, it.history.millicores_per_program()) > SPARE_LOAD,
             has_shed_lately: it.history.is_recent(case.now),
             fetches: if is_failover { it.fetching().len() } else { 0 },
             price: it.asking_price(case.now),

@@ -1,4 +1,5 @@
-//! Moves programs from an executor that is past its capacity to those with less load, until the loads are even.
+//! Moves programs from an executor that is near its limit to those with less load, and to one that has just joined,
+//! until the loads are even.
 //!
 //! A move counts at both ends as soon as it is granted. So the next need not wait for a measurement, and as many
 //! are under way as the placer allows. A program is taken to need the mean of its owner's that are awake, since
@@ -9,17 +10,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::pressure::SPARE_LOAD;
+use driftwood_protocol::pressure::{FULL_LOAD, SPARE_LOAD};
 
 use super::shedding::may_shed_for_cpu;
 use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, ROOMY_PERCENT, SHED_PERCENT};
 use crate::cluster::placer::{self, Needs, Room, Wish};
 use crate::view::Ending;
 
-/// No executor is filled beyond this, so a cluster that is evenly overloaded moves nothing.
-const FILLED_LOAD: f64 = 0.9;
-/// A smaller difference is noise.
-const LOAD_GAP_MIN: f64 = 0.1;
+/// An executor begins to give when another has under this share of its load, since a smaller gap is noise.
+const BEGINS_UNDER: f64 = 0.9;
+/// It goes on until none is under this.
+const ENDS_AT: f64 = 0.95;
+/// For this long, an executor that has joined gets programs even from those that have room to spare.
+const NEW_FOR: Duration = Duration::from_secs(60);
+/// Under this load, a move gains nothing.
+const IDLE_LOAD: f64 = 0.25;
 /// By this long after its last move, an executor's mean load shows whether more are needed.
 const GIVES_FOR: Duration = Duration::from_secs(10);
 /// The placer is asked about no more of one executor's programs for each move.
@@ -34,8 +39,18 @@ pub struct LoadSharing {
 impl LoadSharing {
     /// The fullest comes first, since all compete for the same takers' few places.
     pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
-        let overloaded = fleet.executors().values().filter(|it| it.history.is_past_capacity());
-        self.givers.extend(overloaded.map(|it| (it.boot, now + GIVES_FOR)));
+        let least_load = |among: &dyn Fn(&Executor) -> bool| {
+            let takers = fleet.executors().values().filter(|it| may_take(it) && among(it));
+            takers.map(|it| it.history.load_with(0.0)).fold(f64::INFINITY, f64::min)
+        };
+        let (of_all, of_new) =
+            (least_load(&|_| true), least_load(&|it| now < it.joined_at + NEW_FOR));
+        let uneven = fleet.executors().values().filter(|it| {
+            let least = if it.history.is_near_capacity() { of_all } else { of_new };
+            let load = it.history.load_with(0.0);
+            load >= IDLE_LOAD && least < load * BEGINS_UNDER
+        });
+        self.givers.extend(uneven.map(|it| (it.boot, now + GIVES_FOR)));
         self.givers.retain(|_, until| now < *until);
         let mut givers = Vec::from_iter(self.givers.keys().filter_map(|it| fleet.executor(*it)));
         givers.sort_by(|one, other| by_load(other, one, 0.0));
@@ -55,12 +70,11 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     }
     let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
     let takers = fleet.executors().values().filter(|it| {
-        it.history.load_with(millicores) < FILLED_LOAD.min(load - LOAD_GAP_MIN)
+        // None is filled until its own turns wait, so a cluster that is overloaded all over moves nothing.
+        it.history.load_with(millicores) < FULL_LOAD.min(load * ENDS_AT)
             // A dearer one takes only what a cheap one has no room for.
             && (load >= SPARE_LOAD || it.price() <= giver.price())
-            && it.fitness() == Fitness::Good
-            && !it.history.loses_time()
-            && it.lacked_anchors.is_empty()
+            && may_take(it)
     });
     let mut takers = Vec::from_iter(takers);
     takers.sort_by(|one, other| by_load(one, other, millicores));
@@ -77,6 +91,10 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     let mut wishes =
         candidates.take(CANDIDATES_MAX).map(|it| Wish::to_move(it, Ending::Shed, needs()));
     Some((wishes.find(|it| placer::place(it, fleet, now).is_ok())?, millicores))
+}
+
+fn may_take(it: &Executor) -> bool {
+    it.fitness() == Fitness::Good && !it.history.loses_time() && it.lacked_anchors.is_empty()
 }
 
 fn by_load(one: &Executor, other: &Executor, with_millicores: f64) -> Ordering {

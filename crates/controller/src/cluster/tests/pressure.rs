@@ -1,5 +1,6 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::Report;
 use driftwood_protocol::usage::Share;
 
@@ -62,17 +63,24 @@ fn capacity_counts_cores_and_a_drain_that_would_leave_too_few_is_refused() {
     assert_eq!(world.cluster.capacity().load, 0.75, "a drained executor supplies nothing");
 }
 
-/// Each executor reports every second. Its programs are all awake, and each takes `permille` of its cores.
-fn pass_with_demand(world: &mut World, permille: u64, seconds: u64) {
-    for _ in 0..seconds {
-        for name in Vec::from_iter(world.nodes.keys().filter(|it| it.starts_with('e')).cloned()) {
-            let node = world.node(&name);
+impl World {
+    /// Each executor reports its programs as awake, and as taking so many thousandths of its cores.
+    pub fn measure_loads(&mut self, permille: impl Fn(ProgramId) -> u64) {
+        for name in Vec::from_iter(self.nodes.keys().filter(|it| it.starts_with('e')).cloned()) {
+            let node = self.node(&name);
             let awake =
                 BTreeMap::from_iter(node.running().map(|it| (it.program, Share::default())));
             node.vitals.programs = awake.len();
-            node.set_load(awake.len() as u64 * permille / 10);
-            world.report(&name, Report::Usage([("app".to_owned(), awake)].into()));
+            node.set_load(awake.keys().map(|it| permille(*it)).sum::<u64>() / 10);
+            self.report(&name, Report::Usage([("app".to_owned(), awake)].into()));
         }
+    }
+}
+
+/// Each executor reports every second. Its programs are all awake, and each takes `permille` of its cores.
+fn pass_with_demand(world: &mut World, permille: u64, seconds: u64) {
+    for _ in 0..seconds {
+        world.measure_loads(|_| permille);
         world.pass(secs(1));
     }
 }
@@ -87,6 +95,34 @@ fn a_new_executor_soon_carries_its_share_of_an_overload_and_then_nothing_moves()
     assert!((85..=105).contains(&taken), "{taken}");
     pass_with_demand(&mut world, 7, 300);
     assert_eq!(world.load("e1"), taken);
+}
+
+#[test]
+fn a_new_executor_gets_its_share_of_a_cluster_with_room_to_spare_but_not_of_an_idle_one() {
+    for (permille, share) in [(5, 58..=70), (1, 0..=0)] {
+        let mut world = World::with_programs(2, 2, 200);
+        pass_with_demand(&mut world, permille, 90);
+        world.boot("e2", "r2");
+        pass_with_demand(&mut world, permille, 30);
+        assert!(share.contains(&world.load("e2")), "{}", world.load("e2"));
+    }
+}
+
+#[test]
+fn executors_that_differ_are_evened_out_only_once_one_is_near_its_limit() {
+    let mut world = World::with_programs(2, 2, 200);
+    pass_with_demand(&mut world, 1, 90);
+    let dear = BTreeSet::from_iter(world.node("e0").running().map(|it| it.program));
+    let mut loads_after = |permille| {
+        for _ in 0..40 {
+            world.measure_loads(|id| if dear.contains(&id) { permille } else { 3 });
+            world.pass(secs(1));
+        }
+        ["e0", "e1"].map(|name| world.node(name).vitals.pressure.load.ratio())
+    };
+    assert_eq!(loads_after(7), [0.7, 0.3]);
+    let [first, second] = loads_after(9);
+    assert!(first.min(second) > 0.8 * first.max(second), "{first} and {second}");
 }
 
 #[test]

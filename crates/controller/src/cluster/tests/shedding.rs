@@ -118,12 +118,17 @@ fn a_burst_of_lag_or_a_cluster_that_lags_everywhere_moves_nothing() {
 
 #[test]
 fn a_program_that_overloads_whichever_executor_it_is_on_does_not_wander() {
-    let mut fleet = Fleet::new(3, 1);
+    let mut fleet = Fleet::new(3, 12);
+    let hog = fleet.world.incarnation("p0").program;
     for _ in 0..300 {
-        for node in fleet.world.nodes.values_mut() {
-            node.set_load(130 * node.running().count() as u64);
-        }
+        fleet.world.measure_loads(|id| if id == hog { 1_300 } else { 10 });
         fleet.pass(1);
     }
-    assert_eq!(fleet.moves(), 0);
+    let (hogs_moves, owner) = (fleet.world.incarnation("p0").epoch.0 - 1, fleet.world.owner("p0"));
+    assert_eq!(
+        (hogs_moves, fleet.world.load(&owner)),
+        (1, 1),
+        "it moves once, and then the others leave"
+    );
+    assert!(fleet.moves() < 12, "{}", fleet.moves());
 }
