@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use driftwood_protocol::control::Assignment;
-use driftwood_protocol::timeouts::VITALS_EVERY;
+use driftwood_protocol::timeouts::{ADMISSION_WAIT_MAX, TICK, VITALS_EVERY};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
@@ -98,12 +98,15 @@ impl Handle {
             None => command,
         };
         // The wait is here, and not in the leader, so that nothing is started for a caller who has left.
-        let deadline = Instant::now() + COMMAND_TIMEOUT;
+        let (began, mut pause) = (Instant::now(), TICK / 4);
         // One that sends no stamp does not know to try again when it is another's turn.
         let is_unstamped = self.caller.as_ref().is_some_and(|it| it.stamp.is_none());
-        while (is_unstamped || command.makes_a_program()) && Instant::now() < deadline {
+        while (is_unstamped || command.makes_a_program()) && began.elapsed() < COMMAND_TIMEOUT {
             match self.try_command(command.clone()).await {
-                Err(refusal) if refusal.is_awaiting_executor() => sleep(VITALS_EVERY).await,
+                Err(it) if it.is_awaiting_executor() && began.elapsed() < ADMISSION_WAIT_MAX => {
+                    sleep(pause).await;
+                    pause = VITALS_EVERY.min(2 * pause);
+                }
                 Err(refusal) if is_unstamped && refusal.is_stale() => sleep(VITALS_EVERY).await,
                 answer => return answer,
             }

@@ -37,7 +37,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use driftwood_net::SharedKey;
+use driftwood_protocol::timeouts::RETRY_AFTER;
 use driftwood_tls::Connector;
+use http::{StatusCode, header};
 
 pub(crate) use self::access::without_tokens;
 pub use self::access::{Access, ISSUED_PREFIX, Owner};
@@ -127,7 +129,14 @@ pub fn router(
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
+        let (status, retry_after) = match self.is_for_want_of_executor() {
+            true => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                Some([(header::RETRY_AFTER, RETRY_AFTER.as_secs())]),
+            ),
+            false => (self.kind.status(), None),
+        };
         // The guard finds it there.
-        (self.kind.status(), Extension(self.clone()), Json(self)).into_response()
+        (status, retry_after, Extension(self.clone()), Json(self)).into_response()
     }
 }

@@ -377,6 +377,9 @@ impl Cluster {
         let record = ProgramRecord { started_at_ms: self.now_ms(), reserved, ..record };
         self.add_program(Program::new(spec, record));
         self.begin_incarnation(id, owner);
+        if let Some(it) = self.fleet.executor_mut(owner) {
+            it.starts.handle_start(it.vitals.pressure.allowed_millicores, self.now);
+        }
         id
     }
 

@@ -213,18 +213,15 @@ impl Cluster {
 
 impl From<WhyNot> for Refusal {
     fn from(why: WhyNot) -> Self {
-        let error = format!("no executor can take it: {why}");
+        let refusal = |kind| Refusal::no_executor(kind, &why);
         match why.is_for_lack_of_room() {
-            true if why.is_for_slow_journal() => Overloaded
-                .because(error)
+            true if why.is_for_slow_journal() => refusal(Overloaded)
                 .help("check the journal nodes' disks and network, or try again later"),
-            true => Overloaded
-                .because(error)
-                .help("add executors, stop some programs, or try again later"),
-            // One that was evicted has been forgotten, and may be about to join again.
-            false => {
-                Unavailable.because(error).help("see `driftwood status`, and start or undrain one")
+            true => {
+                refusal(Overloaded).help("add executors, stop some programs, or try again later")
             }
+            // One that was evicted has been forgotten, and may be about to join again.
+            false => refusal(Unavailable).help("see `driftwood status`, and start or undrain one"),
         }
     }
 }

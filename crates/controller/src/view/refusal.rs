@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 const LEADER_LOST: &str = "the leader did not answer: ";
 const AWAITS_EXECUTOR: &str = "no executor can take it yet: ";
+const NO_EXECUTOR: &str = "no executor can take it";
 const STALE: &str = "this try's `Driftwood-Stamp` is out of date, so it did nothing";
 
 /// Why a request was not carried out: the body of every error.
@@ -95,6 +96,16 @@ impl Refusal {
 
     pub(crate) fn is_awaiting_executor(&self) -> bool {
         self.error.starts_with(AWAITS_EXECUTOR)
+    }
+
+    /// For a new program that no executor is likely to take soon.
+    pub(crate) fn no_executor(kind: RefusalKind, why: impl std::fmt::Display) -> Self {
+        kind.because(format!("{NO_EXECUTOR}: {why}"))
+    }
+
+    /// Whether it is for either of those two reasons.
+    pub(crate) fn is_for_want_of_executor(&self) -> bool {
+        self.error.starts_with(NO_EXECUTOR)
     }
 
     /// For a step of `cp` that has not been passed on.

@@ -14,6 +14,7 @@ use super::load::LoadHistory;
 use super::reachability::Reachability;
 use super::room::{Arrivals, FULL_PERCENT};
 use super::site::Site;
+use super::start_pace::StartPace;
 use crate::cluster::presence::Presence;
 use crate::view::Ending;
 
@@ -47,6 +48,7 @@ pub struct Executor {
     pub(super) metadata: Reachability,
     pub history: LoadHistory,
     pub arrivals: Arrivals,
+    pub starts: StartPace,
     pub departure: Departure,
     /// Why it was evicted, and the event that tells of it.
     pub eviction: Option<(Ending, u64)>,
@@ -91,6 +93,7 @@ impl Executor {
             metadata: Reachability::default(),
             history: LoadHistory::default(),
             arrivals: Arrivals::default(),
+            starts: StartPace::default(),
             departure: Departure::Staying,
             eviction: None,
             why_unsealed: None,

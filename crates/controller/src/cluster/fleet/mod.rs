@@ -21,6 +21,7 @@ mod replica;
 mod room;
 mod site;
 mod standbys;
+mod start_pace;
 mod unused;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -35,6 +35,7 @@ impl Case<'_> {
             () if needs.cache && !it.vitals.has_cache => Obstacle::NoCache,
             () if self.lacks_anchor(it) => Obstacle::LacksAnchor,
             () if !needs.may_wait && self.is_busy(it) => Obstacle::Busy,
+            () if needs.is_paced && !it.starts.has_room(self.now) => Obstacle::Busy,
             () if needs.room.is_some_and(|room| !room.is_on(it)) => Obstacle::NoRoom,
             () if !is_standby_duty && is_refused() => Obstacle::Refused,
             () if needs.not.contains(&it.boot) => Obstacle::Tried,

@@ -59,7 +59,7 @@ impl Obstacle {
             Self::NoDisk => "short of disk",
             Self::NoCache => "without a cache",
             Self::LacksAnchor => "unable to reach an anchor that it needs",
-            Self::Busy => "busy with other moves or wakes",
+            Self::Busy => "busy with other starts, moves or wakes",
             Self::NoRoom => "without room for its memory",
             Self::Refused => "too small for it, or of another version",
             Self::Tried => "known to have failed with it",

@@ -54,6 +54,8 @@ pub struct Needs {
     pub cache: bool,
     /// Whether to wait while the best executor is busy with other moves, rather than take the next best.
     pub may_wait: bool,
+    /// Whether it must have time for another start.
+    pub is_paced: bool,
 }
 
 /// With so many more bytes, its memory must be less than so many percent full.
@@ -96,6 +98,7 @@ impl Needs {
             price_max: None,
             cache: false,
             may_wait: false,
+            is_paced: false,
         }
     }
 }

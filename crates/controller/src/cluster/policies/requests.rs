@@ -9,7 +9,9 @@ use crate::view::Ending;
 /// A fork names its `parent`, whose standby has its layers on disk, and its drafts.
 pub fn start(module: &ModuleHash, parent: Option<ProgramId>) -> Wish {
     let subject = Subject::New { module: module.clone(), parent };
-    Wish { subject, duty: Duty::Own, needs: Needs::at_worst(Fitness::Good) }
+    // A fork is placed twice, and runs no start-up code.
+    let needs = Needs { is_paced: parent.is_none(), ..Needs::at_worst(Fitness::Good) };
+    Wish { subject, duty: Duty::Own, needs }
 }
 
 /// An operator who names the destination may know better than we do how fit it is.

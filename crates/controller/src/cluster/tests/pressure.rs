@@ -63,6 +63,22 @@ fn capacity_counts_cores_and_a_drain_that_would_leave_too_few_is_refused() {
     assert_eq!(world.cluster.capacity().load, 0.75, "a drained executor supplies nothing");
 }
 
+#[test]
+fn a_storm_of_starts_is_let_in_at_a_pace_that_grows_with_the_cores() {
+    let started_in_a_second = |executors| {
+        let mut world = World::new(executors, executors);
+        pass_with_demand(&mut world, 0, 1);
+        for tick in 0..20 {
+            (0..60).for_each(|index| _ = world.ask(start(&format!("p{tick}-{index}"))));
+            world.pass(ms(50));
+        }
+        let mut refusals = world.replies.values().filter_map(|it| it.as_ref().err());
+        assert!(refusals.all(|it| it.is_awaiting_executor()));
+        world.cluster.fleet.names().len()
+    };
+    assert_eq!([1, 3].map(started_in_a_second), [210, 630]);
+}
+
 impl World {
     /// Each executor reports its programs as awake, and as taking so many thousandths of its cores.
     pub fn measure_loads(&mut self, permille: impl Fn(ProgramId) -> u64) {

@@ -1,0 +1,29 @@
+//! How fast an executor is given new programs, so that a storm of starts leaves its turns alone.
+//!
+//! The load shows a start's cost only a second later, and by then hundreds may have been granted.
+
+use std::time::Duration;
+
+/// Of one core. A small Go program takes about half of this, with its worker and its first draft.
+const PER_START: Duration = Duration::from_millis(20);
+/// So much of all its cores' time may be asked for at once.
+const BURST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct StartPace {
+    /// When the starts that it has been given will have had their time.
+    busy_until: Duration,
+}
+
+impl StartPace {
+    pub fn has_room(&self, now: Duration) -> bool {
+        self.busy_until < now + BURST
+    }
+
+    /// An executor that has not counted its cores is not paced.
+    pub fn handle_start(&mut self, millicores: u64, now: Duration) {
+        let millicores = u32::try_from(millicores).unwrap_or(u32::MAX);
+        let time = (PER_START * 1_000).checked_div(millicores).unwrap_or_default();
+        self.busy_until = self.busy_until.max(now) + time;
+    }
+}
