@@ -54,4 +54,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The cluster's load is 0.90, and past 1 programs fall behind. Add executors.
+              summary: The cluster's load is 0.90, and past 1 new turns wait. Add executors.
+      - { alertname: DriftwoodPastCapacity, eval_time: 15m, exp_alerts: [] }
+
+  - name: a cluster that stays past its capacity is critical within minutes
+    interval: 30s
+    input_series:
+      - { series: 'driftwood_controller_leading{instance="a"}', values: 1+0x80 }
+      - { series: 'driftwood_load{instance="a"}', values: 0.6+0x10 2+0x20 }
+    alert_rule_test:
+      - alertname: DriftwoodPastCapacity
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: The cluster's load is 2.00, so users wait or are refused. Add executors, or limit an app with `driftwood quota set --turns`.

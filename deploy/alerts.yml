@@ -61,7 +61,14 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "The cluster's load is {{ $value | printf \"%.2f\" }}, and past 1 programs fall behind. Add executors."
+          summary: "The cluster's load is {{ $value | printf \"%.2f\" }}, and past 1 new turns wait. Add executors."
+
+      - alert: DriftwoodPastCapacity
+        expr: max(avg_over_time(driftwood_load[2m]) and driftwood_controller_leading == 1) > 1.2
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster's load is {{ $value | printf \"%.2f\" }}, so users wait or are refused. Add executors, or limit an app with `driftwood quota set --turns`."
 
       - alert: DriftwoodResetsConnections
         expr: sum by (app) (rate(driftwood_anchor_resets_total[5m])) > 0

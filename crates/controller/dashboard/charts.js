@@ -1,4 +1,4 @@
-// Throughput and delay, worked out from how executors' counters change between polls.
+// The load, and throughput and delay, which are worked out from how executors' counters change between polls.
 
 import { byId, h, show } from "./dom.js";
 
@@ -13,7 +13,7 @@ export function plot(nodes) {
   const at = performance.now();
   // Counters start again with each boot.
   const counters = new Map(nodes.filter((node) => node.vitals).map((node) => [node.boot, node.vitals]));
-  if (previous) samples.push(sample(at, counters));
+  if (previous) samples.push({ ...sample(at, counters), ...loads(nodes) });
   previous = { at, counters, nodes };
   while (samples[0]?.at < at - WINDOW_MS) samples.shift();
 
@@ -22,6 +22,8 @@ export function plot(nodes) {
   byId("throughput-now").value = `${Math.round(latest.rate).toLocaleString()} events/s`;
   byId("delay-now").value = `mean ${latest.mean.toFixed(1)} ms, slowest executor ${latest.worst.toFixed(1)} ms`;
   show(byId("throughput"), chart(at, ["rate"], ""));
+  byId("load-now").value = `${latest.load.toFixed(2)}, fullest executor ${latest.fullest.toFixed(2)}`;
+  show(byId("load"), chart(at, ["load", "fullest"], ""));
   show(byId("delay"), chart(at, ["mean", "worst"], " ms"));
 }
 
@@ -38,6 +40,21 @@ function sample(at, counters) {
     mean: sum("ms") / (sum("entries") || 1),
     worst: Math.max(0, ...steps.map((step) => step.ms / (step.entries || 1))),
   };
+}
+
+/**
+ * As in `driftwood_load`, an executor that takes no new programs supplies no cores.
+ * @param {import("./views.js").Node[]} nodes @returns {{load: number, fullest: number}}
+ */
+function loads(nodes) {
+  let [demand, supply, fullest] = [0, 0, 0];
+  for (const { vitals, state, is_cordoned } of nodes.filter((node) => node.vitals)) {
+    const { demand_millicores, supply_millicores } = vitals.pressure.load;
+    demand += demand_millicores;
+    supply += is_cordoned || state === "down" || state.startsWith("drain") ? 0 : supply_millicores;
+    fullest = Math.max(fullest, supply_millicores && demand_millicores / supply_millicores);
+  }
+  return { load: supply && demand / supply, fullest };
 }
 
 function chart(now, series, unit) {

@@ -20,6 +20,7 @@ await withPage({ width: 1200, height: 760 }, async (page) => {
   await page.locator("#listing a").nth(programs.length - 1).waitFor();
   await page.getByRole("link", { name: "Cluster" }).click();
   await page.locator("#throughput-now").getByText(/^[1-9]/).waitFor();
+  await page.locator("#load-now").getByText(/^\d\.\d\d, fullest executor \d/).waitFor();
   assert.doesNotMatch(page.url(), /token/);
 
   const { name, executor: victim } = programs[0];
