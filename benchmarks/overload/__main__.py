@@ -149,7 +149,7 @@ def main() -> None:
         if args.logs:
             shutil.copytree(folder / "cluster/logs", args.logs, dirs_exist_ok=True)
     rows, summary, broken = run.rows(record), summarise(record), record.broken_promises()
-    print(", ".join(f"{name} {value:.2f}" for name, value in summary.items()))
+    print(", ".join(f"{name} {value:.3g}" for name, value in summary.items()))
     if args.out:
         kept = {it: getattr(args, it) for it in ("mode", "agent", "transport", "capacity")}
         args.out.write_text(json.dumps(kept | {"rows": rows, "broken": broken, **summary}))

@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
@@ -46,11 +47,14 @@ class Scenarios:
         }
 
     def twice(self) -> Summary:
-        """Offers twice the capacity."""
+        """Offers twice the capacity, and at the end tries to start a program."""
         self.calm(0.7)
         self.offer(2)
         seconds = self.args.seconds or 300
         phases = self.steps("200%", seconds, max(5, seconds // 5))
+        began = time.time()
+        start_status, _ = self.run.cluster.call("programs", {"app": "main", "name": "late"})
+        start_s = time.time() - began
 
         def summary(record: Record) -> dict[str, float]:
             it = record.figures("main", phases[0].since, phases[-1].until)
@@ -59,6 +63,8 @@ class Scenarios:
                 "since_asked": it.good_since_asked / self.args.capacity,
                 "p99_ms": it.p99_ms,
                 "slowest_refusal_s": it.slowest_refusal_s,
+                "start_status": start_status,
+                "start_s": start_s,
             }
 
         return summary

@@ -14,6 +14,7 @@ use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
 use driftwood_protocol::past::{COPY_TIMEOUT, Copying, Past};
 use driftwood_protocol::trace::Poll;
+use driftwood_protocol::turn_quota::TurnShares;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec, Tag};
@@ -202,7 +203,7 @@ impl Supervisor {
             }
             Order::CopyRecords(order) => self.copy_records(order),
             Order::ReadPast(request, poll, past) => self.read_past(request, poll, *past),
-            Order::TurnShares(_) => {}
+            Order::TurnShares(shares) => self.limit_turns(shares),
             Order::KeepTime(time) => self.sleep_time = Some((time, self.now())),
             Order::WasIdle(id, idle_ms) => self.idle_times.handle_inherited(id, idle_ms),
             Order::Copy { request, program, work } => {
@@ -394,20 +395,22 @@ impl Supervisor {
             }
         }
         self.sampler.sample(&self.ports, &uses);
+        self.report_turn_use();
     }
 
-    /// At most so many of the app's programs here get a turn.
-    #[allow(dead_code, reason = "it is for quotas of turns")]
-    pub fn limit_turns(&mut self, app: &str, limit: Option<u32>) {
-        let had_limit = self.ports.admission.with(|it, now| {
-            let had_limit = it.has_limit(app);
-            it.set_limit(now, app, limit);
-            had_limit
-        });
-        if had_limit != limit.is_some() {
-            let slots = self.slots.values().filter(|slot| *slot.app == *app);
-            slots.for_each(|slot| _ = slot.mailbox.send(Mail::Limited(limit.is_some())));
+    fn limit_turns(&mut self, shares: TurnShares) {
+        let changed =
+            BTreeMap::from_iter(self.ports.admission.with(|it, now| it.handle_shares(now, shares)));
+        for slot in self.slots.values().take_while(|_| !changed.is_empty()) {
+            if let Some(&is_limited) = changed.get(&*slot.app) {
+                _ = slot.mailbox.send(Mail::Limited(is_limited));
+            }
         }
+        self.report_turn_use();
+    }
+
+    fn report_turn_use(&self) {
+        self.report(self.ports.admission.with(|it, _| it.poll_turn_use()).map(Report::TurnUse));
     }
 
     fn largest(&self) -> Vec<(ProgramId, u64)> {

@@ -70,10 +70,15 @@ pub struct TurnPlaces {
 }
 
 impl TurnPlaces {
-    /// The next report confirms them.
-    pub fn handle_shares(&mut self, TurnShares { serial, limited, changes }: TurnShares) {
+    /// Returns the apps that it is about, with their limits. The next report confirms them.
+    pub fn handle_shares(
+        &mut self,
+        TurnShares { serial, limited, changes }: TurnShares,
+    ) -> BTreeMap<String, Option<u32>> {
         self.serial = serial;
+        let mut named = BTreeSet::from_iter(changes.keys().cloned());
         if let Some(limited) = limited {
+            named.extend(self.apps.keys().chain(&limited).cloned());
             self.apps.retain(|app, _| limited.contains(app));
             limited.iter().for_each(|app| _ = self.apps.entry(app.clone()).or_default());
             self.due = limited;
@@ -85,20 +90,21 @@ impl TurnPlaces {
                 self.due.insert(app);
             }
         }
+        named.into_iter().map(|app| (app.clone(), self.limit(&app))).collect()
     }
 
-    /// A program has left in the middle of a turn, which goes on elsewhere.
-    pub fn handle_departure(&mut self, app: &str, incarnation: Incarnation) {
-        if let Some(it) = self.apps.get_mut(app) {
-            it.places = it.places.saturating_sub(1);
-            it.departed.push(incarnation);
-            self.due.insert(app.to_owned());
-        }
+    /// A program has left in the middle of a turn, which goes on elsewhere. Returns its app's new limit.
+    pub fn handle_departure(&mut self, app: &str, incarnation: Incarnation) -> Option<u32> {
+        let it = self.apps.get_mut(app)?;
+        it.places = it.places.saturating_sub(1);
+        it.departed.push(incarnation);
+        self.due.insert(app.to_owned());
+        Some(it.places)
     }
 
-    /// How many turns each limited app may have under way here.
-    pub fn limits(&self) -> BTreeMap<String, u32> {
-        self.apps.iter().map(|(app, it)| (app.clone(), it.places)).collect()
+    /// How many turns the app may have under way here, if it has a quota.
+    pub fn limit(&self, app: &str) -> Option<u32> {
+        self.apps.get(app).map(|it| it.places)
     }
 
     /// `counts` gives an app's turns that are under way, and those that wait.

@@ -140,3 +140,22 @@ impl IntoResponse for Refusal {
         (status, retry_after, Extension(self.clone()), Json(self)).into_response()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_that_no_executor_can_take_is_told_when_to_try_again_and_one_over_its_quota_is_not() {
+        let answer = |refusal: Refusal| {
+            let response = refusal.into_response();
+            (response.status().as_u16(), response.headers().contains_key(header::RETRY_AFTER))
+        };
+        assert_eq!(answer(Refusal::awaits_executor("e0 is overloaded")), (503, true));
+        assert_eq!(
+            answer(Refusal::no_executor(RefusalKind::Overloaded, "e0 is full")),
+            (503, true)
+        );
+        assert_eq!(answer(RefusalKind::Overloaded.because("that is over its quota")), (429, false));
+    }
+}

@@ -26,6 +26,7 @@ mod rig;
 mod status;
 mod teams;
 mod traces;
+mod turn_quotas;
 mod turns;
 mod upgrades;
 mod urls;

@@ -12,6 +12,7 @@
 //! The app that uses least goes first. It has no clock, and never refuses anything itself.
 
 mod line;
+mod quotas;
 mod room;
 mod shared;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::millis;
 use driftwood_protocol::pressure::{Queue, Shortage};
 use driftwood_protocol::timeouts::{ADMISSION_WAIT_MAX, RETRY_AFTER};
+use driftwood_protocol::turn_quota::TurnPlaces;
 
 use self::line::{Line, Ticket};
 use self::room::{Appetite, Place, Room};
@@ -100,6 +102,7 @@ pub struct Admission {
     /// The last shortage other than of cores that has held a turn back, and when.
     shortage: Option<(Shortage, Duration)>,
     admitted: VecDeque<Admitted>,
+    quota_places: TurnPlaces,
 }
 
 impl App {
@@ -124,6 +127,7 @@ impl Admission {
             asks_until,
             shortage,
             admitted,
+            quota_places: TurnPlaces::default(),
         }
     }
 
@@ -164,7 +168,6 @@ impl Admission {
     }
 
     /// How many of the app's programs have a turn under way, and how many wait for one.
-    #[cfg_attr(not(test), allow(dead_code, reason = "it is for quotas of turns"))]
     pub fn counts(&self, app: &str) -> (u32, u32) {
         let count = |it: &App| (it.under_way, it.line.len().try_into().unwrap_or(u32::MAX));
         self.apps.get(app).map(count).unwrap_or_default()

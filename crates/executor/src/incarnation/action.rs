@@ -67,6 +67,8 @@ pub enum Action {
     Tell(News),
     /// Tell the executor's admission where the program now stands.
     Stage(Stage),
+    /// Tell it that the program leaves in the middle of a turn.
+    LeaveInTurn,
     /// Let the anchor announce the requests that wait for it.
     LetIn(Boot, LinkId),
     /// Report a replay that has been thrown away.

@@ -15,6 +15,7 @@ mod wish;
 
 use std::time::Duration;
 
+use driftwood_protocol::pressure::SPARE_LOAD;
 use driftwood_protocol::{Boot, ModuleHash};
 
 use self::score::Score;
@@ -27,6 +28,8 @@ use crate::view::Ending;
 const MOVES_PER_SOURCE_MAX: usize = 16;
 /// Each restore takes a core away from the destination's own programs.
 const MOVES_PER_DESTINATION_MAX: usize = 4;
+/// One with cores to spare takes more from a fuller one, since most of such a move is waiting for its source.
+const SHED_PER_DESTINATION_MAX: usize = 16;
 /// An executor that is being sent so many programs takes on none that has a standby already.
 const SEEDS_PER_DESTINATION_MAX: usize = 4;
 /// A wake mostly waits for a commit and for the store. Any number of timers may be due at once.
@@ -56,9 +59,11 @@ pub fn place(wish: &Wish, fleet: &Fleet, now: Duration) -> Result<Boot, WhyNot> 
     }
 }
 
-/// Whether one more move could be on its way to the executor.
-pub fn has_place_for_move(executor: &Executor) -> bool {
-    executor.replicas().len() < MOVES_PER_DESTINATION_MAX
+/// Whether one more program that has been shed could be on its way to the executor.
+pub fn has_place_for_shed(executor: &Executor) -> bool {
+    let has_spare_cores = executor.vitals.pressure.load.ratio() < SPARE_LOAD;
+    executor.replicas().len()
+        < if has_spare_cores { SHED_PER_DESTINATION_MAX } else { MOVES_PER_DESTINATION_MAX }
 }
 
 impl<'a> Case<'a> {
@@ -147,7 +152,8 @@ impl Case<'_> {
             // In an outage no race ends, and other moves must still find room.
             Duty::Replica(Purpose::Race) => MOVES_PER_DESTINATION_MAX / 2,
             Duty::Replica(Purpose::Move(Ending::Rebalanced)) => 1,
-            Duty::Replica(Purpose::Move(_)) => return !has_place_for_move(executor),
+            Duty::Replica(Purpose::Move(Ending::Shed)) => return !has_place_for_shed(executor),
+            Duty::Replica(Purpose::Move(_)) => MOVES_PER_DESTINATION_MAX,
         };
         executor.replicas().len() >= most
     }

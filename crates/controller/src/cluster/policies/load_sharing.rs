@@ -82,7 +82,7 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     let running = || fleet.each(giver.owned()).filter(|it| it.activity == Activity::Running);
     let bytes = giver.vitals.memory_bytes / giver.awake().max(1) as u64;
     let room = Room::new(bytes, ROOMY_PERCENT);
-    let has_place = |it: &&Executor| placer::has_place_for_move(it) && room.is_on(it);
+    let has_place = |it: &&Executor| placer::has_place_for_shed(it) && room.is_on(it);
     let taker = takers.into_iter().find(has_place)?.boot;
     let free = || running().filter(|it| may_shed_for_cpu(it, fleet, now));
     // A program whose copy is there already costs the giver least.

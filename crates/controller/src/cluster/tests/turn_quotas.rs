@@ -58,8 +58,7 @@ impl Busy {
 
             let (busy, idle): (Vec<&Incarnation>, Vec<_>) =
                 running.values().partition(|it| self.turns.contains(&it.program));
-            let places =
-                node.turn_places.limits().get("chat").map_or(usize::MAX, |it| *it as usize);
+            let places = node.turn_places.limit("chat").map_or(usize::MAX, |it| it as usize);
             let wanting = if self.eager.contains(name) { idle.len() } else { 0 };
             let beginning = wanting.min(places.saturating_sub(busy.len()));
             self.turns.extend(idle.iter().take(beginning).map(|it| it.program));
@@ -154,7 +153,7 @@ fn places_go_to_the_executor_that_has_all_the_demand() {
     busy.pass(5);
     busy.eager.retain(|it| it == "e2");
     busy.pass(5);
-    assert_eq!(busy.world.node("e2").turn_places.limits()["chat"], 10);
+    assert_eq!(busy.world.node("e2").turn_places.limit("chat"), Some(10));
 }
 
 #[test]
@@ -163,9 +162,8 @@ fn a_quota_of_none_holds_once_the_command_has_returned_and_leaves_the_others_as_
     let quota = Quota { programs: Some(5), memory_bytes: None, turns: Some(8) };
     world.command(Command::SetQuota("chat".into(), quota)).unwrap();
     world.pass(secs(3));
-    let places = |world: &mut World| {
-        ["e0", "e1"].map(|name| world.node(name).turn_places.limits().get("chat").copied())
-    };
+    let places =
+        |world: &mut World| ["e0", "e1"].map(|name| world.node(name).turn_places.limit("chat"));
     assert_eq!(places(&mut world), [Some(4); 2]);
 
     world.node("e1").defers_orders = true;
@@ -180,7 +178,7 @@ fn a_quota_of_none_holds_once_the_command_has_returned_and_leaves_the_others_as_
     world.elect();
     world.boot("e2", "r2");
     world.pass(secs(3));
-    assert_eq!(world.node("e2").turn_places.limits()["chat"], 0);
+    assert_eq!(world.node("e2").turn_places.limit("chat"), Some(0));
 
     world.command(limit(None)).unwrap();
     world.pass(TICK);

@@ -336,6 +336,9 @@ impl Driver {
             Action::Stage(stage) => ports.admission.with(|it, now| {
                 it.handle_stage(now, self.id.program, &self.spec.app, stage);
             }),
+            Action::LeaveInTurn => {
+                ports.admission.with(|it, now| it.handle_departure(now, &self.spec.app, self.id));
+            }
             Action::LetIn(anchor, link) => {
                 let link = ports.links.get(anchor, link);
                 link.iter().for_each(|link| link.send(ToAnchor::LetIn(self.id.program)));

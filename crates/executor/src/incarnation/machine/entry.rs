@@ -102,7 +102,7 @@ impl Incarnation {
 
     /// Must follow every input.
     pub(super) fn advance_entry(&mut self, now: Duration) {
-        let Self { entry, anchors, state, .. } = self;
+        let Self { entry, anchors, state, actions, .. } = self;
         match state {
             State::Asleep(asleep) => {
                 (entry.is_in_turn, entry.worker) = (!asleep.sleeper.is_idle(), None)
@@ -114,6 +114,9 @@ impl Incarnation {
             State::Live(_) if entry.worker.is_some() || entry.is_in_turn => entry.forget_unheard(),
             State::Live(_) => {}
             State::Ending(..) | State::Ended => {
+                if entry.is_limited && entry.stage == Stage::UnderWay {
+                    actions.push_back(Action::LeaveInTurn);
+                }
                 *entry = Entry { stage: entry.stage, ..Entry::default() }
             }
         }
