@@ -18,6 +18,8 @@ const EVIDENCE: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// The time constant of the mean demand. Turns come at random, so a second's demand says little of the next's.
 const MEAN_OVER: Duration = Duration::from_secs(5);
+/// The time constant with which a move that has been granted shows in the measurements.
+const MOVE_SHOWS_IN: Duration = Duration::from_millis(1_500);
 
 /// One executor's.
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub struct LoadHistory {
     /// Its recent demand and supply in millicores, with the moves that they do not show yet.
     mean_demand: f64,
     mean_supply: f64,
+    /// What those moves add to its latest demand.
+    unmeasured: f64,
     /// The demand as it was measured, and among how many programs that were awake.
     measured: (f64, f64),
     nearness: Evidence,
@@ -59,7 +63,8 @@ impl LoadHistory {
         let Load { demand_millicores, supply_millicores } = pressure.load;
         let weight = if self.mean_supply > 0.0 { weight } else { 1.0 };
         let blend = |mean: &mut f64, latest: f64| *mean += weight * (latest - *mean);
-        blend(&mut self.mean_demand, demand_millicores as f64);
+        blend(&mut self.mean_demand, (demand_millicores as f64 + self.unmeasured).max(0.0));
+        self.unmeasured *= 1.0 - TICK.div_duration_f64(MOVE_SHOWS_IN);
         blend(&mut self.mean_supply, supply_millicores as f64);
         blend(&mut self.measured.0, demand_millicores as f64);
         blend(&mut self.measured.1, awake as f64);
@@ -76,6 +81,7 @@ impl LoadHistory {
     /// Programs that need so many millicores are about to come, or if it is negative to leave.
     pub fn expect(&mut self, millicores: f64) {
         self.mean_demand = (self.mean_demand + millicores).max(0.0);
+        self.unmeasured += millicores;
     }
 
     /// What each of its programs that are awake needs, on average.

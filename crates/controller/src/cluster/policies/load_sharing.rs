@@ -10,19 +10,24 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::pressure::{FULL_LOAD, SPARE_LOAD};
+use driftwood_protocol::pressure::SPARE_LOAD;
 
 use super::shedding::may_shed_for_cpu;
 use crate::cluster::fleet::{Activity, Executor, Fitness, Fleet, ROOMY_PERCENT, SHED_PERCENT};
 use crate::cluster::placer::{self, Needs, Room, Wish};
 use crate::view::Ending;
 
+/// No executor is filled beyond this, so a cluster that is overloaded all over moves nothing. At a load of 1,
+/// a few of its turns wait briefly, and it can still serve more.
+const FILLED_LOAD: f64 = 1.1;
 /// An executor begins to give when another has under this share of its load, since a smaller gap is noise.
 const BEGINS_UNDER: f64 = 0.9;
 /// It goes on until none is under this.
 const ENDS_AT: f64 = 0.95;
 /// For this long, an executor that has joined gets programs even from those that have room to spare.
 const NEW_FOR: Duration = Duration::from_secs(60);
+/// Those that came within this of the first are not new, but began the cluster or this leader's term with it.
+const TOGETHER_WITHIN: Duration = Duration::from_secs(5);
 /// Under this load, a move gains nothing.
 const IDLE_LOAD: f64 = 0.25;
 /// By this long after its last move, an executor's mean load shows whether more are needed.
@@ -39,12 +44,15 @@ pub struct LoadSharing {
 impl LoadSharing {
     /// The fullest comes first, since all compete for the same takers' few places.
     pub fn givers(&mut self, fleet: &Fleet, now: Duration) -> Vec<Boot> {
+        let first_at = fleet.executors().values().map(|it| it.joined_at).min().unwrap_or(now);
+        let is_new = |it: &Executor| {
+            it.joined_at > first_at + TOGETHER_WITHIN && now < it.joined_at + NEW_FOR
+        };
         let least_load = |among: &dyn Fn(&Executor) -> bool| {
             let takers = fleet.executors().values().filter(|it| may_take(it) && among(it));
             takers.map(|it| it.history.load_with(0.0)).fold(f64::INFINITY, f64::min)
         };
-        let (of_all, of_new) =
-            (least_load(&|_| true), least_load(&|it| now < it.joined_at + NEW_FOR));
+        let (of_all, of_new) = (least_load(&|_| true), least_load(&|it| is_new(it)));
         let uneven = fleet.executors().values().filter(|it| {
             let least = if it.history.is_near_capacity() { of_all } else { of_new };
             let load = it.history.load_with(0.0);
@@ -70,8 +78,7 @@ pub fn next_move(giver: &Executor, fleet: &Fleet, now: Duration) -> Option<(Wish
     }
     let (load, millicores) = (giver.history.load_with(0.0), giver.history.millicores_per_program());
     let takers = fleet.executors().values().filter(|it| {
-        // None is filled until its own turns wait, so a cluster that is overloaded all over moves nothing.
-        it.history.load_with(millicores) < FULL_LOAD.min(load * ENDS_AT)
+        it.history.load_with(millicores) < FILLED_LOAD.min(load * ENDS_AT)
             // A dearer one takes only what a cheap one has no room for.
             && (load >= SPARE_LOAD || it.price() <= giver.price())
             && may_take(it)

@@ -142,12 +142,12 @@ fn executors_that_differ_are_evened_out_only_once_one_is_near_its_limit() {
 }
 
 #[test]
-fn a_new_executor_is_not_filled_past_its_own_capacity() {
+fn a_new_executor_is_not_filled_until_it_is_short_of_cores_itself() {
     let mut world = World::with_programs(1, 1, 200);
     pass_with_demand(&mut world, 15, 30);
     world.boot("e1", "r1");
     pass_with_demand(&mut world, 15, 60);
-    assert!((50..=66).contains(&world.load("e1")), "{}", world.load("e1"));
+    assert!((66..80).contains(&world.load("e1")), "{}", world.load("e1"));
 }
 
 #[test]
