@@ -112,7 +112,7 @@ impl Backing {
             .plan
             .page_sums()
             .fold(0, |total: u32, (page, sum)| total.wrapping_add(fold(sum.term(page))));
-        if !newer.lines.is_empty() || sums.as_ref().is_some_and(|it| it.get(index) != Some(&sum)) {
+        if !newer.words.is_empty() || sums.as_ref().is_some_and(|it| it.get(index) != Some(&sum)) {
             return Err(Corrupt::NotAsCaptured);
         }
         Ok(planned[index].get_or_init(|| region.into()))

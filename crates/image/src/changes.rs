@@ -9,8 +9,8 @@
 //! while the guest is paused, so no torn copy is the newest.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 
@@ -48,7 +48,9 @@ pub(crate) struct Changes {
     captured_in: Vec<u32>,
     copies: Copies,
     sums: PageSums,
+    /// It is empty while the last capture's snapshot has the pages, and this is how they come back.
     shadow: Shadow,
+    lent: Option<mpsc::Receiver<Shadow>>,
     /// Whether the next capture must hold every page, changed or not.
     wants_all: bool,
 }
@@ -95,6 +97,7 @@ impl Changes {
             copies,
             sums,
             shadow: Shadow::default(),
+            lent: None,
             wants_all: false,
         }
     }
@@ -115,11 +118,11 @@ impl Changes {
     /// Counts every page as changed.
     pub fn want_all(&mut self) {
         (self.copies, self.wants_all) = (Copies::default(), true);
-        self.shadow.retain(|_| false);
+        (self.shadow, self.lent) = (self.shadow.emptied(), None);
     }
 
     pub fn shadow_up_to(&mut self, pages: usize) {
-        self.shadow = Shadow::new(pages);
+        (self.shadow, self.lent) = (Shadow::new(pages), None);
     }
 
     /// Whether the next pass will read only pages that were written.
@@ -130,13 +133,15 @@ impl Changes {
     /// Makes the last pass, and starts afresh. `state` only goes into the digest.
     pub fn take(&mut self, memory: &[u8], state: &[u8]) -> Copies {
         assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
+        self.recall_shadow();
         for page in self.begin_pass(memory.len()).into_iter().flatten() {
             self.copy_if_changed(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES], false);
         }
         (self.wants_all, self.captures) = (false, self.captures + 1);
         let mut copies = std::mem::take(&mut self.copies);
-        copies.keep_lines(&mut self.shadow);
-        self.shadow.retain(|page| self.captures - self.captured_in[page as usize] < HOT_CAPTURES);
+        let (emptied, (back, lent)) = (self.shadow.emptied(), mpsc::channel());
+        copies.lent = Some((std::mem::replace(&mut self.shadow, emptied), back));
+        self.lent = Some(lent);
         copies.add_to_digest(state.len(), self.hasher.hash(state));
         copies.sum = self.sums.total();
         copies
@@ -144,6 +149,7 @@ impl Changes {
 
     /// Returns how many pages it read.
     fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
+        self.recall_shadow();
         let Some(Ok(mut written)) = self.scanner.map(|it| it.take_written(memory_bytes)) else {
             // A scan that failed half-way has reset pages without reporting them, so the last pass
             // must read every page.
@@ -170,6 +176,13 @@ impl Changes {
         }
         self.wants_all = false;
         pages
+    }
+
+    /// A shadow that is not back before the next capture's first pass would miss pages, and is given up.
+    fn recall_shadow(&mut self) {
+        if let Some(shadow) = self.lent.take().and_then(|lent| lent.try_recv().ok()) {
+            self.shadow = shadow;
+        }
     }
 
     /// The pages that may have changed.

@@ -1,4 +1,4 @@
-//! Bytes of a layer that are compressed together and read whole: its state, or a memory's lines.
+//! Bytes of a layer that are compressed together and read whole: its state, or a memory's words.
 
 use std::ops::Range;
 
@@ -37,6 +37,6 @@ impl Frame {
         zstd::bulk::decompress(&self.verified(layer)?, self.bytes)
             .ok()
             .filter(|contents| contents.len() == self.bytes)
-            .ok_or(Corrupt::Malformed("its state or its lines do not decompress"))
+            .ok_or(Corrupt::Malformed("its state or its words do not decompress"))
     }
 }

@@ -147,7 +147,7 @@ impl Image {
         let mut newer = Newer::none(self.tip.pages());
         let plan = Plan::beneath(&self.layers, self.memory, &mut newer)?;
         let sums = plan.sums(self.tip.pages());
-        if !newer.lines.is_empty() || sums.total() != self.tip.sum {
+        if !newer.words.is_empty() || sums.total() != self.tip.sum {
             return Err(Corrupt::NotAsCaptured);
         }
         let (initial, grown) = plan.split_at(self.tip.baseline_bytes);

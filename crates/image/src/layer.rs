@@ -7,6 +7,8 @@
 
 use std::sync::Arc;
 
+use driftwood_protocol::FormatLevel;
+
 use crate::block::{self, Block};
 use crate::frame::Frame;
 use crate::section::Section;
@@ -67,13 +69,14 @@ pub(crate) struct Part {
     pub blocks: Table<Block>,
     /// Its other blocks.
     pub sections: Vec<Section>,
-    /// The pages of which it has only some [lines](crate::lines).
-    pub lines: Frame,
+    /// The pages of which it has only some [words](crate::words).
+    pub words: Frame,
 }
 
 /// One layer that has been verified. Cheap to clone.
 #[derive(Clone)]
 pub struct Layer {
+    pub(crate) level: FormatLevel,
     /// There is at least one.
     pub(crate) parts: Arc<[Part]>,
     pub(crate) state: Frame,
@@ -90,7 +93,7 @@ impl Layer {
                 block::verify_all(&blocks, &layer.source, &mut buffer)?;
             }
             block::verify_all(&part.blocks, &layer.source, &mut buffer)?;
-            part.lines.verified(&layer.source)?;
+            part.words.verified(&layer.source)?;
         }
         layer.state.verified(&layer.source)?;
         Ok(layer)

@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use crate::block::{BLOCK_PAGES, Block, Inflater};
 use crate::layer::{self, Header};
-use crate::lines::MAX_LINED_PAGES;
 use crate::plan::{Newer, Plan};
 use crate::writer::{Sink, StoredState, Writer};
 use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source};
@@ -106,7 +105,7 @@ impl Fold {
     fn bytes_at_most(&self, plans: &[Plan]) -> usize {
         let mut bytes = FIXED_BYTES + self.state.stored.len();
         for (plan, (header, newer)) in plans.iter().zip(&self.memories) {
-            bytes += FIXED_BYTES + newer.lines.len() * WORST_PAGE_BYTES;
+            bytes += FIXED_BYTES + newer.words.len() * WORST_PAGE_BYTES;
             for (block, _) in plan.iter() {
                 bytes += match is_worth_keeping(plan, block, header.memory_bytes) {
                     true => block.stored.len() + size_of::<Block>(),
@@ -127,14 +126,12 @@ impl Fold {
 
     fn finish<S: Sink>(self, mut writer: Writer<S>) -> Result<S, Corrupt> {
         let mut memories = Vec::new();
-        for (memory, (header, Newer { lines, .. })) in self.memories.into_iter().enumerate() {
-            if header.is_base() && !(lines.is_empty() && writer.sum(memory) == header.sum) {
+        for (memory, (header, Newer { words, .. })) in self.memories.into_iter().enumerate() {
+            if header.is_base() && !(words.is_empty() && writer.sum(memory) == header.sum) {
                 return Err(Corrupt::NotAsCaptured);
             }
-            if lines.len() > MAX_LINED_PAGES {
-                return Err(Corrupt::Malformed("it has too many lines"));
-            }
-            memories.push((header, lines));
+            let words = words.iter().map(|(page, overlay)| (*page, overlay.to_words()));
+            memories.push((header, words.collect()));
         }
         Ok(writer.finish(&memories, &self.state))
     }

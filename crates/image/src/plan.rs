@@ -1,14 +1,14 @@
 //! Picks the newest copy of each page of one memory from a chain of layers.
 
-use std::collections::btree_map::Entry;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::block::{Block, DEAD, Inflater};
 use crate::layer::Id;
-use crate::lines::{self, LinesByPage};
 use crate::page_sums::{PageSum, PageSums};
 use crate::section::SECTION_BLOCKS;
 use crate::table::Table;
+use crate::words::{MAX_WORDED_PAGES, Overlay, Words, WordsByPage};
 use crate::{Corrupt, Layer, PAGE_BYTES, Source, format};
 
 /// The blocks of a chain that still matter. No page is live in more than one slot.
@@ -17,7 +17,7 @@ pub(crate) struct Plan {
     /// Each block, with the index of its layer.
     blocks: Table<(Block, usize)>,
     /// What later layers have changed in the pages of those blocks, whose sums allow for it.
-    lines: LinesByPage,
+    words: WordsByPage,
 }
 
 /// What the layers that have been planned so far, from the top down, say of a memory's pages.
@@ -25,8 +25,8 @@ pub(crate) struct Newer {
     /// The pages that are being planned, and those of them that the layers have a whole copy of.
     pages: Range<usize>,
     taken: Table<bool>,
-    /// Those that they have only lines of.
-    pub lines: LinesByPage,
+    /// Those that they have only words of.
+    pub words: BTreeMap<u32, Overlay>,
     /// What the lowest of them builds on. Below a base, the layers are of a memory that is gone.
     pub parent: Option<Id>,
 }
@@ -37,12 +37,7 @@ impl Newer {
     }
 
     pub fn within(pages: Range<usize>) -> Self {
-        Self {
-            taken: Table(vec![false; pages.len()]),
-            pages,
-            lines: LinesByPage::new(),
-            parent: None,
-        }
+        Self { taken: Table(vec![false; pages.len()]), pages, words: BTreeMap::new(), parent: None }
     }
 
     /// The mark of `page`, if that is wanted and has no whole copy yet.
@@ -50,14 +45,11 @@ impl Newer {
         self.taken.get_mut((page as usize).checked_sub(self.pages.start)?).filter(|taken| !**taken)
     }
 
-    fn add_beneath(&mut self, earlier: LinesByPage) {
-        for (page, lines) in earlier {
-            if self.lacking(page).is_none() {
-                continue;
-            }
-            match self.lines.entry(page) {
-                Entry::Occupied(mut newer) => newer.get_mut().add_beneath(&lines),
-                Entry::Vacant(place) => _ = place.insert(lines),
+    fn add_beneath(&mut self, earlier: Vec<(u32, Words)>) {
+        for (page, words) in earlier {
+            if self.lacking(page).is_some() {
+                let overlay = self.words.entry(page).or_insert_with(|| Overlay::new(words.sum));
+                overlay.add_beneath(&words);
             }
         }
     }
@@ -65,20 +57,19 @@ impl Newer {
 
 impl Plan {
     /// Leaves out the pages that `newer` layers have, and adds the rest to those. It reads the layers'
-    /// lines, so it may block on the disk.
+    /// words, so it may block on the disk.
     pub fn beneath(chain: &[Layer], memory: usize, newer: &mut Newer) -> Result<Self, Corrupt> {
         let parts =
             || chain.iter().enumerate().filter_map(|(at, it)| Some((at, it.parts.get(memory)?)));
         let listed = parts().map(|(_, it)| it.blocks.len() + it.sections.len() * SECTION_BLOCKS);
         let mut blocks = Table(Vec::with_capacity(newer.pages.len().min(listed.sum())));
-        let mut lines = LinesByPage::new();
+        let mut words = WordsByPage::new();
         for (index, part) in parts().rev() {
             if newer.parent == Some(Id::BASELINE) {
                 break;
             }
             newer.parent = Some(part.header.parent);
-            let stored = part.lines.inflate(&chain[index].source)?;
-            newer.add_beneath(lines::decode(&stored, part.header.pages())?);
+            newer.add_beneath(format::read_words(&chain[index], part)?);
             let mut in_sections = Table(Vec::new());
             for section in part.sections.iter().filter(|it| it.may_have(&newer.pages)) {
                 in_sections.extend(format::v2::read_section(section, &chain[index], memory)?);
@@ -88,17 +79,21 @@ impl Plan {
                 for (page, sum) in slots.filter(|(page, _)| **page != DEAD) {
                     if newer.lacking(*page).map(|taken| *taken = true).is_none() {
                         *page = DEAD;
-                    } else if let Some(changed) = newer.lines.remove(page) {
+                    } else if let Some(changed) = newer.words.remove(page) {
                         *sum = changed.sum;
-                        lines.insert(*page, changed);
+                        words.insert(*page, changed.to_words());
                     }
                 }
                 if block.live().next().is_some() {
                     blocks.push((block, index));
                 }
             }
+            // Those that are left were all in one shadow, when the layer beneath was captured.
+            if newer.words.len() > MAX_WORDED_PAGES {
+                return Err(Corrupt::Malformed("it has too many words"));
+            }
         }
-        Ok(Self { layers: chain.iter().map(|layer| layer.source.clone()).collect(), blocks, lines })
+        Ok(Self { layers: chain.iter().map(|layer| layer.source.clone()).collect(), blocks, words })
     }
 
     /// The checksums of its pages, in a memory that has so many.
@@ -125,8 +120,8 @@ impl Plan {
             }
             block.live().next().is_some()
         });
-        let lines = self.lines.extract_if(.., |page, _| is_below(*page)).collect();
-        (Self { layers: self.layers.clone(), blocks: Table(below), lines }, self)
+        let words = self.words.extract_if(.., |page, _| is_below(*page)).collect();
+        (Self { layers: self.layers.clone(), blocks: Table(below), words }, self)
     }
 
     /// Puts the blocks in the order of their first pages.
@@ -150,7 +145,7 @@ impl Plan {
 
     /// Whether one of its blocks is stored as its live pages now are.
     pub fn is_as_stored(&self, block: &Block) -> bool {
-        !block.live().any(|(_, page)| self.lines.contains_key(&page))
+        !block.live().any(|(_, page)| self.words.contains_key(&page))
     }
 
     /// The contents of all the slots of one of its blocks, of which the live ones are as they were captured.
@@ -162,8 +157,8 @@ impl Plan {
         let contents = inflater.inflate(block, layer)?;
         for (slot, page) in block.live() {
             let contents = &mut contents[slot * PAGE_BYTES..][..PAGE_BYTES];
-            if let Some(lines) = self.lines.get(&page) {
-                lines.apply(contents);
+            if let Some(words) = self.words.get(&page) {
+                words.apply(contents);
             }
             if !block.sums[slot].admits(contents) {
                 return Err(Corrupt::NotAsCaptured);

@@ -1,16 +1,17 @@
 //! Changed pages, copied out of a memory so that its guest can carry on.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc;
 
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 use crate::layer::{Header, Id, MAX_MEMORIES, MAX_STATE_BYTES};
-use crate::lines::LinesByPage;
 use crate::merge::copy_live_pages;
 use crate::page_sums::PageSum;
 use crate::plan::{Newer, Plan};
 use crate::shadow::Shadow;
+use crate::words::WordsByPage;
 use crate::writer::{StoredState, Writer};
 use crate::{Buffer, Corrupt, Layer, PAGE_BYTES, Source, Spool};
 
@@ -31,8 +32,8 @@ pub(crate) struct Copies {
     /// The other pages.
     slots: BTreeMap<u32, Slot>,
     buffers: Vec<Buffer>,
-    /// What is stored in place of some of those.
-    lines: LinesByPage,
+    /// Lent by the tracker, so that its guest need not wait while pages are compared, and the way back.
+    pub lent: Option<(Shadow, mpsc::Sender<Shadow>)>,
     /// Of every page's number and hash so far.
     digest: Sha256,
     /// Of the whole memory's pages, once the capture has them all.
@@ -85,13 +86,16 @@ impl Copies {
         self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 
-    /// Brings `shadow` up to date, and keeps only the changed lines of the pages that it had.
-    pub fn keep_lines(&mut self, shadow: &mut Shadow) {
-        let lines = self.pages().filter_map(|(page, slot, contents)| {
+    /// Brings the shadow up to date and gives it back. Returns the changed words of the pages that it had.
+    fn take_words(&mut self) -> WordsByPage {
+        let Some((mut shadow, tracker)) = self.lent.take() else { return WordsByPage::new() };
+        let words = self.pages().filter_map(|(page, slot, contents)| {
             Some((page, shadow.update(page, contents, slot.sum, slot.is_hot)?))
         });
-        self.lines = lines.collect();
+        let words = words.collect();
         shadow.end_capture(self.compressed_pages + self.slots.len());
+        _ = tracker.send(shadow);
+        words
     }
 
     /// In the order of their numbers.
@@ -102,8 +106,13 @@ impl Copies {
         })
     }
 
-    /// Adds all but the lines to `writer`, or to one of its own if there is none yet.
-    fn write(&mut self, header: &Header, writer: Option<Writer<Spool>>) -> Writer<Spool> {
+    /// Adds the pages that have no `words` to `writer`, or to one of its own if there is none yet.
+    fn write(
+        &mut self,
+        header: &Header,
+        words: &WordsByPage,
+        writer: Option<Writer<Spool>>,
+    ) -> Writer<Spool> {
         let is_wasteful = self.slots.len() > REPACK_ABOVE_PAGES.max(self.compressed_pages / 4)
             && self.compressed_pages > REPACK_ABOVE_PAGES;
         let mut first_pass = self.compressed.take();
@@ -113,7 +122,7 @@ impl Copies {
         if let Some(first_pass) = first_pass {
             repack(first_pass, header, &mut writer).expect("a file in memory can be read");
         }
-        for (page, slot, contents) in self.pages().filter(|it| !self.lines.contains_key(&it.0)) {
+        for (page, slot, contents) in self.pages().filter(|it| !words.contains_key(&it.0)) {
             writer.push_page(page, slot.sum, contents);
         }
         writer
@@ -185,8 +194,9 @@ impl Snapshot {
         let (mut writer, mut memories) = (None::<Writer<Spool>>, Vec::new());
         for (memory, (header, mut copies)) in self.memories.into_iter().enumerate() {
             writer.iter_mut().for_each(|writer| writer.turn_to(memory));
-            writer = Some(copies.write(&header, writer));
-            memories.push((header, copies.lines));
+            let words = copies.take_words();
+            writer = Some(copies.write(&header, &words, writer));
+            memories.push((header, words));
         }
         let mut writer = writer.expect("there is a memory");
         let state = writer.compress_state(&self.state);
@@ -206,7 +216,7 @@ fn repack(
     header: &Header,
     writer: &mut Writer<Spool>,
 ) -> Result<(), Corrupt> {
-    let memory = [(*header, LinesByPage::new())];
+    let memory = [(*header, WordsByPage::new())];
     let layer = first_pass.finish(&memory, &StoredState::default());
     let layer = Layer::reopen(layer.finish())?;
     let plan = Plan::beneath(&[layer], 0, &mut Newer::none(header.pages()))?;

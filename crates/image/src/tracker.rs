@@ -13,7 +13,7 @@ use crate::layer::{Header, Id, MAX_MEMORY_BYTES};
 use crate::page_sums::PageSums;
 use crate::pager::Paging;
 use crate::userfault::{Scanner, Watch};
-use crate::{Backing, Corrupt, MAX_LINED_PAGES, Mode, PAGE_BYTES, Prefetch, Snapshot};
+use crate::{Backing, Corrupt, MAX_WORDED_PAGES, Mode, PAGE_BYTES, Prefetch, Snapshot};
 
 /// A backing that ends more captures ago than this is ignored.
 const TIPS_MAX: usize = 512;
@@ -102,14 +102,14 @@ impl Tracker {
         Self { detector, changes, reserved_bytes, baseline_bytes, tip, tips, eviction }
     }
 
-    /// Keeps copies of up to so many of the pages that change most often, and stores only the lines of
+    /// Keeps copies of up to so many of the pages that change most often, and stores only the words of
     /// those that have changed.
     ///
     /// # Panics
     ///
-    /// If that is more than [`MAX_LINED_PAGES`].
-    pub fn store_lines_of(&mut self, pages: usize) {
-        assert!(pages <= MAX_LINED_PAGES);
+    /// If that is more than [`MAX_WORDED_PAGES`].
+    pub fn store_words_of(&mut self, pages: usize) {
+        assert!(pages <= MAX_WORDED_PAGES);
         self.changes().shadow_up_to(pages);
     }
 

@@ -17,6 +17,7 @@
 
 mod v1;
 pub(crate) mod v2;
+pub(crate) mod v4;
 
 use std::ops::Range;
 
@@ -25,12 +26,15 @@ use driftwood_protocol::FormatLevel;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::{BLOCK_PAGES, DEAD};
-use crate::layer::{Header, Id, MAX_MEMORY_BYTES, MAX_STATE_BYTES};
+use crate::layer::{Header, Id, MAX_MEMORY_BYTES, MAX_STATE_BYTES, Part};
+use crate::page_sums::PageSum;
+use crate::words::Words;
 use crate::{Corrupt, Layer, PAGE_BYTES, Source};
 
 const MAGIC: [u8; 4] = *b"DWIL";
 pub(crate) const PREAMBLE_BYTES: usize = 8;
 const TRAILER_BYTES: usize = 12;
+const MALFORMED_WORDS: Corrupt = Corrupt::Malformed("its words are of no pages of its memory");
 
 pub(crate) fn preamble() -> Vec<u8> {
     [MAGIC, u32::from(FormatLevel::CURRENT.version()).to_le_bytes()].concat()
@@ -60,14 +64,33 @@ pub(crate) fn read(source: Source) -> Result<Layer, Corrupt> {
         return Err(Corrupt::Index);
     }
     let space = Space(PREAMBLE_BYTES..index_start);
-    let (parts, state) = match FormatLevel::of_version(version)? {
+    let level = FormatLevel::of_version(version)?;
+    let (parts, state) = match level {
         FormatLevel::V1 => v1::read_index(&index, space)?,
         _ => v2::read_index(&index, space)?,
     };
     if state.bytes > MAX_STATE_BYTES {
         return Err(Corrupt::Malformed("its state is too large"));
     }
-    Ok(Layer { parts: parts.into(), state, source })
+    if parts.iter().any(|part| part.words.bytes > v4::MAX_WORDS_BYTES) {
+        return Err(Corrupt::Malformed("it has too many words"));
+    }
+    Ok(Layer { level, parts: parts.into(), state, source })
+}
+
+/// The pages of which one of the parts of `layer` has only words. This may block on the disk.
+pub(crate) fn read_words(layer: &Layer, part: &Part) -> Result<Vec<(u32, Words)>, Corrupt> {
+    let pages = match part.words.inflate(&layer.source)? {
+        frame if frame.is_empty() => Vec::new(),
+        frame if layer.level < FormatLevel::V4 => v2::read_lines(frame.into())?,
+        frame => v4::read_words(frame.into())?,
+    };
+    // With no sum, nothing would show that they had been laid over the wrong page.
+    let is_sound = |(page, words): &(u32, Words)| {
+        (*page as usize) < part.header.pages() && words.sum != PageSum::NONE
+    };
+    let are_sound = pages.iter().all(is_sound) && pages.is_sorted_by(|one, next| one.0 < next.0);
+    if are_sound { Ok(pages) } else { Err(MALFORMED_WORDS) }
 }
 
 fn checksum(version: u8, index: &[u8]) -> u64 {

@@ -44,5 +44,5 @@ pub(super) fn read_index(whole: &[u8], mut space: Space) -> Result<(Vec<Part>, F
         blocks.push(block);
     }
     space.check_filled()?;
-    Ok((vec![Part { sections: Vec::new(), header, blocks, lines: Frame::new(0, &[], 0) }], state))
+    Ok((vec![Part { sections: Vec::new(), header, blocks, words: Frame::new(0, &[], 0) }], state))
 }

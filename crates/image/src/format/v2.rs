@@ -1,4 +1,4 @@
-//! A layer at format level 2.
+//! A layer at format levels 2 and 3.
 //!
 //! ```text
 //! ┌──────────┬─────────┬───┬─────────┬──────────┬─────────────────────┬───────┬───────┬─────────┐
@@ -26,21 +26,22 @@
 //! A slot whose page number is all ones is dead: the block was kept, though a newer copy of that page
 //! exists. A page is live in one slot, or has lines, or neither.
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 
-use super::{Space, read_header, read_page, read_slots};
+use super::{MALFORMED_WORDS, Space, read_header, read_page, read_slots, v4};
 use crate::block::Block;
 use crate::frame::Frame;
 use crate::layer::{Header, MAX_MEMORIES, Part};
-use crate::lines::MAX_LINES_BYTES;
 use crate::page_sums::PageSum;
 use crate::section::{REGION_PAGES, SECTION_BLOCKS, Section};
 use crate::table::Table;
+use crate::words::{self, LINE_BYTES, MAX_WORDED_PAGES, PAGE_LINES, Words};
 use crate::writer::narrow;
 use crate::{Corrupt, Layer};
 
 const OF_NO_MEMORY: Corrupt = Corrupt::Malformed("a block is of no memory");
 const SMALLEST_ENTRY_BYTES: usize = 22;
+const LINES_ENTRY_BYTES: usize = 16;
 /// Where an entry has its number of slots.
 const SLOTS_AT: usize = 12;
 
@@ -134,8 +135,8 @@ pub(super) fn read_index(
         let header = read_header(index)?;
         let header = Header { sum: index.try_get_u64_le()?, ..header };
         let room = blocks.min(index.len() / SMALLEST_ENTRY_BYTES);
-        let (blocks, lines) = (Table(Vec::with_capacity(room)), Frame::new(0, &[], 0));
-        parts.push(Part { header, blocks, sections: Vec::new(), lines });
+        let (blocks, words) = (Table(Vec::with_capacity(room)), Frame::new(0, &[], 0));
+        parts.push(Part { header, blocks, sections: Vec::new(), words });
     }
     let (headers, mut sections) = (Vec::from_iter(parts.iter().map(|it| it.header)), Vec::new());
     for _ in 0..blocks {
@@ -151,10 +152,7 @@ pub(super) fn read_index(
         parts.get_mut(memory).ok_or(OF_NO_MEMORY)?.sections.push(section);
     }
     for part in &mut parts {
-        part.lines = read_frame(index, &mut space)?;
-        if part.lines.bytes > MAX_LINES_BYTES {
-            return Err(Corrupt::Malformed("it has too many lines"));
-        }
+        part.words = read_frame(index, &mut space)?;
     }
     let state = read_frame(index, &mut space)?;
     if !index.is_empty() {
@@ -181,6 +179,20 @@ pub(crate) fn read_section(
         return Err(Corrupt::Malformed("a section has other pages than its index says"));
     }
     space.check_filled().map(|()| blocks)
+}
+
+/// A line replaces what was there, so it is cleared and has all its words.
+pub(super) fn read_lines(mut frame: Bytes) -> Result<Vec<(u32, Words)>, Corrupt> {
+    let mut found = Vec::new();
+    while !frame.is_empty() && found.len() < MAX_WORDED_PAGES {
+        let mut entry = v4::split_off(&mut frame, LINES_ENTRY_BYTES)?;
+        let (page, sum, cleared) = (entry.get_u32_le(), entry.get_u32_le(), entry.get_u64_le());
+        let contents = v4::split_off(&mut frame, cleared.count_ones() as usize * LINE_BYTES)?;
+        let mut masks = [0; PAGE_LINES];
+        words::bits(cleared).for_each(|line| masks[line] = u8::MAX);
+        found.push((page, Words { sum: PageSum(sum), cleared, masks, contents }));
+    }
+    if frame.is_empty() { Ok(found) } else { Err(MALFORMED_WORDS) }
 }
 
 fn read_block(

@@ -13,7 +13,7 @@ use crate::{MODES, module_data, stamp};
 /// A memory of so many `pages` that do not compress, which stores lines of up to `lined` of them.
 fn random_memory(pages: usize, lined: usize, mode: Mode) -> Memory {
     let mut memory = Memory::start(&module_data(0), mode);
-    memory.tracker().store_lines_of(lined);
+    memory.tracker().store_words_of(lined);
     memory.grow(pages * PAGE_BYTES);
     SmallRng::seed_from_u64(1).fill_bytes(&mut memory);
     memory
@@ -46,7 +46,7 @@ fn pages_that_keep_changing_are_stored_as_lines_which_merge_with_or_without_thei
         assert!(layers[2..].iter().all(|layer| layer.len() < PAGES * 90));
 
         let drafts = merge(&layers[2..]).unwrap();
-        assert!((PAGES * 4 * 64..PAGES * 5 * 64).contains(&drafts.len()), "{}", drafts.len());
+        assert!(drafts.len() < PAGES * 64, "{}", drafts.len());
         let with_drafts = [layers[0].clone(), layers[1].clone(), drafts];
         for chain in [&layers[..], &with_drafts, &[merge(&with_drafts).unwrap()]] {
             assert!(restored(chain, mode).unwrap() == *memory);
@@ -163,7 +163,7 @@ fn a_chain_of_level_1_goes_on_at_level_2_and_is_merged_into_it() {
     assert_eq!(merged[4], FormatLevel::CURRENT.version());
     for mut layers in [old.to_vec(), vec![merged]] {
         let mut memory = restore(&layers);
-        memory.tracker().store_lines_of(16);
+        memory.tracker().store_words_of(16);
         for turn in 0..4 {
             memory[5 * PAGE_BYTES + turn * 64] = 1;
             layers.push(memory.capture(&[]).encode());

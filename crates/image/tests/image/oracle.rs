@@ -99,7 +99,7 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                 memory.back_with(&layers[..=last.index(layers.len())], evict);
             }
             Step::Evict => memory.evict(),
-            Step::StoreLines { pages } => memory.tracker().store_lines_of(pages),
+            Step::StoreLines { pages } => memory.tracker().store_words_of(pages),
             // A few bytes of the same few pages, capture after capture.
             Step::Turns { count, seed } => {
                 for turn in 0..count {
