@@ -183,7 +183,7 @@ nextest: .deps/nextest/$(NEXTEST_VERSION)
 # formats" in CONTRIBUTING.md first.
 fixtures:
 	DRIFTWOOD_WRITE_FIXTURES=1 cargo test --workspace --locked --lib --test controllers --test encryption \
-		--test runtime -- fixture at_level_4
+		--test image --test runtime -- fixture at_level_4
 
 # Takes about an hour. .cargo/mutants.toml says what is mutated, and the results go to target/mutants.out.
 mutants:

@@ -1,10 +1,10 @@
-//! A few pages that are compressed together, and can be read without any others.
+//! A few pages that are compressed together, and can be read with [few others](crate::references) or none.
 
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
-use zstd::zstd_safe::DCtx;
 
+use crate::format::referring::{self, MALFORMED, Referent};
 use crate::page_sums::PageSum;
 use crate::{Corrupt, PAGE_BYTES, Source};
 
@@ -29,6 +29,16 @@ pub(crate) struct Block {
     /// The page that each slot holds; [`DEAD`] beyond the last slot.
     pub pages: [u32; BLOCK_PAGES],
     pub sums: [PageSum; BLOCK_PAGES],
+    pub kind: Kind,
+}
+
+/// What a block has to do with the others of its layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Alone,
+    /// It is plain, and others refer to it.
+    Source,
+    Referring,
 }
 
 /// Slots that are next to each other both in a block and in the memory, as byte ranges.
@@ -41,7 +51,7 @@ impl Block {
     /// One whose slots are all dead as yet.
     pub fn vacant(stored: Range<usize>, checksum: u64, slots: usize) -> Self {
         let (pages, sums) = ([DEAD; BLOCK_PAGES], [PageSum::NONE; BLOCK_PAGES]);
-        Self { stored, checksum, slots, pages, sums }
+        Self { stored, checksum, slots, pages, sums, kind: Kind::Alone }
     }
 
     pub fn is_zeros(&self) -> bool {
@@ -80,12 +90,12 @@ impl Block {
         if xxh3_64(stored) == self.checksum { Ok(stored) } else { Err(self.damaged()) }
     }
 
-    fn damaged(&self) -> Corrupt {
+    pub fn damaged(&self) -> Corrupt {
         Corrupt::Block { offset: self.stored.start }
     }
 }
 
-/// Checks `blocks` of `layer`. Neighbours are read together, since each read of a file costs a system call,
+/// Checks `blocks` of `layer`, which must refer to no others. Neighbours are read together, since each read of a file costs a system call,
 /// and decrypts a little of the blocks on both sides.
 pub(crate) fn verify_all(
     blocks: &[Block],
@@ -97,37 +107,22 @@ pub(crate) fn verify_all(
         let start = run[0].stored.start;
         let stored = layer.read_into(start..run[run.len() - 1].stored.end, buffer)?;
         for block in run {
-            block.check(&stored[block.stored.start - start..block.stored.end - start])?;
+            let own = block.check(&stored[block.stored.start - start..block.stored.end - start])?;
+            if block.kind == Kind::Referring {
+                let (sources, _) = referring::read_sources(block, own)?;
+                sources
+                    .iter()
+                    .all(|it| is_source_among(it, blocks))
+                    .then_some(())
+                    .ok_or(MALFORMED)?;
+            }
         }
     }
     Ok(())
 }
 
-/// Decompresses one block at a time.
-pub(crate) struct Inflater {
-    context: DCtx<'static>,
-    stored: Vec<u8>,
-    contents: Vec<u8>,
-}
-
-impl Inflater {
-    pub fn new() -> Self {
-        Self { context: DCtx::create(), stored: Vec::new(), contents: vec![0; BLOCK_BYTES] }
-    }
-
-    /// The contents of all of the block's slots.
-    ///
-    /// The checksum is verified again, because a layer's file may have gone bad since it was opened.
-    pub fn inflate(&mut self, block: &Block, layer: &Source) -> Result<&mut [u8], Corrupt> {
-        let contents = &mut self.contents[..block.slots * PAGE_BYTES];
-        if block.is_zeros() {
-            contents.fill(0);
-            return Ok(contents);
-        }
-        let stored = block.verified(layer, &mut self.stored)?;
-        if self.context.decompress(contents, stored) != Ok(contents.len()) {
-            return Err(block.damaged());
-        }
-        Ok(contents)
-    }
+/// `blocks` are in the order in which they are stored.
+fn is_source_among(Referent { stored, checksum }: &Referent, blocks: &[Block]) -> bool {
+    let found = blocks.get(blocks.partition_point(|it| it.stored.end <= stored.start));
+    found.is_some_and(|it| (&it.stored, it.checksum, it.kind) == (stored, *checksum, Kind::Source))
 }

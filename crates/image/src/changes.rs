@@ -9,14 +9,15 @@
 //! while the guest is paused, so no torn copy is the newest.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 
 use crate::PAGE_BYTES;
 use crate::hasher::{self, Hasher};
 use crate::page_sums::{PageSum, PageSums};
+use crate::savings::{Lender, Savings};
 use crate::shadow::{HOT_CAPTURES, Shadow};
 use crate::snapshot::Copies;
 use crate::table::Table;
@@ -48,9 +49,7 @@ pub(crate) struct Changes {
     captured_in: Vec<u32>,
     copies: Copies,
     sums: PageSums,
-    /// It is empty while the last capture's snapshot has the pages, and this is how they come back.
-    shadow: Shadow,
-    lent: Option<mpsc::Receiver<Shadow>>,
+    savings: Lender,
     /// Whether the next capture must hold every page, changed or not.
     wants_all: bool,
 }
@@ -96,8 +95,7 @@ impl Changes {
             captured_in,
             copies,
             sums,
-            shadow: Shadow::default(),
-            lent: None,
+            savings: Lender::default(),
             wants_all: false,
         }
     }
@@ -118,11 +116,16 @@ impl Changes {
     /// Counts every page as changed.
     pub fn want_all(&mut self) {
         (self.copies, self.wants_all) = (Copies::default(), true);
-        (self.shadow, self.lent) = (self.shadow.emptied(), None);
+        let shadow = &mut self.savings.recall().shadow;
+        *shadow = shadow.emptied();
     }
 
     pub fn shadow_up_to(&mut self, pages: usize) {
-        (self.shadow, self.lent) = (Shadow::new(pages), None);
+        self.savings.recall().shadow = Shadow::new(pages);
+    }
+
+    pub fn try_references(&mut self) {
+        self.savings.try_references();
     }
 
     /// Whether the next pass will read only pages that were written.
@@ -133,15 +136,12 @@ impl Changes {
     /// Makes the last pass, and starts afresh. `state` only goes into the digest.
     pub fn take(&mut self, memory: &[u8], state: &[u8]) -> Copies {
         assert_eq!(memory.as_ptr().addr(), self.address, "a tracked memory moved");
-        self.recall_shadow();
         for page in self.begin_pass(memory.len()).into_iter().flatten() {
             self.copy_if_changed(page, &memory[page * PAGE_BYTES..][..PAGE_BYTES], false);
         }
         (self.wants_all, self.captures) = (false, self.captures + 1);
         let mut copies = std::mem::take(&mut self.copies);
-        let (emptied, (back, lent)) = (self.shadow.emptied(), mpsc::channel());
-        copies.lent = Some((std::mem::replace(&mut self.shadow, emptied), back));
-        self.lent = Some(lent);
+        copies.loan = Some(self.savings.lend());
         copies.add_to_digest(state.len(), self.hasher.hash(state));
         copies.sum = self.sums.total();
         copies
@@ -149,7 +149,6 @@ impl Changes {
 
     /// Returns how many pages it read.
     fn concurrent_pass(&mut self, memory_bytes: usize) -> usize {
-        self.recall_shadow();
         let Some(Ok(mut written)) = self.scanner.map(|it| it.take_written(memory_bytes)) else {
             // A scan that failed half-way has reset pages without reporting them, so the last pass
             // must read every page.
@@ -178,13 +177,6 @@ impl Changes {
         pages
     }
 
-    /// A shadow that is not back before the next capture's first pass would miss pages, and is given up.
-    fn recall_shadow(&mut self) {
-        if let Some(shadow) = self.lent.take().and_then(|lent| lent.try_recv().ok()) {
-            self.shadow = shadow;
-        }
-    }
-
     /// The pages that may have changed.
     fn begin_pass(&mut self, memory_bytes: usize) -> Vec<Range<usize>> {
         let written = self.scanner.and_then(|scanner| scanner.take_written(memory_bytes).ok());
@@ -211,10 +203,11 @@ impl Changes {
         self.copies.add_to_digest(page, hash);
         let (page, sum) = (narrow(page), PageSum::of(contents));
         self.sums.set(page, sum);
+        let Savings { shadow, references } = self.savings.recall();
         let is_for_shadow =
-            self.shadow.has(page) || is_hot && self.copies.uncompressed() < self.shadow.pages_max();
+            shadow.has(page) || is_hot && self.copies.uncompressed() < shadow.pages_max();
         if is_bulk && !is_for_shadow {
-            self.copies.compress(page, sum, contents);
+            self.copies.compress(page, sum, contents, references.is_on());
         } else {
             self.copies.push(page, sum, contents, is_hot);
         }

@@ -1,12 +1,12 @@
 //! Loads pages before the guest runs.
 
 use crate::Corrupt;
-use crate::block::Inflater;
+use crate::inflater::Inflater;
 use crate::plan::Plan;
 
 /// Writes every page of `plan` into `memory`.
 pub(crate) fn load(plan: &Plan, memory: &mut [u8], baseline_bytes: usize) -> Result<(), Corrupt> {
-    let mut inflater = Inflater::new();
+    let mut inflater = Inflater::for_many_blocks();
     for (block, layer) in plan.iter() {
         let contents = plan.read((block, layer), &mut inflater)?;
         for run in block.runs() {

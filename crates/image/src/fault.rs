@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use libc::{c_int, c_void, sigaction, siginfo_t};
 use parking_lot::RwLock;
 
-use crate::block::Inflater;
+use crate::inflater::Inflater;
 use crate::pager::Pager;
 
 /// Each memory's end and pager, by its start.

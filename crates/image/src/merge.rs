@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::block::{BLOCK_PAGES, Block, Inflater};
+use crate::block::{BLOCK_PAGES, Block, Kind};
+use crate::inflater::Inflater;
 use crate::layer::{self, Header};
 use crate::plan::{Newer, Plan};
 use crate::writer::{Sink, StoredState, Writer};
@@ -149,7 +150,10 @@ pub(crate) fn copy_live_pages(
     memory_bytes: usize,
     writer: &mut Writer<impl Sink>,
 ) -> Result<(), Corrupt> {
-    let (mut inflater, mut buffer) = (Inflater::new(), Vec::new());
+    let (mut inflater, mut buffer) = (Inflater::for_many_blocks(), Vec::new());
+    if plan.iter().any(|(block, _)| block.kind == Kind::Referring) {
+        writer.find_repeats();
+    }
     for (block, layer) in plan.iter() {
         if is_worth_keeping(plan, block, memory_bytes) {
             writer.push_block(block, block.verified(layer, &mut buffer)?);

@@ -16,7 +16,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::RwLock;
 
 use crate::backing::Region;
-use crate::block::{BLOCK_BYTES, Inflater};
+use crate::block::BLOCK_BYTES;
+use crate::inflater::Inflater;
 use crate::page_sums::FirstSums;
 use crate::section::{REGION_PAGES, regions_of};
 use crate::userfault::{Scanner, Watch};
@@ -46,7 +47,7 @@ impl Prefetch {
 
     /// Loads them, and lets go of the layers.
     pub fn load(self) {
-        let mut inflater = Inflater::new();
+        let mut inflater = Inflater::for_many_blocks();
         // What cannot be installed now is still loaded when it is touched.
         let loaded = self.for_each_block(|pager, region, index| {
             pager.with_current(&self.1, |it| pager.install_block(it, region, index, &mut inflater))

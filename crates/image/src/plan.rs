@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::block::{Block, DEAD, Inflater};
+use crate::block::{Block, DEAD, Kind};
+use crate::inflater::Inflater;
 use crate::layer::Id;
 use crate::page_sums::{PageSum, PageSums};
 use crate::section::SECTION_BLOCKS;
@@ -143,9 +144,10 @@ impl Plan {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// Whether one of its blocks is stored as its live pages now are.
+    /// Whether one of its blocks would serve in another layer as it is stored. A source would, but the pages
+    /// that refer to it would not find it there.
     pub fn is_as_stored(&self, block: &Block) -> bool {
-        !block.live().any(|(_, page)| self.words.contains_key(&page))
+        block.kind == Kind::Alone && !block.live().any(|(_, page)| self.words.contains_key(&page))
     }
 
     /// The contents of all the slots of one of its blocks, of which the live ones are as they were captured.

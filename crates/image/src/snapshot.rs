@@ -1,7 +1,6 @@
 //! Changed pages, copied out of a memory so that its guest can carry on.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
 
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -10,6 +9,7 @@ use crate::layer::{Header, Id, MAX_MEMORIES, MAX_STATE_BYTES};
 use crate::merge::copy_live_pages;
 use crate::page_sums::PageSum;
 use crate::plan::{Newer, Plan};
+use crate::savings::{Loan, Savings};
 use crate::shadow::Shadow;
 use crate::words::WordsByPage;
 use crate::writer::{StoredState, Writer};
@@ -32,8 +32,8 @@ pub(crate) struct Copies {
     /// The other pages.
     slots: BTreeMap<u32, Slot>,
     buffers: Vec<Buffer>,
-    /// Lent by the tracker, so that its guest need not wait while pages are compared, and the way back.
-    pub lent: Option<(Shadow, mpsc::Sender<Shadow>)>,
+    /// There is one once the capture has all its pages.
+    pub loan: Option<Loan>,
     /// Of every page's number and hash so far.
     digest: Sha256,
     /// Of the whole memory's pages, once the capture has them all.
@@ -59,8 +59,11 @@ impl Copies {
     }
 
     /// Takes a page of the first pass.
-    pub fn compress(&mut self, page: u32, sum: PageSum, contents: &[u8]) {
+    pub fn compress(&mut self, page: u32, sum: PageSum, contents: &[u8], may_refer: bool) {
         let writer = self.compressed.get_or_insert_with(|| Writer::new(Spool::default()));
+        if may_refer {
+            writer.find_repeats();
+        }
         writer.push_page(page, sum, contents);
         self.compressed_pages += 1;
     }
@@ -86,15 +89,13 @@ impl Copies {
         self.digest.update([number as u64, hash].map(u64::to_le_bytes).as_flattened());
     }
 
-    /// Brings the shadow up to date and gives it back. Returns the changed words of the pages that it had.
-    fn take_words(&mut self) -> WordsByPage {
-        let Some((mut shadow, tracker)) = self.lent.take() else { return WordsByPage::new() };
+    /// Brings `shadow` up to date. Returns the changed words of the pages that it had.
+    fn compare(&self, shadow: &mut Shadow) -> WordsByPage {
         let words = self.pages().filter_map(|(page, slot, contents)| {
             Some((page, shadow.update(page, contents, slot.sum, slot.is_hot)?))
         });
         let words = words.collect();
         shadow.end_capture(self.compressed_pages + self.slots.len());
-        _ = tracker.send(shadow);
         words
     }
 
@@ -106,26 +107,35 @@ impl Copies {
         })
     }
 
-    /// Adds the pages that have no `words` to `writer`, or to one of its own if there is none yet.
+    /// Adds all but the words that it returns to `writer`, or to one of its own if there is none yet.
     fn write(
-        &mut self,
+        mut self,
         header: &Header,
-        words: &WordsByPage,
         writer: Option<Writer<Spool>>,
-    ) -> Writer<Spool> {
+    ) -> (Writer<Spool>, WordsByPage) {
+        let mut loan = self.loan.take();
+        let mut none = Savings::default();
+        let Savings { shadow, references } = loan.as_mut().map_or(&mut none, |it| &mut it.savings);
+        let words = self.compare(shadow);
         let is_wasteful = self.slots.len() > REPACK_ABOVE_PAGES.max(self.compressed_pages / 4)
             && self.compressed_pages > REPACK_ABOVE_PAGES;
         let mut first_pass = self.compressed.take();
         first_pass.iter_mut().for_each(|it| it.supersede(|page| self.slots.contains_key(&page)));
         let own = first_pass.take_if(|_| writer.is_none() && !is_wasteful);
         let mut writer = writer.or(own).unwrap_or_else(|| Writer::new(Spool::default()));
+        if references.is_on() {
+            writer.find_repeats();
+        }
         if let Some(first_pass) = first_pass {
             repack(first_pass, header, &mut writer).expect("a file in memory can be read");
         }
         for (page, slot, contents) in self.pages().filter(|it| !words.contains_key(&it.0)) {
             writer.push_page(page, slot.sum, contents);
         }
-        writer
+        let whole_pages = self.compressed_pages + self.slots.len() - words.len();
+        references.handle_capture(whole_pages * PAGE_BYTES, writer.repeated_bytes());
+        loan.into_iter().for_each(Loan::give_back);
+        (writer, words)
     }
 }
 
@@ -192,10 +202,10 @@ impl Snapshot {
     /// where no guest waits.
     pub fn finish(self) -> Source {
         let (mut writer, mut memories) = (None::<Writer<Spool>>, Vec::new());
-        for (memory, (header, mut copies)) in self.memories.into_iter().enumerate() {
+        for (memory, (header, copies)) in self.memories.into_iter().enumerate() {
             writer.iter_mut().for_each(|writer| writer.turn_to(memory));
-            let words = copies.take_words();
-            writer = Some(copies.write(&header, &words, writer));
+            let (written, words) = copies.write(&header, writer);
+            writer = Some(written);
             memories.push((header, words));
         }
         let mut writer = writer.expect("there is a memory");

@@ -113,6 +113,12 @@ impl Tracker {
         self.changes().shadow_up_to(pages);
     }
 
+    /// Stores text that a layer has already as a reference to that, for as long as much of it is. Only a layer's
+    /// first memory can.
+    pub fn store_references(&mut self) {
+        self.changes().try_references();
+    }
+
     /// Gives up the chain, because part of it was lost: the next capture is the base of a new one.
     pub fn rebase(&mut self) {
         self.tip = Id::BASELINE;

@@ -422,10 +422,16 @@ async fn a_trusted_copy_that_is_found_damaged_in_a_replay_gives_way_to_the_store
 
 /// Every checksum is made to match, so that the damage shows only once the page is touched.
 fn with_last_block_unreadable(layer: &[u8]) -> Bytes {
-    let (mut layer, block, trailer) = (layer.to_vec(), last_block(layer), layer.len() - 12);
-    let checksum = find_last(&layer, &xxh3_64(&layer[block.clone()]).to_le_bytes());
+    let (mut layer, frame, trailer) = (layer.to_vec(), last_block(layer), layer.len() - 12);
     let index = index_of(&layer);
-    layer[block.start] ^= 1;
+    // A block that refers to others lists them before its frame.
+    let listed = (0..=frame.start).rev().find_map(|start| {
+        let sum = xxh3_64(&layer[start..frame.end]).to_le_bytes();
+        let at = layer[index.clone()].windows(8).position(|it| it == sum)?;
+        Some((start..frame.end, index.start + at))
+    });
+    let (block, checksum) = listed.unwrap();
+    layer[frame.start] ^= 1;
     let level = u64::from(layer[4] - 1);
     for (at, covered, seed) in [(checksum, block, 0), (trailer + 4, index, level)] {
         let sum = xxh3_64_with_seed(&layer[covered], seed);

@@ -15,6 +15,7 @@
 //! The preamble and the trailer are the same at every level, and the trailer's checksum covers the
 //! version, so a layer from another build can be told from one whose version has been damaged.
 
+pub(crate) mod referring;
 mod v1;
 pub(crate) mod v2;
 pub(crate) mod v4;
@@ -67,7 +68,7 @@ pub(crate) fn read(source: Source) -> Result<Layer, Corrupt> {
     let level = FormatLevel::of_version(version)?;
     let (parts, state) = match level {
         FormatLevel::V1 => v1::read_index(&index, space)?,
-        _ => v2::read_index(&index, space)?,
+        _ => v2::read_index(&index, space, level)?,
     };
     if state.bytes > MAX_STATE_BYTES {
         return Err(Corrupt::Malformed("its state is too large"));

@@ -27,9 +27,10 @@
 //! exists. A page is live in one slot, or has lines, or neither.
 
 use bytes::{Buf, BufMut, Bytes};
+use driftwood_protocol::FormatLevel;
 
 use super::{MALFORMED_WORDS, Space, read_header, read_page, read_slots, v4};
-use crate::block::Block;
+use crate::block::{Block, Kind};
 use crate::frame::Frame;
 use crate::layer::{Header, MAX_MEMORIES, Part};
 use crate::page_sums::PageSum;
@@ -83,7 +84,7 @@ fn write_blocks(index: &mut Vec<u8>, blocks: &[(u8, Block)]) {
         index.put_u32_le(narrow(block.stored.len()));
         index.put_u64_le(block.checksum);
         index.put_u8(narrow(block.slots));
-        index.put_u8(*memory);
+        index.put_u8(v4::memory_byte(*memory, block.kind));
         for (page, sum) in block.pages.into_iter().zip(block.sums).take(block.slots) {
             index.put_u32_le(page);
             index.put_u32_le(sum.0);
@@ -124,6 +125,7 @@ pub(crate) fn write_index(headers: &[Header], entries: &Entries, frames: &[Frame
 pub(super) fn read_index(
     mut index: &[u8],
     mut space: Space,
+    level: FormatLevel,
 ) -> Result<(Vec<Part>, Frame), Corrupt> {
     let index = &mut index;
     let (memories, blocks) = (usize::from(index.try_get_u8()?), index.try_get_u32_le()? as usize);
@@ -143,7 +145,7 @@ pub(super) fn read_index(
         if index.get(SLOTS_AT) == Some(&0) {
             sections.push(read_section_entry(index, &mut space)?);
         } else {
-            let (memory, block) = read_block(index, &mut space, &headers)?;
+            let (memory, block) = read_block(index, &mut space, &headers, level)?;
             parts[memory].blocks.push(block);
         }
     }
@@ -172,7 +174,7 @@ pub(crate) fn read_section(
     let (mut entries, mut space) = (&entries[..], Space(section.stored.clone()));
     let mut blocks = Vec::with_capacity(SECTION_BLOCKS);
     while !entries.is_empty() {
-        let (own, block) = read_block(&mut entries, &mut space, &headers)?;
+        let (own, block) = read_block(&mut entries, &mut space, &headers, layer.level)?;
         blocks.push((own == memory).then_some(block).ok_or(OF_NO_MEMORY)?);
     }
     if regions_in(blocks.iter()) != section.regions {
@@ -199,9 +201,14 @@ fn read_block(
     index: &mut &[u8],
     space: &mut Space,
     headers: &[Header],
+    level: FormatLevel,
 ) -> Result<(usize, Block), Corrupt> {
     let mut block = Block::vacant(space.take(index)?, index.try_get_u64_le()?, read_slots(index)?);
-    let memory = usize::from(index.try_get_u8()?);
+    let memory;
+    (memory, block.kind) = match index.try_get_u8()? {
+        byte if level < FormatLevel::V4 => (usize::from(byte), Kind::Alone),
+        byte => v4::read_memory_byte(byte),
+    };
     let header = headers.get(memory).ok_or(OF_NO_MEMORY)?;
     for slot in 0..block.slots {
         block.pages[slot] = read_page(index, header)?;

@@ -10,10 +10,14 @@
 //!
 //! A page has 64 lines of 8 words. It is made of the page beneath by clearing those lines, and then XORing
 //! those words into it. Entries and words lie apart because they compress better so.
+//!
+//! A block of the first memory may also [refer](super::referring) to others. In the place of its memory's number, the
+//! index has 255 for such a block, and 254 for one that is referred to.
 
 use bytes::{Buf, BufMut, Bytes};
 
 use super::MALFORMED_WORDS;
+use crate::block::Kind;
 use crate::page_sums::PageSum;
 use crate::words::{self, MAX_WORDED_PAGES, PAGE_LINES, WORD_BYTES, Words, WordsByPage};
 use crate::writer::narrow;
@@ -22,6 +26,22 @@ use crate::{Corrupt, PAGE_BYTES};
 const ENTRY_BYTES: usize = 24;
 pub(super) const MAX_WORDS_BYTES: usize =
     4 + MAX_WORDED_PAGES * (ENTRY_BYTES + PAGE_LINES + PAGE_BYTES);
+
+pub(super) fn memory_byte(memory: u8, kind: Kind) -> u8 {
+    match kind {
+        Kind::Alone => memory,
+        Kind::Source => 254,
+        Kind::Referring => 255,
+    }
+}
+
+pub(super) fn read_memory_byte(byte: u8) -> (usize, Kind) {
+    match byte {
+        254 => (0, Kind::Source),
+        255 => (0, Kind::Referring),
+        memory => (memory.into(), Kind::Alone),
+    }
+}
 
 pub(crate) fn write_words(pages: &WordsByPage) -> Vec<u8> {
     if pages.is_empty() {

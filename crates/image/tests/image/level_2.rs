@@ -11,7 +11,7 @@ use crate::memory::Memory;
 use crate::{MODES, module_data, stamp};
 
 /// A memory of so many `pages` that do not compress, which stores lines of up to `lined` of them.
-fn random_memory(pages: usize, lined: usize, mode: Mode) -> Memory {
+pub fn random_memory(pages: usize, lined: usize, mode: Mode) -> Memory {
     let mut memory = Memory::start(&module_data(0), mode);
     memory.tracker().store_words_of(lined);
     memory.grow(pages * PAGE_BYTES);
@@ -26,13 +26,13 @@ fn take_turn(memory: &mut Memory, turn: usize) -> Bytes {
     memory.capture(b"state").encode()
 }
 
-fn contents(image: &Image, mode: Mode) -> Result<Vec<u8>, Corrupt> {
+pub fn contents(image: &Image, mode: Mode) -> Result<Vec<u8>, Corrupt> {
     let mut memory = Memory::restore(&module_data(0), image, mode)?;
     let contents = memory.to_vec();
     memory.tracker().check().map(|()| contents)
 }
 
-fn restored(layers: &[Bytes], mode: Mode) -> Result<Vec<u8>, Corrupt> {
+pub fn restored(layers: &[Bytes], mode: Mode) -> Result<Vec<u8>, Corrupt> {
     contents(&Image::open(layers.into())?, mode)
 }
 

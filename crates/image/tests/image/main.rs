@@ -1,7 +1,10 @@
 //! Images, from the outside.
 
 mod damage;
+mod dissection;
+mod fuzz;
 mod level_2;
+mod level_4;
 mod loading;
 mod memory;
 mod oracle;

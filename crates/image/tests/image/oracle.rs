@@ -1,12 +1,13 @@
 //! Random sequences of operations on a memory, compared with a plain vector.
 
 use bytes::Bytes;
-use driftwood_image::{Image, Merger, Mode, PAGE_BYTES, Precopy, Prefetch, merge};
+use driftwood_image::{Image, Merger, Mode, PAGE_BYTES, Precopy, Prefetch, Snapshot, merge};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use rand::rngs::SmallRng;
 use rand::{Rng as _, RngCore, SeedableRng};
 
+use crate::dissection::Dissection;
 use crate::memory::Memory;
 use crate::{MODES, module_data};
 
@@ -14,6 +15,7 @@ use crate::{MODES, module_data};
 enum Step {
     Fill { at: Index, bytes: usize, with: u8 },
     Scramble { at: Index, bytes: usize, seed: u64 },
+    Copy { from: Index, to: Index, bytes: usize },
     Read { at: Index },
     Grow { pages: usize },
     Precopy,
@@ -25,17 +27,63 @@ enum Step {
     BeginPrefetch,
     FinishPrefetch,
     Rebase,
-    StoreLines { pages: usize },
-    Turns { count: usize, seed: u64 },
+    StoreWords { pages: usize },
+    StoreReferences,
+    Turns { seed: u64, finishes: Vec<Finish> },
+}
+
+/// How a turn's capture becomes a layer.
+#[derive(Clone, Copy, Debug)]
+enum Finish {
+    AtOnce,
+    AtLevel3,
+    /// After the next turn's pages have been read.
+    Late,
+}
+
+/// A few words or lines of the same few pages, capture after capture.
+fn take_turns(
+    memory: &mut Memory,
+    oracle: &mut [u8],
+    seeds: [u64; 2],
+    finishes: &[Finish],
+) -> Vec<Bytes> {
+    let (mut layers, mut late, mut bytes) = (Vec::new(), None, SmallRng::seed_from_u64(seeds[1]));
+    for finish in finishes {
+        let mut pages = SmallRng::seed_from_u64(seeds[0]);
+        for _ in 0..8 {
+            let page = pages.random_range(0..100) % (oracle.len() / PAGE_BYTES);
+            let at = page * PAGE_BYTES + bytes.random_range(0..8) * 500;
+            let span = at..at + [1, 1, 1, 200][bytes.random_range(0..4)];
+            oracle[span.clone()].fill_with(|| bytes.random_range(0..2));
+            memory[span.clone()].copy_from_slice(&oracle[span]);
+        }
+        if bytes.random() {
+            memory.precopy().into_iter().for_each(Precopy::run);
+        }
+        let (earlier, snapshot) = (late.take(), memory.capture(&[]));
+        layers.extend(earlier.map(Snapshot::encode));
+        match finish {
+            Finish::AtOnce => layers.push(snapshot.encode()),
+            Finish::AtLevel3 => {
+                layers.push(Dissection::of(&snapshot.encode()).at_level_3(oracle).assemble())
+            }
+            Finish::Late => late = Some(snapshot),
+        }
+    }
+    layers.into_iter().chain(late.map(Snapshot::encode)).collect()
 }
 
 fn step() -> impl Strategy<Value = Step> {
     let place =
         || (any::<Index>(), prop_oneof![1..16usize, 1..50 * PAGE_BYTES, 1..500 * PAGE_BYTES]);
+    let finish =
+        select(&[Finish::AtOnce, Finish::AtOnce, Finish::AtLevel3, Finish::AtLevel3, Finish::Late]);
     prop_oneof![
         3 => (place(), 0..3u8).prop_map(|((at, bytes), with)| Step::Fill { at, bytes, with }),
         3 => (place(), any::<u64>())
             .prop_map(|((at, bytes), seed)| Step::Scramble { at, bytes, seed }),
+        3 => (place(), any::<Index>()).prop_map(|((from, bytes), to)| Step::Copy { from, to, bytes }),
         2 => any::<Index>().prop_map(|at| Step::Read { at }),
         1 => (1..200usize).prop_map(|pages| Step::Grow { pages }),
         2 => Just(Step::Precopy),
@@ -45,8 +93,9 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (any::<Index>(), prop::bool::weighted(0.8))
             .prop_map(|(layers, evict)| Step::Back { layers, evict }),
         2 => Just(Step::Evict),
-        2 => select(&[0, 3, 64, 1024]).prop_map(|pages| Step::StoreLines { pages }),
-        2 => (1..6usize, 0..3u64).prop_map(|(count, seed)| Step::Turns { count, seed }),
+        2 => select(&[0, 3, 64, 1024]).prop_map(|pages| Step::StoreWords { pages }),
+        2 => Just(Step::StoreReferences),
+        3 => (0..3u64, prop::collection::vec(finish, 1..8)).prop_map(|(seed, finishes)| Step::Turns { seed, finishes }),
         1 => select(&[Step::BeginPrefetch, Step::FinishPrefetch, Step::Rebase]),
     ]
 }
@@ -75,6 +124,12 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                 SmallRng::seed_from_u64(seed).fill_bytes(&mut oracle[span.clone()]);
                 memory[span.clone()].copy_from_slice(&oracle[span]);
             }
+            Step::Copy { from, to, bytes } => {
+                let to = span(to, span(from, bytes, oracle.len()).len(), oracle.len());
+                let from = span(from, to.len(), oracle.len());
+                oracle.copy_within(from, to.start);
+                memory[to.clone()].copy_from_slice(&oracle[to]);
+            }
             Step::Read { at } => assert_eq!(at.get(&memory), at.get(&oracle)),
             Step::Grow { pages } => {
                 memory.grow(pages * PAGE_BYTES);
@@ -99,20 +154,15 @@ fn run_steps(data_pages: usize, mode: Mode, steps: Vec<Step>) {
                 memory.back_with(&layers[..=last.index(layers.len())], evict);
             }
             Step::Evict => memory.evict(),
-            Step::StoreLines { pages } => memory.tracker().store_words_of(pages),
-            // A few bytes of the same few pages, capture after capture.
-            Step::Turns { count, seed } => {
-                for turn in 0..count {
-                    let mut pages = SmallRng::seed_from_u64(seed);
-                    let mut bytes = SmallRng::seed_from_u64((number * 8 + turn) as u64);
-                    for _ in 0..8 {
-                        let page = pages.random_range(0..100) % (oracle.len() / PAGE_BYTES);
-                        let at = page * PAGE_BYTES + bytes.random_range(0..8) * 500;
-                        oracle[at] = bytes.random_range(0..2);
-                        memory[at] = oracle[at];
-                    }
-                    layers.push(memory.capture(&state).encode());
-                }
+            Step::StoreWords { pages } => memory.tracker().store_words_of(pages),
+            Step::StoreReferences => memory.tracker().store_references(),
+            Step::Turns { seed, finishes } => {
+                layers.extend(take_turns(
+                    &mut memory,
+                    &mut oracle,
+                    [seed, number as u64],
+                    &finishes,
+                ));
             }
             Step::BeginPrefetch => prefetch = memory.tracker().prefetch(),
             Step::FinishPrefetch => prefetch.take().into_iter().for_each(Prefetch::load),
