@@ -76,6 +76,7 @@ is written when its decision is made, so its figures are of that day. Current on
 **Checkpoints**
 - [The format of an image](image-format.md), and [a schema for all that is stored of a program](stored-formats.md)
 - [The layer format of level 2](layer-format-2.md)
+- Smaller and rarer drafts: [changed words](changed-words.md), [references to text](references-to-text.md), and [a pace that follows the heir](rarer-drafts.md)
 - [Holders](holders.md), which overturn much of drafts and of when to checkpoint; [two standbys](two-standbys.md); and [encrypting their files](encrypting-executors-files.md)
 - [Repair by a new checkpoint](repair-by-a-new-checkpoint.md), which overturns the audit's rounds
 - [Finding the pages that changed](dirty-tracking.md), and [a hash for them that users cannot defeat](hashing-pages.md)
@@ -113,7 +114,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [The leader in parts, and one placer](controller-parts-and-one-placer.md)
 
 **Cost and scale**
-- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)
+- [What an event costs with holders](cost-of-an-event-with-holders.md): [one I/O thread](one-io-thread.md), [answers in shared memory](answers-in-shared-memory.md), [gathering only in company](gathering-only-in-company.md) and [less state](less-state.md)†
 - What lost: [packing workers on a core](packing-workers-on-a-core.md), [pacing checkpoints by the journal](pacing-by-the-journal.md), [many programs on one thread](many-programs-on-one-thread.md), and [appending drafts without merging](appending-drafts-without-merging.md)
 - [A profile of an event](profile-of-an-event.md), and [peers on one job](peers-on-one-job.md)
 - [Other waits](other-waits.md), and [the benchmarks up to 0.3.0](benchmarks-up-to-0.3.0.md)

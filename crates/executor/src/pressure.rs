@@ -102,6 +102,18 @@ impl PressureGauge {
         self.rates.used
     }
 
+    /// The cores that no process uses, and that are not needed for the turns that wait.
+    pub fn idle_cores(&self) -> f64 {
+        let Load { demand_millicores, supply_millicores } = self.pressure().load;
+        self.free_cores().min(supply_millicores.saturating_sub(demand_millicores) as f64 / 1e3)
+    }
+
+    fn free_cores(&self) -> f64 {
+        let allowed = self.last.map_or(0.0, |(_, it)| it.cpu.allowed_millicores as f64 / 1e3);
+        let Rates { used, idle, of_quota, .. } = self.rates;
+        idle.min(allowed - used.max(of_quota)).max(0.0)
+    }
+
     /// Whether the last commits were slow, for however short a time.
     pub fn has_slow_commits(&self) -> bool {
         self.slow_commits.is_some()
@@ -123,10 +135,10 @@ impl PressureGauge {
 
     pub fn pressure(&self) -> Pressure {
         let Some((_, sample)) = &self.last else { return Pressure::default() };
-        let Rates { used, idle, of_quota, waiting, runs } = self.rates;
+        let Rates { used, waiting, runs, .. } = self.rates;
         let allowed = sample.cpu.allowed_millicores as f64 / 1e3;
         let (used, wait) = (used.min(allowed), waiting / runs.max(RUNS_PER_SECOND_MIN));
-        let free = idle.min(allowed - used.max(of_quota)).max(0.0);
+        let free = self.free_cores();
         // A core that another process has is lost only if a guest could have used it. So a few guests on
         // a large, busy machine have a low load.
         let taken = (allowed - used - free).min(waiting);
@@ -238,6 +250,16 @@ mod tests {
         assert!(loads[2] < FULL_LOAD && loads[3] > FULL_LOAD, "{loads:?}");
         let are_short = pressures.map(|it| it.shortage == Some(Shortage::Cores));
         assert_eq!(are_short, [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_core_that_another_process_uses_is_not_idle() {
+        let idle_cores = |idle| {
+            let mut machine = Machine::new(SECOND);
+            machine.play(Scene { idle, ..alone(1.0, 0.0) }, 10 * SECOND);
+            machine.gauge.idle_cores().round()
+        };
+        assert_eq!([3.0, 1.0, 0.0].map(idle_cores), [3.0, 1.0, 0.0]);
     }
 
     #[test]

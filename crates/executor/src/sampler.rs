@@ -81,6 +81,7 @@ impl Sampler {
         let (unmet, shortage, queue) =
             ports.admission.with(|it, now| (it.unmet_cores(now), it.shortage(now), it.queue(now)));
         self.reported.set_unmet_cores(unmet);
+        ports.restorer.holders.handle_idle_cores(self.reported.idle_cores());
         let pressure = self.reported.pressure();
         (Pressure { shortage: shortage.or(pressure.shortage), ..pressure }, queue)
     }

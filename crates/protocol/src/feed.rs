@@ -16,6 +16,8 @@
 //!
 //! Every cluster counts its programs from 1, so an owner hangs up on a standby of another cluster.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +85,18 @@ pub enum ToStandby {
     /// This incarnation will send no more.
     Withdraw(Incarnation),
     /// Answered by `Pong`.
-    Ping,
+    Ping(Bequest),
+}
+
+/// What a standby would take over, were this owner lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The owner's. Its other executors may be lost with it.
+    pub rack: String,
+    /// How many of those programs have run lately.
+    pub programs: u64,
+    /// The cores that they use.
+    pub millicores: u64,
 }
 
 /// How an owner's chain stands.
@@ -106,8 +119,8 @@ pub enum ToOwner {
     Has(ProgramId, u64, Option<Has>),
     /// Its last answer no longer holds.
     Changed(ProgramId),
-    /// The answer to `Ping`.
-    Pong,
+    /// The answer to `Ping`: how far apart the drafts of those programs may be.
+    Pong(Duration),
 }
 
 /// What a standby has of one program.

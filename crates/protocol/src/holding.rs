@@ -55,8 +55,8 @@ impl Tag {
 /// Whom an owner is to feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standbys {
-    /// Where each standby listens, if it does. The first is sent every draft, and the others merged
-    /// ones. A candidate or a move's destination may follow the standbys.
+    /// Where each standby listens, if it does. The first would take over.
+    /// A candidate or a move's destination may follow the standbys.
     pub addresses: Vec<Option<String>>,
 }
 

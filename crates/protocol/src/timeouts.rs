@@ -23,6 +23,15 @@ const CUT_OFF_STALL_GOAL: Duration = ms(1_500);
 /// What those aims leave for the seal, the commit and the rest of a restore that has begun.
 const FAILOVER_BUDGET: Duration = ms(200);
 
+// Drafts.
+
+/// Drafts are rare only while an heir's idle cores could load and replay in this time all that it would get from one rack.
+pub const REPLAY_BUDGET: Duration = ms(150);
+/// The furthest apart that they are even then.
+pub const DRAFT_AGE_MAX: Duration = ms(7_000);
+/// How long a standby keeps the chunks that it is forwarded, by the owner's clock, which stops when that dies.
+pub const FORWARDED_KEPT_FOR: Duration = ms(8_000);
+
 // An executor's silence.
 
 /// How often an executor sends a heartbeat.
@@ -175,6 +184,9 @@ const fn fits(terms: &[Duration], limit: Duration, why: &str) {
 }
 
 const _: () = {
+    fits(&[SUSPECT_AFTER, REPLAY_BUDGET], EVICT_AFTER, "a replay must be over by the verdict");
+    fits(&[DRAFT_AGE_MAX, ms(1_000)], FORWARDED_KEPT_FOR, "a draft needs time to arrive");
+
     fits(&[HEARTBEAT_EVERY; 4], SUSPECT_AFTER, "two lost heartbeats must raise no suspicion");
     fits(&[HEARTBEAT_EVERY; 8], EVICT_AFTER_MIN, "six lost heartbeats must evict nobody");
     fits(

@@ -68,12 +68,14 @@ impl Holders {
 
     async fn serve(self, inbound: Inbound, outbound: Outbound) {
         let (line, queued) = mpsc::unbounded_channel();
+        let connection = self.shared.book.lock().inheritance.handle_connected();
         let Err(error) = tokio::select! {
             biased;
-            broken = self.follow(inbound, &line) => broken,
+            broken = self.follow(connection, inbound, &line) => broken,
             broken = send_all(queued, outbound) => broken,
         };
         tracing::debug!(%error, "an owner has stopped feeding");
+        self.shared.book.lock().inheritance.handle_disconnected(connection);
         let is_its = |entry: &Entry| entry.held.line().is_some_and(|it| it.same_channel(&line));
         let fed: Vec<_> = {
             let book = self.shared.book.lock();
@@ -82,7 +84,12 @@ impl Holders {
         fed.into_iter().for_each(|program| self.handle_owner_gone(program, &line));
     }
 
-    async fn follow(&self, mut inbound: Inbound, line: &Line) -> io::Result<Infallible> {
+    async fn follow(
+        &self,
+        connection: u64,
+        mut inbound: Inbound,
+        line: &Line,
+    ) -> io::Result<Infallible> {
         let mut offers = FuturesUnordered::new();
         loop {
             let mut time_left = SILENCE_MAX;
@@ -92,7 +99,10 @@ impl Holders {
                 message = within(&mut time_left, inbound.recv()) => match message?? {
                     ToStandby::Offer(number, offer) => offers.push(self.handle_offer(number, *offer, line)),
                     ToStandby::Withdraw(sender) => self.handle_owner_gone(sender.program, line),
-                    ToStandby::Ping => _ = line.send(ToOwner::Pong),
+                    ToStandby::Ping(bequest) => {
+                        let allowed = self.shared.book.lock().inheritance.handle_bequest(connection, bequest);
+                        _ = line.send(ToOwner::Pong(allowed));
+                    }
                 },
             }
         }

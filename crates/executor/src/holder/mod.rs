@@ -1,8 +1,7 @@
 //! The chains that this executor holds, as a program's owner or as its standby.
 //!
 //! ```text
-//!   worker ─ captures ─▶ owner ─┬─ base, drafts ────────▶ first standby
-//!                               ├─ base, merged drafts ─▶ second standby
+//!   worker ─ captures ─▶ owner ─┬─ base, drafts ────────▶ each standby
 //!                               └─ a checkpoint, seldom ▶ store ─▶ whoever no holder answers
 //! ```
 //!
@@ -15,6 +14,7 @@ mod chain;
 mod feed;
 mod giving_way;
 mod held;
+mod inheritance;
 mod lending;
 mod listener;
 mod ownership;
@@ -47,6 +47,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub use self::chain::IN_MEMORY_BYTES_MAX;
 use self::chain::Job;
 use self::held::{Duty, Held, Owner, Room};
+use self::inheritance::Inheritance;
 pub use self::listener::Calls;
 pub use self::ownership::{Backlog, Ownership, Standing};
 pub use self::part::{Part, Place, Point};
@@ -101,6 +102,7 @@ struct Book {
     arriving_heap_bytes: u64,
     hush: Option<Range<Instant>>,
     last_urgent_offer_at: Option<Instant>,
+    inheritance: Inheritance,
 }
 
 #[derive(Default)]
@@ -224,6 +226,11 @@ impl Holders {
         if let Some(spare) = Spare::discarded(self, program) {
             spare.delete();
         }
+    }
+
+    /// The executor's idle cores decide how rare its owners' drafts may be.
+    pub fn handle_idle_cores(&self, cores: f64) {
+        self.shared.book.lock().inheritance.handle_idle_cores(cores);
     }
 
     /// A program is being taken over here, and needs the link and the cores more than seeding does.

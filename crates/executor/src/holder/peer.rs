@@ -3,25 +3,28 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use driftwood_net::{Encoding, Inbound, Network, Outbound, handshake, within};
-use driftwood_protocol::control::Incarnation;
-use driftwood_protocol::feed::{Call, Has, Offer, ToOwner, ToStandby};
+use driftwood_protocol::control::{Incarnation, micros};
+use driftwood_protocol::feed::{Bequest, Call, Has, Offer, ToOwner, ToStandby};
 use driftwood_protocol::{ClusterId, ProgramId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::inheritance::Peak;
 use super::watch;
 use super::window::Window;
 
 /// Either end hangs up when it has heard nothing for this long.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
-const PING_EVERY: Duration = Duration::from_secs(2);
+/// It is also how soon drafts follow a change of load.
+const PING_EVERY: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(500);
 const _: () = assert!(2 * PING_EVERY.as_millis() < SILENCE_MAX.as_millis());
 
@@ -29,6 +32,7 @@ const _: () = assert!(2 * PING_EVERY.as_millis() < SILENCE_MAX.as_millis());
 pub struct Peers {
     network: Arc<dyn Network>,
     cluster: ClusterId,
+    rack: String,
     by_address: Mutex<BTreeMap<String, Weak<Peer>>>,
 }
 
@@ -38,7 +42,21 @@ pub struct Peer {
     pub(super) seeding: [tokio::sync::Mutex<()>; 2],
     pub(super) window: Mutex<Window>,
     connection: watch::Receiver<Option<Arc<Connection>>>,
+    heirdom: Arc<Heirdom>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// Of the programs that the standby would take over. Their incarnations use it for every event.
+#[derive(Default)]
+struct Heirdom {
+    /// This executor's.
+    rack: String,
+    /// The number of the next ping, how many of them have run since the last, and for how long.
+    next_ping: AtomicU64,
+    programs: AtomicU64,
+    busy_us: AtomicU64,
+    /// How far apart their drafts may be.
+    allowed_us: AtomicU64,
 }
 
 struct Connection {
@@ -63,8 +81,8 @@ pub struct Answer {
 }
 
 impl Peers {
-    pub fn new(network: Arc<dyn Network>, cluster: ClusterId) -> Self {
-        Self { network, cluster, by_address: Mutex::default() }
+    pub fn new(network: Arc<dyn Network>, cluster: ClusterId, rack: String) -> Self {
+        Self { network, cluster, rack, by_address: Mutex::default() }
     }
 
     pub fn get(&self, address: &str) -> Arc<Peer> {
@@ -73,12 +91,20 @@ impl Peers {
             return peer;
         }
         let (connected, connection) = watch::channel(None);
-        let task = keep_connected(self.network.clone(), self.cluster, address.into(), connected);
+        let heirdom = Arc::new(Heirdom { rack: self.rack.clone(), ..Heirdom::default() });
+        let task = keep_connected(
+            self.network.clone(),
+            self.cluster,
+            address.into(),
+            heirdom.clone(),
+            connected,
+        );
         let peer = Arc::new(Peer {
             address: address.into(),
             seeding: Default::default(),
             window: Mutex::default(),
             connection,
+            heirdom,
             _task: AbortOnDropHandle::new(tokio::spawn(task)),
         });
         peers.retain(|_, peer| peer.strong_count() > 0);
@@ -95,6 +121,20 @@ impl Peer {
             .iter()
             .zip([message])
             .for_each(|(it, message)| _ = it.outgoing.send(message));
+    }
+
+    /// A program that it would take over has run for so long. It remembers which ping it was `counted_for`.
+    pub(super) fn count_run(&self, took: Duration, counted_for: &mut Option<u64>) {
+        let ping = self.heirdom.next_ping.load(Ordering::Relaxed);
+        if counted_for.replace(ping) != Some(ping) {
+            self.heirdom.programs.fetch_add(1, Ordering::Relaxed);
+        }
+        self.heirdom.busy_us.fetch_add(micros(took), Ordering::Relaxed);
+    }
+
+    /// How far apart the drafts of such programs may be.
+    pub(super) fn allowed_age(&self) -> Duration {
+        Duration::from_micros(self.heirdom.allowed_us.load(Ordering::Relaxed))
     }
 
     pub(super) async fn until_connected(&self) {
@@ -128,6 +168,7 @@ async fn keep_connected(
     network: Arc<dyn Network>,
     cluster: ClusterId,
     address: String,
+    heirdom: Arc<Heirdom>,
     connected: watch::Sender<Option<Arc<Connection>>>,
 ) {
     loop {
@@ -138,11 +179,12 @@ async fn keep_connected(
             connected.send_replace(Some(connection.clone()));
             let Err(error) = tokio::select! {
                 biased;
-                broken = connection.listen(inbound) => broken,
+                broken = connection.listen(inbound, &heirdom) => broken,
                 broken = send_all(queued, outbound) => broken,
-                never = connection.ping() => match never {},
+                never = connection.ping(&heirdom) => match never {},
             };
             connected.send_replace(None);
+            heirdom.allowed_us.store(0, Ordering::Relaxed);
             tracing::info!(address, %error, "lost the connection to a standby");
         }
         sleep(REDIAL).await;
@@ -150,7 +192,7 @@ async fn keep_connected(
 }
 
 impl Connection {
-    async fn listen(&self, mut inbound: Inbound) -> io::Result<Infallible> {
+    async fn listen(&self, mut inbound: Inbound, heirdom: &Heirdom) -> io::Result<Infallible> {
         loop {
             match within(&mut SILENCE_MAX.clone(), inbound.recv()).await?? {
                 ToOwner::Has(program, number, has) => {
@@ -166,15 +208,28 @@ impl Connection {
                         *holds = oneshot::channel().0;
                     }
                 }
-                ToOwner::Pong => {}
+                ToOwner::Pong(allowed) => {
+                    heirdom.allowed_us.store(micros(allowed), Ordering::Relaxed)
+                }
             }
         }
     }
 
-    async fn ping(&self) -> Infallible {
+    async fn ping(&self, heirdom: &Heirdom) -> Infallible {
+        let [mut programs, mut millicores] = <[Peak; 2]>::default();
         loop {
+            let since = Instant::now();
             sleep(PING_EVERY).await;
-            _ = self.outgoing.send(ToStandby::Ping);
+            heirdom.next_ping.fetch_add(1, Ordering::Relaxed);
+            let [count, busy_us] =
+                [&heirdom.programs, &heirdom.busy_us].map(|it| it.swap(0, Ordering::Relaxed));
+            let passed = since.elapsed();
+            _ = self.outgoing.send(ToStandby::Ping(Bequest {
+                rack: heirdom.rack.clone(),
+                programs: programs.handle_sample(count, passed),
+                millicores: millicores
+                    .handle_sample(busy_us / (micros(passed) / 1000).max(1), passed),
+            }));
         }
     }
 }

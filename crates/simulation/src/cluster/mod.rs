@@ -324,6 +324,7 @@ fn limits() -> CheckpointLimits {
     let usual = CheckpointLimits::default();
     CheckpointLimits {
         draft: limit(usual.draft, &[100, 1_000]),
+        rare_draft: usual.rare_draft,
         checkpoint: limit(usual.checkpoint, &[300, 2_000, 20_000]),
         sole_checkpoint: limit(usual.sole_checkpoint, &[300, 2_000, 20_000]),
         sleep_after: chance::millis(100..chance::pick(&[300, 3_000])),

@@ -6,7 +6,7 @@ use driftwood_protocol::holding::Supply;
 use driftwood_protocol::{Epoch, ProgramId};
 use tokio::time::sleep;
 
-use super::rig::{Cluster, KIB, MIB, MINUTE, Owner, PROGRAM, until};
+use super::rig::{Cluster, KIB, MIB, MINUTE, Node, Owner, PROGRAM, until};
 use crate::holder::Standing;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -120,27 +120,31 @@ async fn a_second_standbys_base_leaves_the_link_to_another_owners_only_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_standby_gets_merged_drafts_until_the_first_has_gone() {
+async fn both_standbys_get_each_draft_and_the_first_that_keeps_up_says_how_rare_they_may_be() {
     let cluster = Cluster::new();
     let [a, b, c] = cluster.nodes().await;
+    b.holders.handle_idle_cores(4.1);
+    c.holders.handle_idle_cores(1.1);
     let mut owner = Owner::new(&a, PROGRAM);
     owner.feed(&a, &[&b, &c]);
-    for _ in 0..100 {
-        owner.capture(10 * KIB);
-        sleep(SECOND).await;
-        assert!(b.has(&owner));
-    }
-    until(|| c.has(&owner)).await;
-    c.assert_restores(&owner).await;
-    assert!(a.fed_bytes() < 1_400 * KIB);
-
+    // It uses a fifth of a core. Returns the tenths of a second that its drafts may then be apart.
+    let mut stream = async |standbys: &[&Node]| {
+        for _ in 0..30 {
+            owner.capture(KIB);
+            owner.ownership.handle_run(SECOND / 10);
+            owner.ownership.handle_run(SECOND / 10);
+            sleep(SECOND).await;
+        }
+        assert!(standbys.iter().all(|standby| standby.has(&owner)));
+        let Standing::Fed(allowed) = owner.ownership.standing() else { panic!("it is not fed") };
+        allowed.as_millis() / 100
+    };
+    assert_eq!(stream(&[&b, &c]).await, 58);
+    b.holders.handle_idle_cores(0.0);
+    assert_eq!(stream(&[&b, &c]).await, 0);
     drop(b);
-    sleep(10 * SECOND).await;
-    for _ in 0..4 {
-        owner.capture(10 * KIB);
-        sleep(SECOND).await;
-        assert!(c.has(&owner));
-    }
+    assert_eq!(stream(&[&c]).await, 13);
+    c.assert_restores(&owner).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,7 +170,10 @@ async fn an_heir_goes_on_with_the_surviving_standby_and_a_zombie_takes_nothing_f
         sleep(SECOND / 100).await;
         assert!(c.has(&owner));
     }
-    assert_eq!([zombie.standing(), owner.ownership.standing()], [Standing::Unfed, Standing::Fed]);
+    assert_eq!(
+        [zombie.standing(), owner.ownership.standing()],
+        [Standing::Unfed, Standing::Fed(Duration::ZERO)]
+    );
     c.assert_restores(&owner).await;
 }
 

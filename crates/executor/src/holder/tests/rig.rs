@@ -243,7 +243,7 @@ impl Cluster {
             holders,
             disk,
             platform,
-            peers: Peers::new(self.wires.clone(), Default::default()),
+            peers: Peers::new(self.wires.clone(), Default::default(), "rack".into()),
             address,
             reports: Mutex::new((reports, Vec::new())),
             _task: AbortOnDropHandle::new(tokio::spawn(run)),

@@ -44,7 +44,8 @@ impl Rig {
     }
 
     fn next_for(&mut self, guest: Guest) -> Option<Action> {
-        let around = Conditions { standing: Standing::Fed, ..Conditions::default() };
+        let around =
+            Conditions { standing: Standing::Fed(Duration::ZERO), ..Conditions::default() };
         self.now = self.now.max(self.checkpointer.deadline(&around, guest)?);
         self.checkpointer.handle_timeout(self.now, &around, guest, self.chunks)
     }

@@ -2,6 +2,7 @@
 //! the chain's files to load pages from.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftwood_image as image;
 use driftwood_protocol::control::{self, Memory};
@@ -43,6 +44,8 @@ pub struct Captures {
     heap: Option<Ticket>,
     eviction: Eviction,
     evict_above_percent: u8,
+    /// How long the program had run when its heir was last told.
+    busy: Duration,
 }
 
 impl Captures {
@@ -71,10 +74,15 @@ impl Captures {
             heap: None,
             eviction: Eviction::default(),
             evict_above_percent,
+            busy: Duration::ZERO,
         }
     }
 
-    pub fn standing(&self) -> Standing {
+    /// That of a program that has run for `busy` in all.
+    pub fn standing(&mut self, busy: Duration) -> Standing {
+        if busy > self.busy {
+            self.ownership.handle_run(busy - std::mem::replace(&mut self.busy, busy));
+        }
         self.ownership.standing()
     }
 

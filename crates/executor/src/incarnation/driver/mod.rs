@@ -164,7 +164,8 @@ impl Driver {
     async fn run_until_ended(&mut self) {
         let (mut now, mut inputs) = (self.ports.clock.uptime(), 0);
         while !self.incarnation.has_ended() {
-            self.incarnation.set_conditions(self.captures.standing(), self.ports.platform.memory());
+            let standing = self.captures.standing(self.incarnation.usage().busy);
+            self.incarnation.set_conditions(standing, self.ports.platform.memory());
             while self.incarnation.deadline().is_some_and(|deadline| deadline <= now) {
                 let meters = &self.ports.restorer.layers.meters;
                 self.incarnation.set_store_down(meters.is_whole_store_down());

@@ -8,15 +8,13 @@ use std::time::Duration;
 use driftwood_net::{Inbound, Outbound};
 use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::forwarding::{Item, Run};
-use driftwood_protocol::timeouts::STALL_MAX;
+use driftwood_protocol::timeouts::{FORWARDED_KEPT_FOR, STALL_MAX};
 use driftwood_protocol::{Boot, Position};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::log::batch::Chunk;
 
-/// By the owner's clock, which stops when it dies. A second standby's drafts are less far apart.
-pub const KEPT_FOR: Duration = Duration::from_secs(8);
 /// All owners together get one part in so many of the executor's memory.
 const MEMORY_PER_KEPT: u64 = 32;
 const KEPT_BYTES_MIN: u64 = 4 << 20;
@@ -120,7 +118,7 @@ impl Excerpts {
                 }
             }
         }
-        let oldest = written_at.saturating_sub(KEPT_FOR);
+        let oldest = written_at.saturating_sub(FORWARDED_KEPT_FOR);
         while let Some(old) =
             self.arrivals.pop_front_if(|it| self.bytes > bytes_max || it.written_at < oldest)
         {

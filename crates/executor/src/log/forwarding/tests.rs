@@ -1,8 +1,9 @@
 use bytes::Bytes;
+use driftwood_protocol::timeouts::FORWARDED_KEPT_FOR;
 use driftwood_protocol::{Epoch, ProgramId};
 use proptest::prelude::*;
 
-use super::received::{Excerpts, KEPT_FOR};
+use super::received::Excerpts;
 use super::routes::PENDING_BYTES_MAX;
 use super::*;
 
@@ -56,7 +57,7 @@ fn a_sleeper_is_covered_from_its_last_chunk_on_however_late_its_standby_came() {
     pair.write(&[1], 10);
     [0, 1].into_iter().for_each(|it| pair.routes.set_standbys(id(it), &["a"]));
     for _ in 0..100 {
-        pair.now += KEPT_FOR / 4;
+        pair.now += FORWARDED_KEPT_FOR / 4;
         pair.write(&[1], 10);
         pair.send(false, u64::MAX);
     }
@@ -93,7 +94,7 @@ proptest! {
                 2..5 => pair.routes.set_standbys(id(program), &["a"]),
                 5..10 => pair.write(&[program, other], 100),
                 10 if program == other => pair.write(&[program], PENDING_BYTES_MAX),
-                11 => pair.now += KEPT_FOR / 2,
+                11 => pair.now += FORWARDED_KEPT_FOR / 2,
                 12 => {
                     _ = pair.routes.poll_run(Boot(1), "a", false);
                     pair.send(true, u64::MAX);
