@@ -49,6 +49,7 @@ COLUMNS = {
     "p99": "p99 of users",
     "live": "last live",
     "one": "a standby",
+    "usable": "two usable",
     "all": "all standbys",
     "requests": "requests/min",
 }
@@ -127,11 +128,23 @@ def stay_calm(cluster: Cluster, minutes: float, programs: int) -> None:
 
 def follow(programs: Programs, fault_at: float, seconds: float) -> Figures:
     """Waits until the programs are protected again, and for `seconds` at least."""
-    figures, began = {}, time.time()
+    figures: Figures = {}
+    began = time.time()
     time.sleep(1.5)  # Until the verdict, the controller still counts on the lost standbys.
-    for name, condition in [("one", programs.have_a_standby), ("all", programs.have_all_standbys)]:
-        is_met = until(condition, began + 60 - time.time())
-        figures[name] = time.time() - fault_at if is_met else float("inf")
+    awaited = {
+        "one": programs.have_a_standby,
+        "usable": programs.have_two_usable_standbys,
+        "all": programs.have_all_standbys,
+    }
+
+    def are_all_met() -> bool:
+        for name, condition in awaited.items():
+            if name not in figures and condition():
+                figures[name] = time.time() - fault_at
+        return len(figures) == len(awaited)
+
+    until(are_all_met, began + 60 - time.time())
+    figures = dict.fromkeys(awaited, float("inf")) | figures
     time.sleep(max(0, began + seconds - time.time()))
     return figures
 
@@ -255,7 +268,7 @@ def summarize(results: dict[tuple[str, Path], list[Figures | None]]) -> None:
     for (case, checkout), runs in results.items():
         row = [case, checkout.name]
         for name in COLUMNS:
-            digits = 0 if name in ("one", "all") else 2
+            digits = 0 if name in ("one", "usable", "all") else 2
             row.append(" ".join(f"{it[name]:.{digits}f}" for it in runs if it and name in it))
         table.append([*row, f"{runs.count(None)} FAILED" if None in runs else ""])
     widths = [max(map(len, column)) for column in zip(*table, strict=True)]

@@ -60,6 +60,11 @@ class Programs:
         answers = (self.cluster.ask(f"programs/lab-{n}") for n in range(self.count))
         return all(it and it["state"] != "recovering" and it.get("ready_standbys") for it in answers)
 
+    def have_two_usable_standbys(self) -> bool:
+        """Before level 4, only a ready standby could take over."""
+        usable = (it.get("usable_standbys") or it.get("ready_standbys") or [] for it in self.inspect())
+        return sum(len(it) >= 2 for it in usable) == self.count
+
     def are_settled(self) -> bool:
         if not self.have_all_standbys():
             return False

@@ -2,7 +2,7 @@
 
 use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::param::clock_ticks_per_second;
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -59,23 +59,6 @@ fn usage(folder: &Path) -> Option<Duration> {
         let micros = stat.lines().find_map(|line| line.strip_prefix("usage_usec "))?;
         micros.parse().ok().map(Duration::from_micros)
     })
-}
-
-/// The cores' idle time, and when that was read.
-pub struct IdleCores(Option<(Instant, Duration)>);
-
-impl IdleCores {
-    pub fn new() -> Self {
-        Self(read_affinity().map(|(_, idle)| (Instant::now(), idle)))
-    }
-
-    /// On average since the last call, and rounded. Nothing if the kernel does not say.
-    pub fn measure(&mut self) -> Option<usize> {
-        let ((since, before), (now, idle)) = (std::mem::replace(self, Self::new()).0?, self.0?);
-        let (idle_ms, passed_ms) =
-            (idle.checked_sub(before)?.as_millis(), (now - since).as_millis());
-        (idle_ms + passed_ms / 2).checked_div(passed_ms)?.try_into().ok()
-    }
 }
 
 /// How many cores this thread may run on, and for how long in all they have been idle.

@@ -10,6 +10,8 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+const BYTES_PER_CORE_SECOND: f64 = 100e6;
+
 /// Clocks, entropy, memory and threads. Workers must read the same uptime as the executor does.
 pub trait Platform: World + 'static {
     /// How many things it can compute at once.
@@ -20,9 +22,9 @@ pub trait Platform: World + 'static {
         None
     }
 
-    /// How many of those have lately had nothing to do, if that is known.
-    fn idle_cores(&self) -> Option<usize> {
-        None
+    /// How much of a chain one core can merge, encrypt and send in a second, or verify and write, with some to spare.
+    fn bytes_per_core_second(&self) -> f64 {
+        BYTES_PER_CORE_SECOND
     }
 
     /// Whether so little memory is free that no new program should come here.
@@ -122,6 +124,7 @@ pub mod tests {
         pub memory: Mutex<Memory>,
         /// While there is this queue, jobs wait in it.
         pub held_jobs: Mutex<Option<Vec<Job>>>,
+        pub bytes_per_core_second: Mutex<Option<f64>>,
     }
 
     impl FakePlatform {
@@ -147,6 +150,10 @@ pub mod tests {
     impl Platform for FakePlatform {
         fn cores(&self) -> usize {
             1
+        }
+
+        fn bytes_per_core_second(&self) -> f64 {
+            self.bytes_per_core_second.lock().unwrap_or(BYTES_PER_CORE_SECOND)
         }
 
         fn is_short_of_memory(&self) -> bool {

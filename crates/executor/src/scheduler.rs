@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use driftwood_protocol::control::Memory;
 use parking_lot::Mutex;
@@ -50,10 +51,10 @@ pub enum Work {
     StoreCall,
     /// Uploading a heap.
     Upload,
-    /// Sending a base or a heap to a standby that its program cannot do without.
+    /// Sending a standby what it needs to take over.
     Seed,
-    /// The same for one that has another standby.
-    SpareSeed,
+    /// Sending it what the store has too.
+    Base,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +78,7 @@ impl Work {
         Self::StoreCall,
         Self::Upload,
         Self::Seed,
-        Self::SpareSeed,
+        Self::Base,
     ];
 
     /// What it uses, and how many of its kind may run at once.
@@ -88,11 +89,12 @@ impl Work {
             Self::Prefetch => (Resource::Cpu, cores / 4),
             Self::Bulk => (Resource::Cpu, cores / 2),
             Self::Heap => (Resource::Memory, HEAPS_MAX),
-            Self::Maintenance | Self::History => (Resource::Cpu, 2),
+            Self::Maintenance => (Resource::Cpu, 2),
+            Self::History => (Resource::Cpu, 1),
             Self::Download => (Resource::Store, 6),
             Self::StoreCall => (Resource::Store, STORE_CALLS_MAX),
             Self::Upload => (Resource::Store, 2),
-            Self::Seed | Self::SpareSeed => (Resource::Peers, SEEDS_MAX),
+            Self::Seed | Self::Base => (Resource::Peers, SEEDS_MAX),
         }
     }
 }
@@ -100,7 +102,6 @@ impl Work {
 /// The rule. Requests of one kind start in the order that they were made.
 struct RunQueue {
     cores: usize,
-    idle_cores: Option<usize>,
     last_number: u64,
     waiting: BTreeSet<(Work, u64)>,
     running: [usize; Work::ALL.len()],
@@ -141,10 +142,6 @@ impl RunQueue {
     /// One of each kind may always run, so that none starves.
     fn has_room(&self, work: Work) -> bool {
         let (resource, limit) = work.limit(self.cores);
-        // Sending runs ahead of guests, and takes up to a core. See `journal/losing-a-full-rack.md`.
-        let idle_cores =
-            self.idle_cores.filter(|_| matches!(work, Work::SpareSeed | Work::History));
-        let limit = idle_cores.map_or(limit, |idle| idle.min(limit));
         let sharing = Work::ALL.into_iter().filter(|other| other.limit(self.cores).0 == resource);
         let in_use: usize = sharing.map(|other| self.running[other as usize]).sum();
         let capacity = match resource {
@@ -176,13 +173,7 @@ pub struct Ticket {
 impl Scheduler {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         let (waiting, running) = Default::default();
-        let queue = RunQueue {
-            cores: platform.cores(),
-            idle_cores: None,
-            last_number: 0,
-            waiting,
-            running,
-        };
+        let queue = RunQueue { cores: platform.cores(), last_number: 0, waiting, running };
         let state = Arc::new(Mutex::new((queue, BTreeMap::new())));
         Self { state, huge_layer: Arc::new(Semaphore::new(1)), platform }
     }
@@ -190,6 +181,11 @@ impl Scheduler {
     /// The executor's.
     pub fn memory(&self) -> Memory {
         self.platform.memory()
+    }
+
+    /// How long a core takes over so many bytes of a chain.
+    pub fn core_time(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.platform.bytes_per_core_second())
     }
 
     /// How many of this kind have started, and have yet to end.
@@ -235,9 +231,7 @@ impl Scheduler {
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut RunQueue, &mut BTreeMap<u64, Waker>) -> T) -> T {
-        let idle_cores = self.platform.idle_cores();
         let (queue, wakers) = &mut *self.state.lock();
-        queue.idle_cores = idle_cores;
         let result = change(queue, wakers);
         while let Some(number) = queue.poll_start() {
             wakers.remove(&number).into_iter().for_each(Waker::wake);
@@ -293,7 +287,7 @@ mod tests {
 
     fn queue_with(requests: &[(Work, usize)]) -> RunQueue {
         let (waiting, running) = Default::default();
-        let mut queue = RunQueue { cores: 8, idle_cores: None, last_number: 0, waiting, running };
+        let mut queue = RunQueue { cores: 8, last_number: 0, waiting, running };
         for &(work, count) in requests {
             (0..count).for_each(|_| _ = queue.request(work));
         }
@@ -314,18 +308,6 @@ mod tests {
         let queue = queue_with(&[(Work::Bulk, 9), (Work::Draft, 9), (Work::Restore, 30)]);
         let running = [Work::Restore, Work::Draft, Work::Bulk].map(|it| queue.running[it as usize]);
         assert_eq!(running, [30, 1, 1]);
-    }
-
-    #[test]
-    fn second_standbys_are_seeded_with_idle_cores_but_only_standbys_in_any_case() {
-        let mut queue = RunQueue { idle_cores: Some(0), ..queue_with(&[]) };
-        [Work::Seed, Work::SpareSeed].repeat(9).into_iter().for_each(|it| _ = queue.request(it));
-        for (idle_cores, spare_seeds) in [(0, 1), (2, 2), (8, SEEDS_MAX)] {
-            queue.idle_cores = Some(idle_cores);
-            while queue.poll_start().is_some() {}
-            let running = [Work::Seed, Work::SpareSeed].map(|it| queue.running[it as usize]);
-            assert_eq!(running, [SEEDS_MAX, spare_seeds]);
-        }
     }
 
     #[test]

@@ -334,6 +334,7 @@ impl Supervisor {
             self.ports.restorer.layers.cache.suspect_slowness(stuck);
         }
         (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
+        self.holders.handle_load(vitals.pressure.load);
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);

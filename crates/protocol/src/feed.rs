@@ -10,8 +10,8 @@
 //!      ◀─ Has ─────────────────────────────────
 //! ```
 //!
-//! One connection serves all the programs that two executors share. Each has one offer under way at a
-//! time, so one program's drafts pass between the pieces of another's base. Every offer and every answer
+//! One connection serves all the programs that two executors share. Each has two lanes, one for its newest parts and
+//! one for its base, with one offer under way in each. So drafts pass between the pieces of a base. Every offer and every answer
 //! states a level, so a new connection goes on where the last one broke.
 //!
 //! Every cluster counts its programs from 1, so an owner hangs up on a standby of another cluster.
@@ -104,12 +104,10 @@ pub struct Bequest {
 pub struct Offer {
     /// Who sends it, having perhaps inherited the chain from an earlier incarnation.
     pub sender: Incarnation,
-    /// The chain.
-    pub outline: Outline,
+    /// The chain. An offer without it is in the base's lane.
+    pub outline: Option<Outline>,
     /// Some of what the standby lacks: the part, an offset in it, and the bytes from there.
     pub piece: Option<(Label, u64, Bytes)>,
-    /// Whether that is bulk, for a program that has no other standby.
-    pub is_urgent: bool,
 }
 
 /// From a standby to an owner.
@@ -126,12 +124,14 @@ pub enum ToOwner {
 /// What a standby has of one program.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Has {
-    /// The captures that a part may build on.
+    /// The captures below which it wants nothing more. A part may build on any of them.
     pub moments: Vec<Moment>,
-    /// A part that is on its way, and how many of its bytes have come.
+    /// Those of its captures that rest on stored layers which it lacks. A part may build on these too.
+    pub on_the_store: Vec<Moment>,
+    /// A part that is on its way in the offer's lane, and how many of its bytes have come.
     pub partial: Option<(Label, u64)>,
     /// Whether it has the memory to begin another.
     pub has_memory: bool,
-    /// Whether any owner is making it urgent offers, to which the others are to leave its link.
-    pub is_pressed: bool,
+    /// How long after this piece of a base the next may follow.
+    pub pause: Duration,
 }

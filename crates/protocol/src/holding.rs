@@ -92,6 +92,9 @@ pub enum Supply {
     NoRoom,
     /// No owner is in touch. It grows only by the checkpoints that `Order::Hold` names.
     Unfed,
+    /// It keeps up with all of this incarnation's chain that is newer than the stored checkpoint, and is getting the
+    /// rest. It can take over, with the help of a holder or the store, but it is no copy of the program.
+    Usable(Epoch),
 }
 
 /// Whether most of so many bytes are of no use to a program whose whole state is in the `stored` layers, as

@@ -30,6 +30,7 @@ mod overload;
 mod peers;
 mod quiet_links;
 mod scenario;
+mod second_loss;
 mod short_links;
 mod stores;
 mod traces;

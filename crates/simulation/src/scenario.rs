@@ -78,6 +78,8 @@ pub enum Scenario {
     LastCopy(Risk),
     /// Two of a program's holders are lost together while the store is out, and stalls are not excused. Or all three are.
     LostHolders,
+    /// A program's owner is lost while its new standbys lack the base, with the store out or not.
+    SecondLoss,
     /// Controllers, the metadata or the store are out for long, which no live program may notice.
     Outages,
     /// The store goes out just as an upgrade asks a program for its state, and nothing else goes wrong.
@@ -137,6 +139,7 @@ impl Scenario {
                 | Self::ChangesOfLimits
                 | Self::LastCopy(_)
                 | Self::LostHolders
+                | Self::SecondLoss
                 | Self::Outages
                 | Self::RestartAtRackLoss
                 | Self::MovesOutOfReach
@@ -169,13 +172,14 @@ impl Scenario {
                 Some(2 * MANY_RELAYS + 1)
             }
             Self::LostHolders | Self::QuietLinks | Self::LastCopy(Risk::FreshFork) => Some(5),
+            Self::SecondLoss => Some(6),
             _ => None,
         }
     }
 
     fn caches(self) -> Caches {
         match self {
-            Self::LostHolders => Caches::All,
+            Self::LostHolders | Self::SecondLoss => Caches::All,
             Self::Outages => Caches::AllButTheFirst,
             Self::LastCopy(risk) => risk.caches(),
             _ => Caches::Most,
@@ -183,7 +187,12 @@ impl Scenario {
     }
 
     fn limits(self, drawn: CheckpointLimits) -> CheckpointLimits {
-        if let Self::LastCopy(risk) = self { risk.limits(drawn) } else { drawn }
+        match self {
+            Self::LastCopy(risk) => risk.limits(drawn),
+            // A sleeper needs only one standby.
+            Self::SecondLoss => CheckpointLimits { sleep_after: Duration::from_hours(1), ..drawn },
+            _ => drawn,
+        }
     }
 
     fn draw() -> Self {
@@ -217,6 +226,7 @@ impl FromStr for Scenario {
             Self::ChangesAmidDamage,
             Self::ChangesOfLimits,
             Self::LostHolders,
+            Self::SecondLoss,
             Self::Outages,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
@@ -278,8 +288,10 @@ pub async fn play(scenario: Option<Scenario>) {
         scenario.limits(it)
     });
     cluster.history().caches = scenario.caches();
-    cluster.history().all_listen =
-        matches!(scenario, Scenario::LastCopy(Risk::FreshFork) | Scenario::Outages);
+    cluster.history().all_listen = matches!(
+        scenario,
+        Scenario::LastCopy(Risk::FreshFork) | Scenario::Outages | Scenario::SecondLoss
+    );
     cluster.history().has_resuming_users = has_resuming_users;
     cluster.history().has_resuming_model = has_resuming_model;
     cluster.history().keeping = keeping;
@@ -368,6 +380,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             crate::lost_holders::play(operator).await;
             false
         }
+        Scenario::SecondLoss => crate::second_loss::play(operator).await,
         Scenario::Outages => {
             outages::play(operator).await;
             false
@@ -431,6 +444,7 @@ async fn replace_amid_faults(operator: &Operator) -> bool {
 /// Returns whether a disk was lost.
 async fn random_faults(operator: &Operator, only: Option<Fault>) -> bool {
     operator.cluster.history().has_random_faults = true;
+    operator.cluster.history().has_slow_bases = chance::one_in(3);
     let length = chance::millis(2_000..if only.is_some() { 6_000 } else { 12_000 });
     let random_faults =
         tokio::spawn(Nemesis::new(operator.cluster.clone()).random_faults(now() + length, only));
@@ -438,6 +452,7 @@ async fn random_faults(operator: &Operator, only: Option<Fault>) -> bool {
     timeout(length, issue_random_commands(operator, gap_ms, only.is_none())).await;
     let has_lost_disk = random_faults.await.expect("it does not panic");
     operator.cluster.history().has_random_faults = false;
+    operator.cluster.history().has_slow_bases = false;
     has_lost_disk
 }
 

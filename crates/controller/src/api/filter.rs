@@ -93,7 +93,8 @@ impl Filter for ProgramView {
 impl Filter for Inspection {
     fn filter(&mut self, grant: &Grant) -> bool {
         pass!(self => Inspection {
-            module, started_at_ms, standby, standbys, ready_standbys, recovery, slow_replay, past;
+            module, started_at_ms, standby, standbys, ready_standbys, usable_standbys,
+            recovery, slow_replay, past;
             program, history
         });
         history.filter(grant) && program.filter(grant)

@@ -237,8 +237,12 @@ impl Cluster {
         let count = Some(self.fleet.count_with_unready_standby()).filter(|it| *it > 0)?;
         let behind = self.fleet.executors().values().filter(|it| !it.unready().is_empty());
         let names: BTreeSet<_> = behind.clone().map(|it| &it.name).collect();
+        let meanwhile = match self.fleet.count_lacking_only_bases() {
+            0 => String::new(),
+            able => format!(" ({able} can fail over meanwhile, as long as the store is up)"),
+        };
         Some(format!(
-            "{} for a standby to get a copy: if that lasts, check the network, the disk and \
+            "{} for a standby to get a copy{meanwhile}: if that lasts, check the network, the disk and \
              `--cache-gib` of {}",
             programs_wait(count),
             Names::from_iter(names).list()?

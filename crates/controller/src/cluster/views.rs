@@ -143,6 +143,9 @@ impl Cluster {
             ready_standbys: (program.standbys().iter().filter(|it| it.is_ready()))
                 .map(|it| self.name_of(it.host))
                 .collect(),
+            usable_standbys: (program.standbys().iter().filter(|it| it.is_usable()))
+                .map(|it| self.name_of(it.host))
+                .collect(),
             recovery: program.recovery,
             slow_replay: program.slow_replay.clone(),
             past: saved.past.clone(),

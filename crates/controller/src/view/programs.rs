@@ -114,6 +114,9 @@ pub struct Inspection {
     /// Those of them that have all of it, and keep up.
     #[serde(default)]
     pub ready_standbys: Vec<String>,
+    /// Those that keep up, and so can take over. One that is not ready would read the rest from a holder or the store.
+    #[serde(default)]
+    pub usable_standbys: Vec<String>,
     /// What it took to bring the running incarnation to life.
     pub recovery: Option<Recovery>,
     /// Where its replay has long been computing, if that is what it waits for.

@@ -41,6 +41,8 @@ pub struct Chain {
     pub outline: Outline,
     /// The top of the part that the owner sent last, on which its next will build.
     pub received: Option<Moment>,
+    /// The same in the base's lane, until the chain is whole.
+    pub received_base: Option<Moment>,
     /// Where transfers to standbys will end, and where replicas began. Were those merged away, the work
     /// would have to start again.
     pins: Vec<Weak<Moment>>,
@@ -111,6 +113,13 @@ impl Paths {
     /// Whether the chain that ends there needs nothing of the store.
     pub fn is_here(&self, moment: Moment) -> bool {
         self.0.get(&moment).is_some_and(|(cost, _)| cost.stored_bytes == 0)
+    }
+
+    /// Whether the holder has that capture, but needs the store for some of what lies below.
+    pub fn rests_on_store(&self, moment: Moment) -> bool {
+        self.0
+            .get(&moment)
+            .is_some_and(|(cost, part)| cost.stored_bytes > 0 && part.stored_layer().is_none())
     }
 
     pub fn is_on_disk(&self, moment: Moment) -> bool {
@@ -209,7 +218,10 @@ impl Chain {
     pub fn prune(&mut self, paths: &Paths, is_final: bool) -> Files {
         let newest = [Paths::is_here, Paths::is_on_disk]
             .map(|is_fit| paths.moments().rfind(|it| !is_final && is_fit(paths, *it)));
-        let tops = newest.into_iter().chain([self.outline.tip, self.received]).flatten();
+        let tops = newest
+            .into_iter()
+            .chain([self.outline.tip, self.received, self.received_base])
+            .flatten();
         let mut needed = BTreeSet::new();
         let pinned = self.pins.iter().filter_map(Weak::upgrade).map(|pin| *pin);
         for top in tops.chain(self.kept_tops()).chain(pinned) {
@@ -257,7 +269,7 @@ impl Chain {
     /// Forgets all but its files.
     pub fn leave_memory(&mut self) {
         self.parts.retain(Part::is_on_disk);
-        (self.outline, self.received) = Default::default();
+        (self.outline, self.received, self.received_base) = Default::default();
     }
 
     /// Drops from memory what the store has too.
@@ -271,31 +283,17 @@ impl Chain {
     /// What to do next with a disk that has `room_bytes`.
     pub fn next_job(&self, paths: &Paths, room_bytes: u64, may_download: bool) -> Option<Job> {
         let has_room = self.lacking_bytes(paths) <= room_bytes;
-        [self.received, self.outline.tip].into_iter().flatten().find_map(|top| {
-            let path = paths.to(top)?;
-            let write = self.unsettled(&path, may_download);
-            let write = write.or_else(|| self.obsolete(&path, room_bytes));
-            let write = write.or_else(|| self.compactable(&path, room_bytes)).filter(|_| has_room);
-            let shrink = || self.shrinkable(&path).map(|run| Job::Shrink(run.into()));
-            write.map(|run| Job::Write(run.into())).or_else(shrink)
-        })
-    }
-
-    /// The next parts for a standby that has `moments`, which are to be sent as one. One that is being seeded
-    /// does without the fallback, which would make its chain much longer.
-    pub fn run_after(&self, paths: &Paths, moments: &[Moment]) -> Option<Vec<Part>> {
-        let path = paths.to(self.outline.tip?)?;
-        let had = path.iter().rposition(|part| moments.contains(&part.label.top));
-        let lacking = &path[had.map_or(0, |index| index + 1)..];
-        let mut runs = lacking.chunk_by(|below, _| {
-            let top = below.label.top;
-            let ends = [self.stored_top(), self.outline.storing, self.outline.settled];
-            !ends.contains(&Some(top)) && self.required().all(|it| it.top() != Some(top))
-        });
-        let run = first_few(runs.next()?);
-        // Merging a little into much would cost more than sending it.
-        let is_most = |part: &Part| part.label.bytes > (total_bytes(run) / 3 * 2).max(1 << 20);
-        Some(run[..run.iter().position(is_most).map_or(run.len(), |index| index.max(1))].into())
+        [self.received, self.outline.tip, self.received_base].into_iter().flatten().find_map(
+            |top| {
+                let path = paths.to(top)?;
+                let write = self.unsettled(&path, may_download);
+                let write = write.or_else(|| self.obsolete(&path, room_bytes));
+                let write =
+                    write.or_else(|| self.compactable(&path, room_bytes)).filter(|_| has_room);
+                let shrink = || self.shrinkable(&path).map(|run| Job::Shrink(run.into()));
+                write.map(|run| Job::Write(run.into())).or_else(shrink)
+            },
+        )
     }
 
     fn unsettled_bytes(&self, paths: &Paths, settled: Option<Moment>) -> u64 {
@@ -394,7 +392,7 @@ impl Chain {
 }
 
 /// As many as are worth merging at once, and at least one.
-fn first_few(run: &[Part]) -> &[Part] {
+pub fn first_few(run: &[Part]) -> &[Part] {
     let fitting = (1..=run.len()).take_while(|count| total_bytes(&run[..*count]) <= RUN_BYTES_MAX);
     &run[..fitting.last().unwrap_or(1)]
 }

@@ -17,10 +17,10 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::feed::BULK_FROM_BYTES;
-use super::held::{Duty, Line};
+use super::held::{Duty, Lane, Line};
 use super::part::{Part, Place};
 use super::peer::{SILENCE_MAX, send_all};
+use super::sending::BULK_FROM_BYTES;
 use super::{Entry, Holders};
 use crate::log::forwarding::Received;
 use crate::scheduler::{LARGE_BYTES, Work};
@@ -31,8 +31,6 @@ const IN_MEMORY_BYTES_MAX: u64 = 4 << 30;
 const PART_BYTES_MAX: u64 = 16 << 30;
 /// A larger part is verified on another thread, so that other tasks get their turns.
 const VERIFIED_IN_PLACE_BYTES_MAX: usize = 1 << 20;
-/// Longer than from one piece to the next.
-const PRESSED_FOR: Duration = Duration::from_millis(300);
 
 /// The connections that other executors make. It outlasts a boot.
 pub struct Calls(Mutex<BoxStream<'static, (Call, Inbound, Outbound)>>);
@@ -108,24 +106,21 @@ impl Holders {
         }
     }
 
-    async fn handle_offer(
-        &self,
-        number: u64,
-        Offer { sender, outline, piece, is_urgent }: Offer,
-        line: &Line,
-    ) {
+    async fn handle_offer(&self, number: u64, offer: Offer, line: &Line) {
+        let (lane, Offer { sender, outline, piece }) = (Lane::of(&offer), offer);
         let Incarnation { program, epoch } = sender;
+        let base = piece.as_ref().filter(|_| lane == Lane::Base);
+        let pause = base.map_or(Duration::ZERO, |(.., bytes)| self.pace_receiving(bytes.len()));
         if piece.as_ref().is_some_and(|(_, offset, _)| *offset >= BULK_FROM_BYTES) {
             self.until_unhushed().await;
-        }
-        if is_urgent {
-            self.shared.book.lock().last_urgent_offer_at = Some(Instant::now());
         }
         // What it has of a part that the owner has given up must not count against the next.
         if piece.as_ref().is_some_and(|(it, offset, _)| *offset == 0 && !self.has_memory(it.bytes))
         {
             self.change(program, |entry| match &mut entry.held.duty {
-                Duty::Standby(standby) if standby.epoch <= epoch => standby.partial = None,
+                Duty::Standby(standby) if standby.epoch <= epoch => {
+                    standby.partials[lane as usize] = None
+                }
                 _ => {}
             });
         }
@@ -136,22 +131,31 @@ impl Holders {
         let refused_bytes = if piece.is_none() { offered_bytes } else { 0 };
         let whole = self.change(program, |Entry { held, .. }| {
             let Duty::Standby(standby) = &mut held.duty else { return None };
-            standby.handle_offer(epoch, line).then(|| held.chain.outline = outline)?;
+            match outline {
+                Some(outline) => {
+                    standby.handle_offer(epoch, line).then(|| held.chain.outline = outline)?
+                }
+                None => standby.is_fed_by(epoch).then_some(())?,
+            }
             let (label, offset, bytes) = piece?;
-            Some((label, standby.handle_piece(label, offset, &bytes)?))
+            Some((label, standby.handle_piece(lane, label, offset, &bytes)?))
         });
         if let Some((label, object)) = whole {
             match self.verify_received(object).await {
                 Ok(object) => self.change(program, |Entry { held, .. }| {
                     if matches!(&held.duty, Duty::Standby(standby) if standby.epoch == epoch) {
                         held.chain.add(Part { label, place: Place::Memory(object) });
-                        held.chain.received = Some(label.top);
+                        match lane {
+                            Lane::Newest => held.chain.received = Some(label.top),
+                            Lane::Base => held.chain.received_base = Some(label.top),
+                        }
                     }
                 }),
                 Err(error) => tracing::warn!(%program, %error, "its owner has sent a bad part"),
             }
         }
-        _ = line.send(ToOwner::Has(program, number, self.has_for(sender, refused_bytes)));
+        let has = self.has_for(sender, lane, refused_bytes).map(|has| Has { pause, ..has });
+        _ = line.send(ToOwner::Has(program, number, has));
     }
 
     /// A user may soon be waiting for it, so that is urgent.
@@ -165,17 +169,19 @@ impl Holders {
     fn has_for(
         &self,
         Incarnation { program, epoch }: Incarnation,
+        lane: Lane,
         refused_bytes: u64,
     ) -> Option<Has> {
         let (has_memory, book) = (self.has_memory(refused_bytes), self.shared.book.lock());
         let Entry { held, is_out_of_room, .. } = &**book.entries.get(&program)?;
         let Duty::Standby(standby) = &held.duty else { return None };
-        let stored = if *is_out_of_room { &held.chain.outline.stored[..] } else { &[] };
-        (standby.epoch == epoch).then(|| Has {
-            moments: held.chain.paths(stored).moments().collect(),
-            partial: standby.partial.as_ref().map(|it| (it.0, it.1.size() as u64)),
+        let paths = held.chain.paths(&held.chain.outline.stored);
+        standby.is_fed_by(epoch).then(|| Has {
+            moments: paths.moments().filter(|it| *is_out_of_room || paths.is_here(*it)).collect(),
+            on_the_store: paths.moments().filter(|it| paths.rests_on_store(*it)).collect(),
+            partial: standby.partials[lane as usize].as_ref().map(|it| (it.0, it.1.size() as u64)),
             has_memory,
-            is_pressed: book.last_urgent_offer_at.is_some_and(|at| at.elapsed() < PRESSED_FOR),
+            pause: Duration::ZERO,
         })
     }
 

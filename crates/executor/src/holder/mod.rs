@@ -15,6 +15,7 @@ mod feed;
 mod giving_way;
 mod held;
 mod inheritance;
+mod lack;
 mod lending;
 mod listener;
 mod ownership;
@@ -23,7 +24,9 @@ mod peer;
 mod proof;
 mod reading;
 mod scrub;
+mod sending;
 mod spare;
+mod throttle;
 mod upkeep;
 mod window;
 
@@ -39,6 +42,7 @@ use driftwood_protocol::control::{Incarnation, LIST_ITEMS_MAX, Report};
 use driftwood_protocol::feed::ToOwner;
 use driftwood_protocol::holding::{Holding, Leftover, Moment, Supply};
 use driftwood_protocol::keep::KeepList;
+use driftwood_protocol::pressure::Load;
 use driftwood_protocol::{History, ProgramId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -55,6 +59,7 @@ pub use self::peer::{Peers, dial};
 pub use self::proof::RelyOn;
 pub use self::reading::Opened;
 pub use self::spare::Spare;
+use self::throttle::Throttle;
 use crate::layers::Layers;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -101,8 +106,9 @@ struct Book {
     /// How much of that is heaps that are on their way.
     arriving_heap_bytes: u64,
     hush: Option<Range<Instant>>,
-    last_urgent_offer_at: Option<Instant>,
     inheritance: Inheritance,
+    sent_bases: Throttle,
+    received_bases: Throttle,
 }
 
 #[derive(Default)]
@@ -233,6 +239,13 @@ impl Holders {
         self.shared.book.lock().inheritance.handle_idle_cores(cores);
     }
 
+    /// The executor's load sets the pace of bases.
+    pub fn handle_load(&self, load: Load) {
+        let book = &mut *self.shared.book.lock();
+        book.sent_bases.handle_load(load);
+        book.received_bases.handle_load(load);
+    }
+
     /// A program is being taken over here, and needs the link and the cores more than seeding does.
     pub fn hush(&self) {
         let (book, now) = (&mut *self.shared.book.lock(), Instant::now());
@@ -334,10 +347,10 @@ impl Holders {
         }
         let Backlog { bytes, is_out_of_room, .. } = review.backlog;
         if let Duty::Standby(standby) = &entry.held.duty {
-            let arriving_bytes = standby.partial.as_ref().map_or(0, |it| it.0.bytes);
-            entry.standby_bytes = bytes + arriving_bytes;
+            let arriving = || standby.partials.iter().flatten().map(|it| it.0.bytes);
+            entry.standby_bytes = bytes + arriving().sum::<u64>();
             entry.arriving_heap_bytes =
-                if arriving_bytes > crate::scheduler::LARGE_BYTES { arriving_bytes } else { 0 };
+                arriving().filter(|bytes| *bytes > crate::scheduler::LARGE_BYTES).sum();
             book.arriving_heap_bytes += entry.arriving_heap_bytes;
             book.standby_bytes += entry.standby_bytes;
         }

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::held::Lane;
 use super::inheritance::Peak;
 use super::watch;
 use super::window::Window;
@@ -38,7 +39,7 @@ pub struct Peers {
 
 pub struct Peer {
     pub(super) address: String,
-    /// Of each urgency, one program at a time is seeded, so that a slow standby takes few of the seats.
+    /// In each lane, one program at a time is seeded, so that a slow standby takes few of the seats.
     pub(super) seeding: [tokio::sync::Mutex<()>; 2],
     pub(super) window: Mutex<Window>,
     connection: watch::Receiver<Option<Arc<Connection>>>,
@@ -60,11 +61,13 @@ struct Heirdom {
 }
 
 struct Connection {
-    /// Each program has one offer under way, which bounds this.
+    /// Each program has one offer under way in each lane, which bounds this.
     outgoing: mpsc::UnboundedSender<ToStandby>,
-    /// The number of the last offer, and each program's last.
-    offers: Mutex<(u64, BTreeMap<ProgramId, Asked>)>,
+    /// The number of the last offer, and each program's last in each lane.
+    offers: Mutex<(u64, Offers)>,
 }
+
+type Offers = BTreeMap<(ProgramId, Lane), Asked>;
 
 struct Asked {
     number: u64,
@@ -149,17 +152,19 @@ impl Peer {
             let (number, offers) = &mut *connection.offers.lock();
             *number += 1;
             let asked = Asked { number: *number, answer: Some(answer), holds };
-            offers.insert(offer.sender.program, asked);
+            offers.insert((offer.sender.program, Lane::of(&offer)), asked);
             connection.outgoing.send(ToStandby::Offer(*number, Box::new(offer))).ok()?;
         }
         Some(Answer { has: answered.await.ok()?, outdated })
     }
 
     pub(super) fn withdraw(&self, sender: Incarnation) {
-        self.connection
-            .borrow()
-            .iter()
-            .for_each(|it| _ = it.offers.lock().1.remove(&sender.program));
+        if let Some(connection) = &*self.connection.borrow() {
+            let offers = &mut connection.offers.lock().1;
+            for lane in [Lane::Newest, Lane::Base] {
+                offers.remove(&(sender.program, lane));
+            }
+        }
         self.tell(ToStandby::Withdraw(sender));
     }
 }
@@ -197,14 +202,18 @@ impl Connection {
             match within(&mut SILENCE_MAX.clone(), inbound.recv()).await?? {
                 ToOwner::Has(program, number, has) => {
                     let offers = &mut self.offers.lock().1;
-                    let asked = offers.get_mut(&program).filter(|asked| asked.number == number);
-                    if let Some(answer) = asked.and_then(|asked| asked.answer.take()) {
+                    let asked = offers
+                        .range_mut((program, Lane::Newest)..=(program, Lane::Base))
+                        .find(|(_, asked)| asked.number == number);
+                    if let Some(answer) = asked.and_then(|(_, asked)| asked.answer.take()) {
                         _ = answer.send(has);
                     }
                 }
                 // An answer that is on its way must still arrive, and is outdated when it does.
                 ToOwner::Changed(program) => {
-                    if let Some(Asked { holds, .. }) = self.offers.lock().1.get_mut(&program) {
+                    if let Some(Asked { holds, .. }) =
+                        self.offers.lock().1.get_mut(&(program, Lane::Newest))
+                    {
                         *holds = oneshot::channel().0;
                     }
                 }

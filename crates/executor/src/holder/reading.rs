@@ -66,8 +66,15 @@ impl Holders {
 
     /// The draft from which the program's next owner would go on, if this is a standby. Nobody borrows from any other.
     pub fn heirs_draft(&self, program: ProgramId, lineage: &Lineage) -> Option<Point> {
-        let is_standby = self.look(program, |it| matches!(it.duty, Duty::Standby(_)));
-        self.newest(program, lineage, |_| is_standby)
+        let (is_standby, is_out_of_room) = match self.shared.book.lock().entries.get(&program) {
+            Some(it) => (matches!(it.held.duty, Duty::Standby(_)), it.is_out_of_room),
+            None => (false, false),
+        };
+        // One that still waits for its base proves nothing.
+        let whole = self.look(program, |it| it.chain.paths(&[]));
+        self.newest(program, lineage, |it| {
+            is_standby && (is_out_of_room || whole.contains(it.moment))
+        })
     }
 
     /// Whether the chain that ends in `top` is here.

@@ -54,7 +54,8 @@ const SPAN_COST: Duration = Duration::from_millis(40);
 /// A replica with this much to replay before the newest draft starts again from there. That loses the
 /// memory that it has loaded, which costs less.
 const FAR_BEHIND: Duration = Duration::from_secs(1);
-/// How long holders have to answer before the store is asked as well. That opens as quickly, but leaves minutes to replay.
+/// How long holders have to answer before the store is asked as well. That opens as quickly, but with no draft here it
+/// leaves minutes to replay.
 const HOLDERS_HEAD_START: Duration = Duration::from_millis(300);
 /// Two standbys, and then the store by ranges.
 const PAGED_SOURCES_MAX: usize = 3;
@@ -374,7 +375,9 @@ impl Restorer {
                 asking.clone().drop_guard(),
             );
             let here_or_in_store = async {
-                _ = tokio::time::timeout(HOLDERS_HEAD_START, asking.cancelled()).await;
+                if draft.is_none() {
+                    _ = tokio::time::timeout(HOLDERS_HEAD_START, asking.cancelled()).await;
+                }
                 open(draft).await
             };
             let opened = tokio::select! {

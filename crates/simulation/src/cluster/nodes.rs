@@ -217,6 +217,10 @@ impl Platform for Hardware {
         world::now() < self.overloaded_until && (self.uptime().as_secs() / 3).is_multiple_of(4)
     }
 
+    fn bytes_per_core_second(&self) -> f64 {
+        if self.cluster.history().has_slow_bases { 100e3 } else { 100e6 }
+    }
+
     fn always_gathers(&self) -> bool {
         true
     }

@@ -52,6 +52,8 @@ pub struct History {
     pub caches: Caches,
     /// Likewise. Otherwise some cannot be fed.
     pub all_listen: bool,
+    /// Whether a base takes seconds to reach a new standby, as a large one does on a busy executor.
+    pub has_slow_bases: bool,
     /// Whether users make programs fail far more often than usual.
     pub traps_often: bool,
     /// Until when executors have room for only a turn or two each. Set before any starts.
@@ -82,6 +84,7 @@ impl History {
             has_executor_without_cache: false,
             caches: Caches::Most,
             all_listen: false,
+            has_slow_bases: false,
             traps_often: false,
             has_resuming_users: false,
             has_resuming_model: false,

@@ -18,6 +18,7 @@ pub struct Links {
     saved_owner: Option<Boot>,
     /// Each with whether it is ready.
     standbys: [Option<(Boot, bool)>; STANDBYS_MAX],
+    usable_standbys: usize,
     lacks_standby: bool,
     replica: Option<Boot>,
     fetcher: Option<Boot>,
@@ -40,6 +41,7 @@ impl Links {
             standbys: std::array::from_fn(|index| {
                 program.standbys().get(index).map(|it| (it.host, it.is_ready()))
             }),
+            usable_standbys: program.standbys().iter().filter(|it| it.is_usable()).count(),
             lacks_standby: program.standbys().len() < program.standbys_needed(),
             replica: program.replica.as_ref().map(|it| it.host),
             fetcher: program.fetcher(),
@@ -142,6 +144,8 @@ pub struct Indexes {
     pub short_of_standbys: [BTreeSet<ProgramId>; 3],
     /// A third standby does not count, while the two that it is to relieve are ready.
     pub with_unready_standby: usize,
+    /// Those of them whose standbys can all take over even so.
+    pub lacking_only_bases: usize,
     pub unready_standbys: usize,
     /// All programs' holders, added up.
     pub holdings: usize,
@@ -211,7 +215,10 @@ impl Indexes {
         let [ready, unready] =
             [true, false].map(|is_ready| standbys.clone().filter(|it| it.1 == is_ready).count());
         edit.add(&mut self.holdings, holders);
-        edit.add(&mut self.with_unready_standby, (unready > 0 && ready < 2).into());
+        let (waits, has_heirs) =
+            (unready > 0 && ready < 2, links.usable_standbys >= 2.min(ready + unready));
+        edit.add(&mut self.with_unready_standby, waits.into());
+        edit.add(&mut self.lacking_only_bases, (waits && has_heirs).into());
         edit.add(&mut self.unready_standbys, unready);
         edit.mark(&mut self.with_standbys, links.standbys[0].is_some());
         if let Some(short) = self.short_of_standbys.get_mut(holders) {

@@ -301,6 +301,11 @@ impl Fleet {
         self.indexes.with_unready_standby
     }
 
+    /// Those of them whose standbys can take over even so.
+    pub fn count_lacking_only_bases(&self) -> usize {
+        self.indexes.lacking_only_bases
+    }
+
     /// The programs whose records name a log other than by their owner's open span.
     pub fn with_old_spans(&self) -> impl Iterator<Item = &Program> {
         self.each(&self.indexes.with_old_spans)

@@ -19,11 +19,14 @@ impl<'a> Case<'a> {
         let mut standbys = Vec::from_iter(standbys.filter(|(host, _)| self.may_inherit(host)));
         let needs = standbys.iter().map(|(host, _)| host.history.millicores_per_program());
         let millicores = needs.fold(0.0, f64::max);
+        let class = |it: &Standby| {
+            (it.readiness_as_heir(self.now) == Readiness::Ready, it.can_take_over(self.now))
+        };
         standbys.sort_by(|(one, its), (other, theirs)| {
             let rank = |host: &Executor, standby: &Standby| {
                 let is_short = host.is_short_of_memory() || host.is_short_of(Shortage::Journal);
                 (
-                    Reverse(standby.readiness_as_heir(self.now)),
+                    Reverse((class(standby), standby.readiness_as_heir(self.now))),
                     host.is_cordoned,
                     is_short,
                     host.history.loses_time(),
@@ -37,9 +40,10 @@ impl<'a> Case<'a> {
             .program
             .and_then(|it| it.replica.as_ref())
             .is_some_and(|it| it.purpose == Purpose::Suspicion);
+        let best = standbys.first().map(|(_, it)| class(it));
         let mut ready = standbys
             .iter()
-            .filter(|(_, it)| it.readiness_as_heir(self.now) == Readiness::Ready)
+            .filter(|(_, it)| it.can_take_over(self.now) && Some(class(it)) == best)
             .peekable();
         let replica = replica.filter(|it| {
             !is_guess || ready.peek().is_none() || ready.any(|(host, _)| host.boot == it.boot)

@@ -69,11 +69,11 @@ pub fn head_start(program: &Program) -> Wish {
 }
 
 /// Executors that fail together fall silent a heartbeat apart, so the later may have been asked to take over from the
-/// earlier. These of its replicas have another ready standby to go to.
+/// earlier. These of its replicas have another usable standby to go to.
 pub fn on_suspect_heir(suspect: &Executor, fleet: &Fleet) -> Vec<(ProgramId, Wish)> {
     let hosted = fleet.each(suspect.replicas()).filter(|it| {
         it.replica.as_ref().is_some_and(|it| it.purpose == Purpose::Suspicion)
-            && fleet.standbys_of(it).any(|(host, it)| it.is_ready() && host.is_eligible())
+            && fleet.standbys_of(it).any(|(host, it)| it.is_usable() && host.is_eligible())
     });
     hosted.map(|it| (it.id(), head_start(it))).collect()
 }

@@ -17,6 +17,8 @@ const URGENT_PER_TICK: usize = 1_024;
 const ROUTINE_PER_TICK: usize = 32;
 /// A standby that has not been ready for this long is replaced, if that can be done.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// The same for one that lacks only its base. A busy fleet sends those slowly, and would be no quicker with another.
+const PATIENCE_FOR_BASE: Duration = Duration::from_mins(30);
 
 /// Whose standbys to look at next.
 #[derive(Default)]
@@ -128,7 +130,8 @@ impl<'a> Holders<'a> {
         match it.readiness {
             Readiness::Unable => true,
             Readiness::Seeding | Readiness::Behind => {
-                can_catch_up && self.now >= it.since + PATIENCE
+                let patience = if it.is_usable() { PATIENCE_FOR_BASE } else { PATIENCE };
+                can_catch_up && self.now >= it.since + patience
             }
             Readiness::Unknown | Readiness::Ready => false,
         }

@@ -70,6 +70,56 @@ fn the_commit_of_a_failover_names_the_next_standby() {
     assert_eq!(Vec::from_iter(record.holders()), boots);
 }
 
+/// Has a standby report that it has no base, with this supply.
+fn lack_base(world: &mut World, standby: &str, supply: Supply) {
+    let program = world.incarnation("p0").program;
+    world.node(standby).supplies.insert(program, supply);
+    world.report(standby, world.nodes[standby].holding(program));
+}
+
+#[test]
+fn a_standby_with_no_base_inherits_before_one_with_nothing_but_after_one_that_is_ready() {
+    let heir_after = |first: &[Supply], second: &[Supply]| {
+        let mut world = World::with_programs(3, 3, 1);
+        world.checkpoint("p0", &[1]);
+        first.iter().for_each(|it| lack_base(&mut world, "e1", *it));
+        second.iter().for_each(|it| lack_base(&mut world, "e2", *it));
+        world.kill(&["e0"]);
+        world.owner("p0")
+    };
+    let [seeding, usable] = [Supply::Seeding, Supply::Usable].map(|it| it(Default::default()));
+    assert_eq!(heir_after(&[seeding], &[usable]), "e2");
+    assert_eq!(heir_after(&[seeding], &[usable, Supply::Unfed]), "e2");
+    assert_eq!(heir_after(&[seeding], &[usable, seeding]), "e1");
+    assert_eq!(heir_after(&[usable], &[]), "e2");
+}
+
+#[test]
+fn a_standby_with_no_base_ends_no_drain_and_no_warning_but_is_not_soon_replaced() {
+    let mut world = World::with_programs(3, 3, 1);
+    world.checkpoint("p0", &[1]);
+    for name in ["e3", "e4"] {
+        world.boot(name, name);
+        world.node(name).defers_orders = true;
+    }
+    let drain = |world: &mut World| world.command(Command::Drain("e1".into(), Drain::default()));
+    drain(&mut world).unwrap_err();
+    world.pass(secs(1));
+    let successor = standbys(&world).pop().unwrap();
+    lack_base(&mut world, &successor, Supply::Usable(Default::default()));
+    lack_base(&mut world, "e2", Supply::Usable(Default::default()));
+    world.pass(secs(300));
+
+    drain(&mut world).unwrap_err();
+    let program = world.inspect("p0");
+    assert_eq!(program.standbys, ["e1", "e2", &successor]);
+    assert_eq!(
+        (program.ready_standbys, program.usable_standbys),
+        (vec!["e1".into()], program.standbys)
+    );
+    assert!(world.has_problem(&format!("{WAITS} (1 can fail over meanwhile")));
+}
+
 #[test]
 fn the_readier_standby_inherits_and_of_two_that_are_ready_the_healthier() {
     let heir_after = |trouble: fn(&mut World)| {

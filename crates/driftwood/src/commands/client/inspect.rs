@@ -93,6 +93,7 @@ fn text(inspection: &Inspection, last_turn: Option<TurnView>) -> String {
         standby,
         standbys,
         ready_standbys,
+        usable_standbys,
         recovery,
         slow_replay,
         past,
@@ -101,6 +102,9 @@ fn text(inspection: &Inspection, last_turn: Option<TurnView>) -> String {
     let standbys =
         Vec::from_iter(standbys.iter().map(|name| match ready_standbys.contains(name) {
             true => name.clone(),
+            false if usable_standbys.contains(name) => {
+                format!("{name} (can take over, but is no copy yet)")
+            }
             false => format!("{name} (not ready)"),
         }));
     let mut facts = vec![

@@ -77,46 +77,22 @@ async fn a_base_goes_on_where_its_connection_broke() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drafts_pass_bases_and_so_does_the_base_of_a_program_that_has_no_other_standby() {
-    let cluster = Cluster::new();
-    let [a, b, c] = cluster.nodes().await;
-    let [mut fed, mut exposed, mut covered @ ..] =
-        [1, 2, 3, 4, 5, 6].map(|id| Owner::new(&a, ProgramId(id)));
+async fn drafts_pass_other_programs_heaps() {
+    let [a, b] = Cluster::new().nodes().await;
+    let [mut fed, mut new @ ..] = [1, 2, 3, 4, 5].map(|id| Owner::new(&a, ProgramId(id)));
     fed.feed(&a, &[&b]);
     fed.capture(KIB);
-    exposed.capture(MIB);
-    for owner in &mut covered {
-        owner.capture(2 * MIB);
-        owner.feed(&a, &[&c]);
-    }
     sleep(MINUTE).await;
-    covered.iter_mut().for_each(|owner| owner.feed(&a, &[&c, &b]));
+    for owner in &mut new {
+        owner.capture(2 * MIB);
+        owner.feed(&a, &[&b]);
+    }
     sleep(SECOND / 4).await;
-    exposed.feed(&a, &[&b]);
     fed.capture(KIB);
 
     until(|| b.has(&fed)).await;
-    assert!(!b.has(&exposed));
-    until(|| b.has(&exposed)).await;
-    assert!(!covered.iter().any(|owner| b.has(owner)));
-    until(|| covered.iter().all(|owner| b.has(owner))).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_second_standbys_base_leaves_the_link_to_another_owners_only_one() {
-    let [a, b, c] = Cluster::new().nodes().await;
-    let (mut covered, mut exposed) = (Owner::new(&a, ProgramId(1)), Owner::new(&b, ProgramId(2)));
-    covered.capture(2 * MIB);
-    covered.feed(&a, &[&b]);
-    sleep(MINUTE).await;
-    exposed.capture(2 * MIB);
-    exposed.feed(&b, &[&c]);
-    until(|| b.fed_bytes() > 256 * KIB).await;
-    let before = a.fed_bytes();
-    covered.feed(&a, &[&b, &c]);
-    until(|| a.fed_bytes() > before).await;
-    assert!(a.fed_bytes() - before <= 16 * KIB);
-    until(|| c.has(&covered) && c.has(&exposed)).await;
+    assert!(!new.iter().any(|owner| b.has(owner)));
+    until(|| new.iter().all(|owner| b.has(owner))).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -254,9 +230,8 @@ async fn a_draft_that_is_damaged_or_not_of_the_size_that_it_claims_is_refused() 
     ] {
         let offer = Offer {
             sender: owner.id,
-            outline: Default::default(),
+            outline: Some(Default::default()),
             piece: Some((label, 0, bytes)),
-            is_urgent: false,
         };
         let has = peer.offer(offer).await.unwrap().has.unwrap();
         assert_eq!(has.moments.contains(&top), is_taken, "{label:?}");

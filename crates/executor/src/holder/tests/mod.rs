@@ -7,3 +7,4 @@ mod last_copies;
 mod paging;
 mod races;
 mod rig;
+mod seeding;

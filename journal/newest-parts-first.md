@@ -1,0 +1,48 @@
+# A standby gets the newest parts first
+
+## The problem
+
+After [the loss of a full rack](losing-a-full-rack.md), 400 to 1,400 programs still waited for a standby a minute later, and a second loss stalled users for 2.3 to 3.5 s. A new standby was sent its chain from the bottom, so it was of no use until 60 to 110 MB had come.
+Yet the store has nearly all of that. An independent review found that what is newer than the stored checkpoint is 12 MB at most, and that heirs which had only that stalled users for 0.50 to 0.68 s, against 0.36 to 0.39 with whole chains.
+
+## What was built
+
+A feed has two lanes on one connection, with one offer under way in each.
+
+| Lane | Sends | When |
+|---|---|---|
+| The newest | All after the stored checkpoint | At once, four programs at a time |
+| The base | The way to that checkpoint | Once the standby has the newest, at the pace of the busier end |
+
+A standby that has the newest reports `Usable`. The leader prefers it as an heir to any but a ready one, and gives it half an hour, not a minute, before it tries another.
+**Nothing else reads that report.** Its readiness stays `Seeding`, so drains, releases, audits and `status` treat it as they did. Its own drafts vouch for no record of the journal, either.
+
+The pace is 4 MB/s, and 100 MB/s more for each core that is spare below a [load](one-measure-of-pressure.md) of 0.8. Each executor has one such allowance for sending and one for receiving. It is the floor while the executor is sending newest parts to some new standby,
+and there is no limit while the store is down, since a standby with no base is then of no use.
+
+This deleted [the two urgencies of seeding, the receiver's word that it is pressed](reseeding.md), the small pieces of seeds that gave way, and the count of idle cores with its reader. The wait for restores stays: the load is an average, and a failover is over before it has risen.
+
+## Options
+
+Only the first of each pair was built.
+
+| Chosen | Not chosen | Why |
+|---|---|---|
+| The owner sends the base | The standby downloads it, as one that nobody feeds does | That is less code, but it puts 800 GB on the store nodes while heirs page from them, and seeds nothing in an outage. |
+| Two lanes | One lane, with drafts between the base's pieces | Merging a base takes seconds, and drafts would wait for it. |
+| A flag beside the readiness | A new level of readiness | Levels are compared in a dozen places, of which half guard a copy. A flag leaves each of those right by construction. |
+| The receiver answers at once, and names a pause | It delays its answer | The window would take the delay for a slow link. |
+| Drafts that a compaction in the store has orphaned are dropped, and sent again with the base | They are kept | It saves one layer for each such checkpoint, but they would be on no path, and so never merged. |
+
+A standby that is only 16 MB behind is still sent what it lacks in order. Otherwise a checkpoint that overtook one draft would make a whole standby no copy for a moment.
+
+## What it costs
+
+- A program has fewer whole copies for longer on a busy fleet. At the floor, the 3 GB that each survivor of a full rack takes need twelve minutes. If its owner and any whole standby are lost meanwhile, and the store is out too, it waits for the store.
+- A program with no checkpoint yet has no base to leave for later. Both its standbys get its first heap unpaced, where the second used to wait for idle cores.
+- A standby builds on the owner's newest stored checkpoint. For the moment between storing that and saving it, an heir would begin from the one before, and replay.
+
+## The simulation
+
+Its layers are a few kilobytes, so a base came within a millisecond, and no fault ever met a standby without one. A third of the runs with random faults now have bases take seconds.
+`SecondLoss` takes one standby or both, waits until a new one is usable, and then takes the owner, with the store out in half of the seeds.
