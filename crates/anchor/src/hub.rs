@@ -13,7 +13,7 @@ use std::time::Duration;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::{AnchorSettings, BoundSecret, UrlKey};
 use driftwood_protocol::credentials::{Credentials, CredentialsVersion, EncryptedCredentials};
-use driftwood_tasks::Scheduler;
+use driftwood_tasks::{Alarms, Scheduler};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, SetOnce};
 
@@ -35,6 +35,7 @@ pub struct Hub {
     pub front: Front,
     pub idle_users: IdleUsers,
     pub scheduler: Arc<Scheduler>,
+    pub alarms: Alarms,
     pub upstreams: Upstreams,
     pub children: Children,
     pub directory: Directory,
@@ -69,6 +70,7 @@ impl Hub {
             front: Front { has_tls, proxies: options.proxies },
             idle_users: IdleUsers::new(idle_connections_max(options.descriptors)),
             scheduler,
+            alarms: options.alarms,
             upstreams,
             children: Children::default(),
             directory: Directory::default(),

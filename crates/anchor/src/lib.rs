@@ -49,6 +49,7 @@ pub use linger::LINGER_DEFAULT;
 pub use monitor::{AnchorStatus, Monitor};
 pub use node::{Anchor, Config, Error, Listeners, Membership, Options};
 pub use outside::OutsideTcp;
+pub use driftwood_tasks::Alarms;
 pub use pace::paced_runtime;
 pub use reserved::{FilteredTcp, Reserved};
 pub use site::Domain;

@@ -17,7 +17,7 @@ use driftwood_protocol::control::{
 use driftwood_protocol::inquiry::Inquiry;
 use driftwood_protocol::timeouts::{INQUIRY_PERIOD, LAG_MAX};
 use driftwood_protocol::{Boot, ClusterId, FormatRange, ProgramId, UnsupportedFormat};
-use driftwood_tasks::Scheduler;
+use driftwood_tasks::{Alarms, Scheduler};
 use driftwood_tls::Acceptor;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -89,6 +89,8 @@ pub struct Options {
     pub local_ports: usize,
     /// How many files the process may open. Programs share most of them.
     pub descriptors: usize,
+    /// For the ticks of its links.
+    pub alarms: Alarms,
 }
 
 impl Default for Options {
@@ -103,6 +105,7 @@ impl Default for Options {
             request_bytes: REQUEST_BYTES_DEFAULT,
             local_ports: LOCAL_PORTS_DEFAULT,
             descriptors: DESCRIPTORS_DEFAULT,
+            alarms: Alarms::default(),
         }
     }
 }

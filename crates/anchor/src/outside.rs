@@ -7,11 +7,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use driftwood_net::{Listener, Network, SendQueue, Socket};
+use driftwood_net::{Listener, Network, ReceiveQueue, SendQueue, Socket};
 use driftwood_tasks::yield_turn;
 use driftwood_tls::Roles;
 use parking_lot::Mutex;
@@ -113,7 +114,13 @@ impl Listener for ResettingListener {
 }
 
 #[derive(Clone)]
-struct Resetting(Arc<Mutex<TcpStream>>);
+struct Resetting(Arc<Shared>);
+
+struct Shared {
+    stream: Mutex<TcpStream>,
+    /// See [`ReceiveQueue::look`].
+    must_look: AtomicBool,
+}
 
 impl Resetting {
     fn socket(stream: TcpStream) -> io::Result<Socket> {
@@ -126,9 +133,10 @@ impl Resetting {
 
     fn wrap(stream: TcpStream) -> Socket {
         let (peer, descriptor) = (stream.peer_addr().ok(), Some(stream.as_raw_fd()));
-        let shared = Self(Arc::new(Mutex::new(stream)));
+        let shared = Self(Arc::new(Shared { stream: stream.into(), must_look: false.into() }));
         Socket {
             send_queue: Some(Arc::new(shared.clone())),
+            receive_queue: Some(Arc::new(shared.clone())),
             peer,
             descriptor,
             reader: Box::new(shared.clone()),
@@ -141,16 +149,30 @@ impl Resetting {
 
 impl SendQueue for Resetting {
     fn bytes(&self) -> usize {
-        let has_peer = self.0.lock().peer_addr().is_ok();
+        let has_peer = self.0.stream.lock().peer_addr().is_ok();
         if has_peer { self.undelivered_bytes() } else { 0 }
     }
 
     fn undelivered_bytes(&self) -> usize {
-        let stream = self.0.lock();
+        let stream = self.0.stream.lock();
         let mut bytes: libc::c_int = 0;
         // SAFETY: the descriptor is open, and this request (`SIOCOUTQ`) writes one `int`.
         unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
         usize::try_from(bytes).unwrap_or(0)
+    }
+}
+
+impl ReceiveQueue for Resetting {
+    fn set_wake_bytes(&self, bytes: usize) {
+        let bytes = libc::c_int::try_from(bytes).unwrap_or(1);
+        let (socket, size) = (self.0.stream.lock().as_raw_fd(), libc::c_int::BITS / 8);
+        let (level, name) = (libc::SOL_SOCKET, libc::SO_RCVLOWAT);
+        // SAFETY: the descriptor is open, and this option is one `int`.
+        unsafe { libc::setsockopt(socket, level, name, (&raw const bytes).cast(), size) };
+    }
+
+    fn look(&self) {
+        self.0.must_look.store(true, Ordering::Relaxed);
     }
 }
 
@@ -160,7 +182,21 @@ impl AsyncRead for Resetting {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(cx, buffer)
+        let mut stream = self.0.stream.lock();
+        if self.0.must_look.swap(false, Ordering::Relaxed) {
+            // SAFETY: the kernel only initializes bytes.
+            match SockRef::from(&*stream).recv(unsafe { buffer.unfilled_mut() }) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => {
+                    let count = read?;
+                    // SAFETY: it has written so many.
+                    unsafe { buffer.assume_init(count) };
+                    buffer.advance(count);
+                    return Poll::Ready(Ok(()));
+                }
+            }
+        }
+        Pin::new(&mut *stream).poll_read(cx, buffer)
     }
 }
 
@@ -170,7 +206,7 @@ impl AsyncWrite for Resetting {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(cx, bytes)
+        Pin::new(&mut *self.0.stream.lock()).poll_write(cx, bytes)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -178,8 +214,8 @@ impl AsyncWrite for Resetting {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        SockRef::from(&*self.0.lock()).set_linger(None)?;
-        Pin::new(&mut *self.0.lock()).poll_shutdown(cx)
+        SockRef::from(&*self.0.stream.lock()).set_linger(None)?;
+        Pin::new(&mut *self.0.stream.lock()).poll_shutdown(cx)
     }
 }
 

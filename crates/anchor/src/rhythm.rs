@@ -4,27 +4,27 @@
 //! all. It pings them all at once, so each counts periods from the latest ping, and no two clocks
 //! need agree.
 
-use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use driftwood_protocol::timeouts::ANCHOR_LEAVES;
-use tokio::time::{Instant, Sleep, sleep};
+use driftwood_protocol::timeouts::EXECUTOR_GATHERS;
+use driftwood_tasks::Alarm;
+use tokio::time::Instant;
 
 /// How long input may wait here, for a program whose manifest allows `max_delay`.
 pub fn period_within(max_delay: Duration) -> Duration {
-    max_delay.saturating_sub(ANCHOR_LEAVES)
+    max_delay.saturating_sub(EXECUTOR_GATHERS)
 }
 
 pub struct Rhythm {
-    alarm: Pin<Box<Sleep>>,
-    /// The shortest period that the alarm has been set for, unless it has rung since.
-    period: Option<Duration>,
+    pub alarm: Alarm,
+    /// The next tick, and the shortest period that has been asked for since the last.
+    next: Option<(Instant, Duration)>,
 }
 
 impl Rhythm {
-    pub fn new() -> Self {
-        Self { alarm: Box::pin(sleep(Duration::ZERO)), period: None }
+    pub fn new(alarm: Alarm) -> Self {
+        Self { alarm, next: None }
     }
 
     /// Waits until a whole number of periods have passed since `origin`.
@@ -34,16 +34,18 @@ impl Rhythm {
         origin: Instant,
         period: Duration,
     ) -> Poll<()> {
-        if self.period.is_none_or(|set| period < set) {
-            let now = Instant::now();
-            let into_period = now.duration_since(origin).as_nanos() % period.as_nanos();
-            let tick = now + period - Duration::from_nanos_u128(into_period);
-            if self.period.replace(period).is_none() || tick < self.alarm.deadline() {
-                self.alarm.as_mut().reset(tick);
+        let tick = match self.next {
+            Some((tick, shortest)) if shortest <= period => tick,
+            earlier => {
+                let now = Instant::now();
+                let into_period = now.duration_since(origin).as_nanos() % period.as_nanos();
+                let tick = now + period - Duration::from_nanos_u128(into_period);
+                self.next.insert((earlier.map_or(tick, |(at, _)| at.min(tick)), period)).0
             }
-        }
-        ready!(self.alarm.as_mut().poll(cx));
-        self.period = None;
+        };
+        ready!(self.alarm.poll_until(cx, tick));
+        driftwood_tasks::knobs::note("a.tick_late", tick.elapsed().as_micros()); // KNOB
+        self.next = None;
         Poll::Ready(())
     }
 }
@@ -52,6 +54,9 @@ impl Rhythm {
 mod tests {
     use std::future::poll_fn;
     use std::task::Waker;
+
+    use driftwood_tasks::Alarms;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -64,7 +69,7 @@ mod tests {
         let ping = Instant::now();
         for (begins_at, ticks_at) in [(1, 12), (23, 24), (29, 36), (36, 48)] {
             tokio::time::sleep_until(ping + ms(begins_at)).await;
-            let mut rhythm = Rhythm::new();
+            let mut rhythm = Rhythm::new(Alarms::default().alarm());
             poll_fn(|cx| rhythm.poll_tick(cx, ping, ms(12))).await;
             assert_eq!(ping.elapsed(), ms(ticks_at));
         }
@@ -73,7 +78,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_shorter_period_brings_the_tick_forward_and_never_puts_it_off() {
         for (long, short, asked_at, ticks_at) in [(100, 12, 5, 12), (13, 12, 12, 13)] {
-            let (ping, mut rhythm) = (Instant::now(), Rhythm::new());
+            let (ping, mut rhythm) = (Instant::now(), Rhythm::new(Alarms::default().alarm()));
             let cx = &mut Context::from_waker(Waker::noop());
             assert!(rhythm.poll_tick(cx, ping, ms(long)).is_pending());
             sleep(ms(asked_at)).await;

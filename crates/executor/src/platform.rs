@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::Memory;
 use driftwood_runtime::World;
+use driftwood_tasks::{Alarm, Alarms};
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -61,6 +62,11 @@ pub trait Platform: World + 'static {
         Handle::current()
     }
 
+    /// For that runtime's waits of a millisecond or two.
+    fn alarms(&self) -> Alarms {
+        Alarms::default()
+    }
+
     /// Runs one program's task with that runtime's sockets and timers, for as long as the result is kept.
     /// The task may have no Tokio budget, so it must yield by itself.
     fn spawn_incarnation(&self, task: BoxFuture<'static, ()>) -> Box<dyn Send + Sync> {
@@ -101,6 +107,10 @@ impl Clock {
 
     pub fn uptime(&self) -> Duration {
         self.platform.uptime()
+    }
+
+    pub fn alarm(&self) -> Alarm {
+        self.platform.alarms().alarm()
     }
 
     /// When the uptime will be `uptime`, or a day from now if that is sooner: guests ask for any time.

@@ -335,6 +335,7 @@ impl Supervisor {
         }
         (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
         self.holders.handle_load(vitals.pressure.load);
+        self.ports.log.set_pace(self.ports.links.follow(now, vitals.pressure));
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);

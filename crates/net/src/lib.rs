@@ -26,7 +26,7 @@ pub use datagram::{DatagramReceiver, DatagramSender};
 pub use deadline::within;
 pub use handshake::{format_mismatch, handshake};
 pub use keyed_semaphore::KeyedSemaphore;
-pub use network::{Listener, Network, SendQueue, Socket, Tcp};
+pub use network::{Listener, Network, ReceiveQueue, SendQueue, Socket, Tcp};
 #[cfg(feature = "pipes")]
 pub use pipes::Pipes;
 pub use shared_key::SharedKey;

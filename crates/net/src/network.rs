@@ -73,6 +73,15 @@ pub trait SendQueue: Send + Sync {
     fn undelivered_bytes(&self) -> usize;
 }
 
+/// What the kernel has received, and the reader has not yet taken.
+pub trait ReceiveQueue: Send + Sync {
+    /// From now on a reader is woken only by so many bytes, or by the connection's end.
+    fn set_wake_bytes(&self, bytes: usize);
+
+    /// Has the next read take whatever there is, though that has woken nobody.
+    fn look(&self);
+}
+
 /// A connection, which closes once all of its parts are dropped.
 pub struct Socket {
     /// Bytes from the peer.
@@ -85,6 +94,8 @@ pub struct Socket {
     pub certificate: Option<Certificate>,
     /// Only on networks that can tell.
     pub send_queue: Option<Arc<dyn SendQueue>>,
+    /// Only on networks where that saves anything.
+    pub receive_queue: Option<Arc<dyn ReceiveQueue>>,
     /// Which of a name's addresses was dialled, on networks that look names up.
     pub peer: Option<SocketAddr>,
     /// Open for as long as all the parts are, on networks whose sockets another process can be given.
@@ -101,6 +112,7 @@ impl Socket {
             roles: Roles::ALL,
             certificate: None,
             send_queue: None,
+            receive_queue: None,
             peer: None,
             descriptor: None,
         }
@@ -116,6 +128,7 @@ impl Socket {
             roles: Roles::ALL,
             certificate: None,
             send_queue: None,
+            receive_queue: None,
             peer,
             descriptor: None,
         })

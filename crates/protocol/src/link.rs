@@ -18,6 +18,8 @@
 //! after the link was made. So a zombie can use only the links that it had before its seal, and the anchor
 //! forgets a program only once each link has closed or has [shown](crate::round) that it is no zombie's.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::EncryptedCredentials;
@@ -71,9 +73,9 @@ pub enum ToAnchor {
         echo: Round,
         /// Whether it could pass on an `Inquire`.
         has_leader: bool,
-        /// How it wants the events of answers that are under way.
-        pace: Pace,
     },
+    /// How the executor wants the events of answers that are under way, from now on.
+    Pace(Pace),
     /// In place of `Hello`, makes the connection a lifeline to this boot. After one `Pong` nothing is
     /// sent on it, so no firewall has a packet to reject, and it ends when the anchor's process does.
     Lifeline(Boot),
@@ -101,18 +103,33 @@ pub enum ToAnchor {
 }
 
 /// When an anchor sends events from the middle of an answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
-    /// At the link's next tick, as far as each program's `max_delay` allows.
-    #[default]
-    Gathered,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// How often the link ticks, unless a program's `max_delay` needs it to tick sooner.
+    pub period: Duration,
+}
+
+impl Pace {
     /// As they come. The executor has too few answers for a wait to save anything.
-    AtOnce,
+    pub const AT_ONCE: Self = Self { period: Duration::ZERO };
+    /// As late as each program's `max_delay` allows.
+    pub const SLOWEST: Self = Self { period: Duration::MAX };
+
+    /// With a period of so many milliseconds.
+    pub const fn every_ms(period_ms: u64) -> Self {
+        Self { period: Duration::from_millis(period_ms) }
+    }
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self::SLOWEST
+    }
 }
 
 impl ToAnchor {
     /// A `Ping` that claims nothing.
-    pub const PING: Self = Self::Ping { echo: Round(0), has_leader: false, pace: Pace::Gathered };
+    pub const PING: Self = Self::Ping { echo: Round(0), has_leader: false };
 
     /// The `Attach` for the incarnation of `spec` with that `epoch`.
     pub fn attach(spec: &Spec, epoch: Epoch, access: EncryptedAccess, holdings: Holdings) -> Self {

@@ -106,15 +106,13 @@ pub const SESSION_SILENCE_MAX: Duration = ms(60_000);
 
 // Anchors.
 
-/// An executor's share of a program's `max_delay`. In this time all its anchors' gathered events arrive
-/// and are answered, so that one log entry serves them all.
-pub const EXECUTOR_GATHERS: Duration = Duration::from_micros(1_500);
-/// What anchors leave of `max_delay` for that.
-pub const ANCHOR_LEAVES: Duration = ms(3);
 /// A request that has waited this long for a turn is refused. Its user is promised an answer within 5 s.
 pub const ADMISSION_WAIT_MAX: Duration = ms(4_000);
 /// How long that user is told to wait before it tries again.
 pub const RETRY_AFTER: Duration = ms(1_000);
+/// An executor's share of a program's `max_delay`, and so what anchors leave of it. For this long at most, an answer
+/// waits for others to share its log entry.
+pub const EXECUTOR_GATHERS: Duration = ms(3);
 /// How often an executor pings an anchor.
 pub const KEEPALIVE: Duration = ms(1_000);
 /// Either end hangs up on a link that has been silent for longer.
@@ -241,7 +239,6 @@ const _: () = {
 
     fits(&[EVICT_STARVED_AFTER, STALLED_AFTER], STALL_MAX, "starved heirs need time too");
 
-    fits(&[EXECUTOR_GATHERS, ms(1)], ANCHOR_LEAVES, "timers round up to a millisecond");
     fits(
         &[LINK_SILENCE_MAX, KEEPALIVE],
         LINK_STEADY_AFTER,

@@ -8,6 +8,9 @@
 //!
 //! This crate must not know what the tasks do.
 
+mod alarm;
+pub mod knobs; // KNOB
+
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
@@ -19,6 +22,8 @@ use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
+
+pub use self::alarm::{Alarm, Alarms};
 
 /// A thread that runs this many tasks in a row, about a third of a millisecond's work, is behind.
 const BATCH_TASKS: usize = 64;
@@ -35,6 +40,7 @@ pub struct Scheduler {
 impl Scheduler {
     /// Nothing runs until [`Self::run_primary`] is polled.
     pub fn new() -> Arc<Self> {
+        knobs::start(); // KNOB
         Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), help_needed: Condvar::new() })
     }
 

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::watching::Watching;
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
 use super::offers::{self, AtChild, OFFERS_MAX, Offer};
@@ -640,12 +641,21 @@ impl Attempt<'_> {
 
     async fn finish(&self, reply: &mut Reply, wire: &mut Option<Wire>) -> Option<Stage> {
         let (open, read_ahead_bytes) = (wire.as_mut()?, self.port.read_ahead_bytes());
+        let mut watching = Watching::new(open);
         let read = loop {
             let wait = reply.wait();
             let reading = poll_fn(|cx| {
                 reply.upload.advance(open, self.port, cx);
-                match self.poll_body(reply, open, read_ahead_bytes, cx) {
+                match self.poll_body(reply, (open, &mut watching), read_ahead_bytes, cx) {
                     Poll::Pending if reply.wait() != wait => Poll::Ready(None),
+                    Poll::Pending => {
+                        watching.follow(self.port.with(|stream| {
+                            // Under a limit, bytes that are left unread would pass for silence.
+                            if wait.is_some() { stream.read_as_it_comes() } else { stream.handle_drained() }
+                            stream.reading()
+                        }));
+                        Poll::Pending
+                    }
                     read => read.map(Some),
                 }
             });
@@ -673,6 +683,7 @@ impl Attempt<'_> {
                 }
             }
         };
+        drop(watching);
         if let Err(cause) = read {
             return self.handle_break(reply, &cause, wire);
         }
@@ -709,15 +720,16 @@ impl Attempt<'_> {
     fn poll_body(
         &self,
         reply: &mut Reply,
-        wire: &mut Wire,
+        (wire, watching): (&mut Wire, &mut Watching),
         read_ahead_bytes: usize,
         cx: &mut Context<'_>,
     ) -> Poll<Result<(), Break>> {
-        let mut demand = self.port.with(|stream| {
+        let (mut demand, reading) = self.port.with(|stream| {
             stream.watch(cx.waker());
             closed::confirm(stream);
-            stream.demand(read_ahead_bytes)
+            (stream.demand(read_ahead_bytes), stream.reading())
         });
+        watching.follow(reading);
         for _ in 0..READS_PER_TURN {
             match demand {
                 _ if reply.is_complete() => return Poll::Ready(Ok(())),

@@ -17,6 +17,7 @@ mod secrets;
 mod smuggling;
 mod upload;
 mod upstreams;
+mod watching;
 
 use std::fmt::Display;
 use std::io;

@@ -136,10 +136,9 @@ impl Links {
         true
     }
 
-    pub fn handle_ping(&mut self, id: LinkId, echo: Round, has_leader: bool, pace: Pace) {
+    pub fn handle_ping(&mut self, id: LinkId, echo: Round, has_leader: bool) {
         if let Some(link) = self.open.get_mut(&id) {
             (link.echo, link.has_leader) = (echo.clamp(link.echo, self.round), has_leader);
-            link.pace = pace;
         }
         self.notify(id, FromAnchor::Pong(self.round));
     }

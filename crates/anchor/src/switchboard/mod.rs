@@ -26,10 +26,11 @@ use std::time::Duration;
 use attach::Terms;
 pub use claim::{Age, Resumption};
 use driftwood_protocol::control::UrlId;
-use driftwood_protocol::link::{FromAnchor, Pace, Retirement, ToAnchor};
+use driftwood_protocol::link::{FromAnchor, Retirement, ToAnchor};
 use driftwood_protocol::sabotage::Safeguard;
 use driftwood_protocol::stream::{Failure, Opening, Progress, Violation, WINDOW_BYTES};
 use driftwood_protocol::{Boot, Frame, ProgramId, Serial};
+pub use gathering::{GATHERED_BYTES_MAX, Reading};
 pub use handover::SavedSwitchboard;
 pub use links::LinkId;
 use links::Links;
@@ -273,11 +274,10 @@ impl Switchboard {
             ToAnchor::Fates(fates) => {
                 fates.into_iter().for_each(|(id, it)| self.handle_fate(id, it))
             }
-            ToAnchor::Ping { echo, has_leader, pace } => {
-                self.links.handle_ping(link, echo, has_leader, pace)
-            }
             ToAnchor::AskFirst(asks_first) => self.links.get(link)?.asks_first = asks_first,
             ToAnchor::LetIn(id) => self.handle_let_in(link, id),
+            ToAnchor::Ping { echo, has_leader } => self.links.handle_ping(link, echo, has_leader),
+            ToAnchor::Pace(pace) => self.links.get(link)?.pace = pace,
             // The link gives these to the directory.
             ToAnchor::Named(..)
             | ToAnchor::LookedUp(..)
@@ -300,8 +300,8 @@ impl Switchboard {
         for slot in link.gathered.drain(..) {
             // The stream may have ended or moved to another link while it waited.
             if let Some(stream) = self.streams.get_mut(slot.0).filter(|s| s.link == Some(id)) {
-                stream.awaits_tick = false;
-                if !std::mem::replace(&mut stream.queued, true) {
+                stream.handle_tick();
+                if stream.has_pending_frames() && !std::mem::replace(&mut stream.queued, true) {
                     link.turns.push(stream.program, slot);
                 }
             }
@@ -634,21 +634,23 @@ impl Switchboard {
             }
             self.end_wait(id, serial);
             self.review(id);
-        } else if stream.has_pending_frames()
-            && !stream.queued
-            && let Some(link) = stream.link.and_then(|link| self.links.get(link))
-        {
-            match stream.may_wait().filter(|_| link.pace == Pace::Gathered) {
-                Some(_) if stream.awaits_tick => {}
-                Some(period) => {
-                    stream.awaits_tick = true;
-                    link.gather(slot, period);
+        } else if let Some(link) = stream.link.and_then(|link| self.links.get(link)) {
+            let period = stream.period_at(link.pace);
+            let has_frames = stream.has_pending_frames() && !stream.queued;
+            let is_sent = has_frames && (period.is_none() || !stream.gathers());
+            if is_sent {
+                stream.queued = true;
+                link.turns.push(stream.program, slot);
+                link.wake();
+            }
+            match period {
+                Some(period) if has_frames && !is_sent || stream.reading() == Reading::AtTick => {
+                    if !std::mem::replace(&mut stream.awaits_tick, true) {
+                        link.gather(slot, period);
+                    }
                 }
-                None => {
-                    stream.queued = true;
-                    link.turns.push(stream.program, slot);
-                    link.wake();
-                }
+                Some(_) => {}
+                None => stream.read_as_it_comes(),
             }
         }
     }

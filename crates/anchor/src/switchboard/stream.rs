@@ -6,6 +6,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use driftwood_protocol::link::Pace;
 use driftwood_protocol::stream::{
     ACK_BYTES, Ending, Failure, LAST_WINDOW_BYTES, Opening, Progress, Receiver, Sender, Violation,
     WINDOW_BYTES, WINDOW_BYTES_MIN,
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 
 use super::LinkId;
 use super::claim::Age;
-use super::gathering::Gathering;
+use super::gathering::{Gathering, Reading};
 use crate::door::Login;
 
 /// What the program has for the peer.
@@ -189,6 +190,23 @@ impl Stream {
         self.input.write(bytes);
         self.gathering.handle_write(bytes.len());
         self.input_changed = true;
+    }
+
+    /// When its socket should be read.
+    pub fn reading(&self) -> Reading {
+        self.gathering.reading()
+    }
+
+    /// Its task has read all that there is, and could leave the socket unwatched until the next tick.
+    pub fn handle_drained(&mut self) {
+        self.gathering.handle_drained(self.awaits_tick);
+    }
+
+    /// Its socket must be watched.
+    pub fn read_as_it_comes(&mut self) {
+        if self.gathering.read_as_it_comes() {
+            self.wake();
+        }
     }
 
     pub fn end(&mut self, ending: Ending) {
@@ -503,6 +521,7 @@ impl Stream {
         self.note_receipt();
         self.confirm_dial();
         (self.link, self.queued, self.awaits_tick) = (Some(link), false, false);
+        self.gathering.read_as_it_comes();
         self.wake();
         Ok(())
     }
@@ -540,6 +559,23 @@ impl Stream {
     /// How long those may wait, if at all.
     pub(super) fn may_wait(&self) -> Option<Duration> {
         self.gathering.may_wait().filter(|_| self.receipt.is_none())
+    }
+
+    /// Whether they wait for a tick that has yet to come.
+    pub(super) fn gathers(&self) -> bool {
+        self.may_wait().is_some() && !self.gathering.is_released()
+    }
+
+    /// How often a link at that pace must tick for this stream, unless it never waits there.
+    pub(super) fn period_at(&self, pace: Pace) -> Option<Duration> {
+        Some(self.gathering.period().min(pace.period)).filter(|it| !it.is_zero())
+    }
+
+    pub(super) fn handle_tick(&mut self) {
+        self.awaits_tick = false;
+        if self.gathering.handle_tick() {
+            self.wake();
+        }
     }
 
     pub(super) fn poll_frame(&mut self) -> Option<Frame> {

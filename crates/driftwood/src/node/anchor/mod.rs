@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use driftwood_anchor::{
-    Anchor, Config, DESCRIPTORS_DEFAULT, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT,
+    Alarms,    Anchor, Config, DESCRIPTORS_DEFAULT, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT,
     Listeners, Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT,
     Reserved, Trust, paced_runtime,
 };
@@ -220,6 +220,7 @@ impl Args {
             request_bytes: self.requests_mib.saturating_mul(1 << 20),
             local_ports: local_ports().unwrap_or(LOCAL_PORTS_DEFAULT),
             descriptors: descriptors().unwrap_or(DESCRIPTORS_DEFAULT),
+            alarms: Alarms::precise().context("cannot make a timer")?,
         };
         let listeners = Listeners {
             users: OutsideTcp::listener(share(&ports.users)?),

@@ -51,9 +51,6 @@ const CONSOLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// After this many inputs in a row, other programs get the thread.
 const INPUTS_PER_TURN: usize = 32;
-/// An answer that misses its tick is looked for at the end of the next, with the others that did. After so
-/// many ticks it has to wake the task instead, since looking costs something too.
-const TICKS_PER_ANSWER: u8 = 3;
 
 /// The parts of an executor that its incarnations act through.
 pub struct Ports {
@@ -86,8 +83,8 @@ pub struct Driver {
     route: Route,
     /// Set if the program keeps a history.
     recent: Option<Appender>,
-    /// The tick at whose end the worker's answer is looked for, and how many more it may take.
-    tick: Option<(Tick, u8)>,
+    /// The tick that waits for the worker's answer.
+    tick: Option<Tick>,
     alarm: Pin<Box<Sleep>>,
     /// The uptime for which the alarm is set.
     alarm_at: Duration,
@@ -226,7 +223,9 @@ impl Driver {
                     self.captures.set_standbys(std::mem::take(standbys));
                 }
                 Mail::Frame(.., Urgency::Gathered) if self.tick.is_none() => {
-                    self.join_tick(cx, TICKS_PER_ANSWER)
+                    let tick = self.ports.log.join_tick(cx.waker());
+                    if let Some(worker) = self.worker.as_mut().filter(|_| tick.look_at.is_some()) { worker.allow_silent_answer(true); } // KNOB
+                    self.tick = Some(tick);
                 }
                 Mail::Upgrade(.., bequest) => self.upgrades.set_bequest(bequest.take()),
                 _ => {}
@@ -250,26 +249,13 @@ impl Driver {
             return Poll::Ready(Some(Input::Restored(Box::new(built.map(|it| self.adopt(it))))));
         }
         let is_awaited = self.incarnation.awaits_gathered_answer();
-        let is_leaving =
-            self.tick.as_ref().is_some_and(|(tick, _)| !is_awaited || tick.has_ended());
-        if let Some(worker) = self.worker.as_mut().filter(|_| is_leaving) {
-            worker.allow_silent_answer(false);
-        }
+        if let Some(tick) = self.tick.as_mut().filter(|it| it.look_at.is_some() && (!is_awaited || it.must_look())) { tick.look_at = None; self.worker.iter_mut().for_each(|it| it.allow_silent_answer(false)); } // KNOB
         if let Poll::Ready(input) = self.poll_worker(cx) {
             return Poll::Ready(input);
         }
         // Only now has all that the worker said reached the log.
-        if let Some((_, ticks_left)) = self.tick.take_if(|_| is_leaving).filter(|_| is_awaited) {
-            self.join_tick(cx, ticks_left);
-        }
+        self.tick.take_if(|_| !is_awaited);
         self.alarm.as_mut().poll(cx).map(|()| None)
-    }
-
-    fn join_tick(&mut self, cx: &Context<'_>, ticks: u8) {
-        if let (Some(worker), Some(ticks_left)) = (&mut self.worker, ticks.checked_sub(1)) {
-            worker.allow_silent_answer(true);
-            self.tick = Some((self.ports.log.join_tick(cx.waker()), ticks_left));
-        }
     }
 
     fn handle_done(&mut self, done: Done) -> Option<Input> {
