@@ -20,6 +20,8 @@ pub enum Language {
     Python,
     /// In `harness-typescript/`
     Typescript,
+    /// In `harness-c/`: a bare relay, with no heap, whose cost on a cluster is Driftwood's own
+    C,
 }
 
 impl Language {
@@ -28,6 +30,7 @@ impl Language {
             Self::Go => "go",
             Self::Python => "python",
             Self::Typescript => "typescript",
+            Self::C => "c",
         }
     }
 }
@@ -89,6 +92,7 @@ pub(crate) fn build_sdk_agent(client: &Client, language: Language) -> Result<Pat
             Language::Go => build_wasm_with("crates/lab/harness", "sdk.wasm", &["-tags", "sdk"])?,
             Language::Python => build_project(client, &gather_python_agent()?.to_string_lossy())?,
             Language::Typescript => build_project(client, "crates/lab/harness-typescript-sdk")?,
+            Language::C => anyhow::bail!("there is no agent on an SDK in C"),
         };
         let folder = scratch()?.join("sdk-agents");
         fs::create_dir_all(&folder)?;
@@ -122,16 +126,28 @@ pub fn build_native(package: &str) -> Result<PathBuf> {
     })
 }
 
+/// Builds the `main.c` in a folder, given relative to the repository, as a WASI 0.1 module or for this machine.
+pub fn build_c(folder: &str, is_wasm: bool) -> Result<PathBuf> {
+    build(folder, if is_wasm { "wasm" } else { "bin" }, || {
+        let tools = repository().join(".deps/known-issues");
+        ensure!(tools.join(".complete").exists(), "Zig is missing; run `make test-deps`");
+        let (mut zig, cache) = (Command::new(tools.join("bin/python")), tools.join("zig-cache"));
+        zig.args(["-m", "ziglang", "cc", "-O2", "-s"]).args(is_wasm.then_some("--target=wasm32-wasi"));
+        zig.env("ZIG_GLOBAL_CACHE_DIR", &cache).env("ZIG_LOCAL_CACHE_DIR", &cache);
+        zig.arg(repository().join(folder).join("main.c"));
+        Ok(zig)
+    })
+}
+
 /// Even finding that there is nothing to do takes Go a second, for which every other test would wait.
-fn build(package: &str, extension: &str, go: impl FnOnce() -> Result<Command>) -> Result<PathBuf> {
+fn build(package: &str, extension: &str, compiler: impl FnOnce() -> Result<Command>) -> Result<PathBuf> {
     let name = format!("{}.{extension}", package.replace('/', "-"));
     once_per_run(&name, || {
         let output = scratch()?.join(&name);
-        let built = go()?
-            .arg("-o")
-            .arg(&output)
-            .output()
-            .with_context(|| format!("cannot run `go build` in {package}; is Go installed?"))?;
+        let mut compiler = compiler()?;
+        let built = compiler.arg("-o").arg(&output).output().with_context(|| {
+            format!("cannot build {package}; is {} installed?", compiler.get_program().display())
+        })?;
         let complaint = String::from_utf8_lossy(&built.stderr);
         ensure!(built.status.success(), "cannot build {package}:\n{complaint}");
         Ok(output)

@@ -142,12 +142,12 @@ impl Load {
     }
 
     /// Runs the harnesses as plain processes. Nothing would retry a tool call, so none is dropped.
-    pub fn start_natively(workload: Workload, cpus: Option<Cpus>) -> Result<Self> {
+    pub fn start_natively(workload: Workload, lang: Language, cpus: Option<Cpus>) -> Result<Self> {
         ensure!(workload.conversations.is_none(), "agents with `conversations` need a cluster");
         let workload = Workload { tool_fail_share: 0.0, ..workload };
         let options = Options::default();
         let mut load = Self::new(workload, Rules { keyless: true, ..Rules::default() }, &options)?;
-        let (processes, urls) = load.serve(&options)?.natively(cpus)?;
+        let (processes, urls) = load.serve(&options)?.natively(lang, cpus)?;
         load.processes = processes;
         load.begin(urls)
     }

@@ -43,7 +43,7 @@ struct RunArgs {
     #[arg(long, conflicts_with_all = ["native", "api"])]
     tls: bool,
     /// Run the harnesses as plain processes, with no durability and no faults
-    #[arg(long, group = "target", conflicts_with = "lang")]
+    #[arg(long, group = "target")]
     native: bool,
     /// Use a running cluster, with the token in DRIFTWOOD_TOKEN. Plays only moves and drains
     #[arg(long, group = "target", value_name = "URL")]

@@ -45,7 +45,7 @@ pub enum Target {
 pub fn run(workload: Workload, target: Target, options: &Options) -> Result<Report> {
     match target {
         Target::Native(cpus) => {
-            let load = Load::start_natively(workload, cpus)?;
+            let load = Load::start_natively(workload, options.lang.unwrap_or_default(), cpus)?;
             Run { load: &load, client: None, cluster: None, empty_mb: None }.play("native")
         }
         Target::Local(builder) => {

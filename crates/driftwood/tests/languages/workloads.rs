@@ -39,3 +39,8 @@ fn agents_on_the_sdks_keep_their_conversations_through_a_failover_and_failed_tur
     load.wait_until("more of them", |it| it.prompts >= before + 30 && it.failed_turns > 0)?;
     load.finish().map(drop)
 }
+
+#[test]
+fn the_smoke_workload_breaks_no_promise_with_the_bare_relay() -> Result<()> {
+    play_smoke(Language::C)
+}
