@@ -42,6 +42,7 @@ mod trust;
 mod wire;
 
 pub use budget::{DESCRIPTORS_DEFAULT, REQUEST_BYTES_DEFAULT};
+pub use driftwood_tasks::Alarms;
 pub use egress::LOCAL_PORTS_DEFAULT;
 pub use handover::{Arrivals, Departures, Frozen, Handover};
 pub use ingress::{Proxies, PublicUrl};
@@ -49,7 +50,6 @@ pub use linger::LINGER_DEFAULT;
 pub use monitor::{AnchorStatus, Monitor};
 pub use node::{Anchor, Config, Error, Listeners, Membership, Options};
 pub use outside::OutsideTcp;
-pub use driftwood_tasks::Alarms;
 pub use pace::paced_runtime;
 pub use reserved::{FilteredTcp, Reserved};
 pub use site::Domain;

@@ -17,7 +17,7 @@ pub fn period_within(max_delay: Duration) -> Duration {
 }
 
 pub struct Rhythm {
-    pub alarm: Alarm,
+    alarm: Alarm,
     /// The next tick, and the shortest period that has been asked for since the last.
     next: Option<(Instant, Duration)>,
 }
@@ -44,7 +44,6 @@ impl Rhythm {
             }
         };
         ready!(self.alarm.poll_until(cx, tick));
-        driftwood_tasks::knobs::note("a.tick_late", tick.elapsed().as_micros()); // KNOB
         self.next = None;
         Poll::Ready(())
     }

@@ -1,8 +1,9 @@
 //! How long anchors let the events of answers gather for this executor.
 //!
 //! Events that travel together share a journal entry, and those of one answer share a wake-up too. So a long tick
-//! saves CPU, and a short one saves time. The tick grows as soon as cores become scarce, and shrinks slowly, because
-//! shrinking raises the load that it follows.
+//! saves CPU, and a short one saves time. With room to spare there is none, and answers gather only in the log.
+//!
+//! The tick grows as soon as cores become scarce. It shrinks slowly, because that raises the load which it follows.
 
 use std::time::Duration;
 
@@ -10,13 +11,13 @@ use driftwood_protocol::link::Pace;
 use driftwood_protocol::pressure::{FULL_LOAD, Pressure, SPARE_LOAD, Shortage};
 use driftwood_protocol::{ProgramId, StreamId};
 
-const PACES: [Pace; 4] = [Pace::every_ms(2), Pace::every_ms(4), Pace::every_ms(8), Pace::SLOWEST];
+const PACES: [Pace; 4] = [Pace::AT_ONCE, Pace::every_ms(4), Pace::every_ms(8), Pace::SLOWEST];
 const SLOWEST: usize = PACES.len() - 1;
 
 /// Above this load the tick grows. So a short tick never makes an executor look too busy to take programs.
-const BUSY_LOAD: f64 = SPARE_LOAD - 0.1;
+const BUSY_LOAD: f64 = SPARE_LOAD - 0.15;
 /// Below this it shrinks. One step seldom costs the difference.
-const CALM_LOAD: f64 = 0.55;
+const CALM_LOAD: f64 = 0.5;
 /// About how long the load takes to show what a step has saved.
 const SETTLING: Duration = Duration::from_millis(700);
 /// How long the load must be calm before the tick shrinks. That doubles each time that shrinking was a mistake.
@@ -81,12 +82,11 @@ impl Pacer {
         } else if now >= *self.calm_since.get_or_insert(now) + self.patience {
             self.step_to(now, self.step - 1);
         }
-        
+
         self.company.count(now, PACES[self.step].period.min(USUAL_PERIOD_MAX));
     }
 
     pub fn pace(&self) -> Pace {
-        if let Some(period) = driftwood_tasks::knobs::time(driftwood_tasks::knobs::Knob::Tick) { return Pace { period }; } // KNOB
         if self.company.is_enough || self.always_gathers { PACES[self.step] } else { Pace::AT_ONCE }
     }
 
@@ -135,7 +135,11 @@ mod tests {
         fn sample(&mut self, loads: [f64; 4]) -> usize {
             self.now += SAMPLE;
             self.load += (loads[self.pacer.step] - self.load) * 0.22;
-            #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it is small")]
+            #[expect(
+                clippy::cast_possible_truncation,
+                clippy::cast_sign_loss,
+                reason = "it is small"
+            )]
             let demand_millicores = (self.load * 1e3) as u64;
             let load = Load { demand_millicores, supply_millicores: 1_000 };
             self.pacer.handle_pressure(self.now, Pressure { load, ..Pressure::default() });
@@ -160,12 +164,12 @@ mod tests {
     fn the_tick_is_short_with_room_to_spare_and_long_near_the_limit_and_comes_back() {
         let mut plant = Plant::new(true);
         assert!(plant.play(10, costing(0.4)).iter().all(|step| *step == 0));
-        assert_eq!(plant.pacer.pace(), Pace::every_ms(2));
+        assert_eq!(plant.pacer.pace(), Pace::AT_ONCE);
         plant.play(1, costing(1.2));
         assert_eq!(plant.pacer.pace(), Pace::SLOWEST);
         assert_eq!(changes(&plant.play(100, costing(0.75))), 0);
         plant.play(6, costing(0.3));
-        assert_eq!(plant.pacer.pace(), Pace::every_ms(2));
+        assert_eq!(plant.pacer.pace(), Pace::AT_ONCE);
     }
 
     #[test]
@@ -196,24 +200,22 @@ mod tests {
     }
 
     #[test]
-    fn events_gather_only_while_different_answers_would_share_a_tick() {
+    fn however_high_the_load_events_gather_only_while_different_answers_would_share_a_tick() {
         let mut plant = Plant::new(false);
-        for (answers, events_each, load, pace) in [
-            (1, 5_000, 0.0, Pace::AT_ONCE),
-            (3, 40, 0.0, Pace::AT_ONCE),
-            (12, 40, 0.0, Pace::AT_ONCE),
-            (16, 40, 0.0, Pace::every_ms(2)),
-            (12, 40, 0.0, Pace::every_ms(2)),
-            (0, 0, 0.0, Pace::AT_ONCE),
-            (3, 40, 9.0, Pace::SLOWEST),
-            (1, 5_000, 9.0, Pace::AT_ONCE),
+        for (answers, events_each, pace) in [
+            (1, 5_000, Pace::AT_ONCE),
+            (2, 40, Pace::AT_ONCE),
+            (3, 40, Pace::SLOWEST),
+            (2, 40, Pace::SLOWEST),
+            (0, 0, Pace::AT_ONCE),
+            (2, 200, Pace::SLOWEST),
         ] {
             for _ in 0..4 {
                 for answer in (0..events_each / 4).flat_map(|_| 0..answers) {
                     let stream = StreamId { anchor: Boot(1), serial: Serial::Egress(answer) };
                     plant.pacer.handle_event(ProgramId(1), stream);
                 }
-                plant.sample([load; 4]);
+                plant.sample([9.0; 4]);
             }
             assert_eq!(plant.pacer.pace(), pace, "{answers} at {events_each} a second");
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::Memory;
+use driftwood_protocol::pressure::Pressure;
 use driftwood_runtime::World;
 use driftwood_tasks::{Alarm, Alarms};
 use futures::future::BoxFuture;
@@ -40,6 +41,11 @@ pub trait Platform: World + 'static {
     /// simulation has too few answers to reach that code otherwise.
     fn always_gathers(&self) -> bool {
         false
+    }
+
+    /// What the gathering of events follows in place of the executor's own pressure. Simulated guests use no CPU time.
+    fn pretended_pressure(&self) -> Option<Pressure> {
+        None
     }
 
     /// Gives the system back what memory has been freed.

@@ -335,7 +335,8 @@ impl Supervisor {
         }
         (vitals.pressure, vitals.queue) = self.sampler.report(&self.ports);
         self.holders.handle_load(vitals.pressure.load);
-        self.ports.log.set_pace(self.ports.links.follow(now, vitals.pressure));
+        let pressure = self.ports.platform.pretended_pressure().unwrap_or(vitals.pressure);
+        self.ports.log.set_pace(self.ports.links.follow(now, pressure));
         let usage = self.usage.poll_report(now, |id| Some(&*self.slots.get(&id)?.app));
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);

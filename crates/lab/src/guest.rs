@@ -132,7 +132,8 @@ pub fn build_c(folder: &str, is_wasm: bool) -> Result<PathBuf> {
         let tools = repository().join(".deps/known-issues");
         ensure!(tools.join(".complete").exists(), "Zig is missing; run `make test-deps`");
         let (mut zig, cache) = (Command::new(tools.join("bin/python")), tools.join("zig-cache"));
-        zig.args(["-m", "ziglang", "cc", "-O2", "-s"]).args(is_wasm.then_some("--target=wasm32-wasi"));
+        zig.args(["-m", "ziglang", "cc", "-O2", "-s"])
+            .args(is_wasm.then_some("--target=wasm32-wasi"));
         zig.env("ZIG_GLOBAL_CACHE_DIR", &cache).env("ZIG_LOCAL_CACHE_DIR", &cache);
         zig.arg(repository().join(folder).join("main.c"));
         Ok(zig)
@@ -140,7 +141,11 @@ pub fn build_c(folder: &str, is_wasm: bool) -> Result<PathBuf> {
 }
 
 /// Even finding that there is nothing to do takes Go a second, for which every other test would wait.
-fn build(package: &str, extension: &str, compiler: impl FnOnce() -> Result<Command>) -> Result<PathBuf> {
+fn build(
+    package: &str,
+    extension: &str,
+    compiler: impl FnOnce() -> Result<Command>,
+) -> Result<PathBuf> {
     let name = format!("{}.{extension}", package.replace('/', "-"));
     once_per_run(&name, || {
         let output = scratch()?.join(&name);

@@ -63,7 +63,7 @@ impl Alarms {
 
     /// One that is not set.
     pub fn alarm(&self) -> Alarm {
-        Alarm(match self.0.clone().filter(|_| crate::knobs::get(crate::knobs::Knob::Coarse).is_none()) {
+        Alarm(match self.0.clone() {
             None => Kind::Tokio(Box::pin(sleep(Duration::ZERO))),
             Some(kernel) => {
                 let id = kernel.last_id.fetch_add(1, Ordering::Relaxed);
@@ -155,10 +155,11 @@ mod tests {
                 let mut alarm = alarms.alarm();
                 tasks.spawn(async move {
                     for round in 0..20 {
-                        let (now, cx) = (Instant::now(), &mut Context::from_waker(Waker::noop()));
+                        let now = Instant::now();
                         let at = now + Duration::from_micros(task * round * 37 % 1_500);
                         let before = [now + Duration::from_hours(1), now + REST, at];
-                        _ = alarm.poll_until(cx, before[usize::try_from(round % 3).unwrap()]);
+                        let before = before[usize::try_from(round % 3).unwrap()];
+                        _ = alarm.poll_until(&mut Context::from_waker(Waker::noop()), before);
                         poll_fn(|cx| alarm.poll_until(cx, at)).await;
                         assert!(Instant::now() >= at);
                     }

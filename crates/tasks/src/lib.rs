@@ -9,7 +9,6 @@
 //! This crate must not know what the tasks do.
 
 mod alarm;
-pub mod knobs; // KNOB
 
 use std::future::poll_fn;
 use std::io;
@@ -40,7 +39,6 @@ pub struct Scheduler {
 impl Scheduler {
     /// Nothing runs until [`Self::run_primary`] is polled.
     pub fn new() -> Arc<Self> {
-        knobs::start(); // KNOB
         Arc::new(Self { tasks: Mutex::new(Some(Arc::default())), help_needed: Condvar::new() })
     }
 

@@ -25,7 +25,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::watching::Watching;
 use super::answer::{Answer, RequestInfo};
 use super::children::{self, Handled};
 use super::offers::{self, AtChild, OFFERS_MAX, Offer};
@@ -36,6 +35,7 @@ use super::resuming::{
 };
 use super::secrets::Secrets;
 use super::upload::{SLICE_BYTES, Upload};
+use super::watching::Watching;
 use super::{closed, dial_once, log_refusal, own_ticket, upstreams};
 use crate::handover::Task;
 use crate::hub::Port;
@@ -651,7 +651,11 @@ impl Attempt<'_> {
                     Poll::Pending => {
                         watching.follow(self.port.with(|stream| {
                             // Under a limit, bytes that are left unread would pass for silence.
-                            if wait.is_some() { stream.read_as_it_comes() } else { stream.handle_drained() }
+                            if wait.is_some() {
+                                stream.read_as_it_comes()
+                            } else {
+                                stream.handle_drained()
+                            }
                             stream.reading()
                         }));
                         Poll::Pending

@@ -39,8 +39,6 @@ pub struct Gathering {
     /// Whether what there is was read at a tick, and so has waited already.
     #[serde(skip)]
     is_released: bool,
-    #[serde(skip)] // KNOB
-    misses: u64, // KNOB
 }
 
 impl Gathering {
@@ -84,13 +82,12 @@ impl Gathering {
 
     /// The socket has no more for now.
     pub fn handle_drained(&mut self, awaits_tick: bool) {
-        let Some(misses_max) = driftwood_tasks::knobs::get(driftwood_tasks::knobs::Knob::Rest) else { return self.reading = Reading::AsItComes }; // KNOB
-        if self.reading == Reading::Now { self.misses = if self.writes_since_tick == 0 { self.misses + 1 } else { 0 }; if self.misses > 0 && self.misses <= misses_max { return self.reading = Reading::AtTick } } // KNOB
-        if misses_max > 0 && awaits_tick && self.reading == Reading::AsItComes { self.misses = 0; return self.reading = Reading::AtTick } // KNOB
         self.reading = match (self.reading, self.writes_since_tick) {
             (Reading::Now, 0) => Reading::AsItComes,
             (Reading::Now, _) => Reading::AtTick,
-            (Reading::AsItComes, 2..) if awaits_tick => Reading::AtTick,
+            (Reading::AsItComes, 2..) if awaits_tick && self.writes > PROMPT_WRITES => {
+                Reading::AtTick
+            }
             (same, _) => same,
         };
     }

@@ -29,11 +29,9 @@ impl Link {
                 && outbound.send(&message).await.is_ok()
             {
                 let waiting = tokio::time::timeout(KEEPALIVE, unsent.recv());
-                next = waiting.await.unwrap_or(Some(ToAnchor::Ping {
-                    echo: Round(u64::MAX),
-                    has_leader: true,
-                    pace: Default::default(),
-                }));
+                next = waiting
+                    .await
+                    .unwrap_or(Some(ToAnchor::Ping { echo: Round(u64::MAX), has_leader: true }));
             }
         };
         let read_loop = async move {

@@ -224,7 +224,7 @@ async fn an_executor_that_is_cut_off_with_an_anchor_does_not_keep_it_healthy() {
         rig.controller.abort();
         for _ in 0..2 * STALL_MAX.as_secs() {
             let echo = Round(if has_journal { u64::MAX } else { 0 });
-            let ping = ToAnchor::Ping { echo, has_leader, pace: Default::default() };
+            let ping = ToAnchor::Ping { echo, has_leader };
             link.to_anchor.send(ping).unwrap();
             sleep(KEEPALIVE / 2).await;
         }

@@ -10,6 +10,7 @@ use driftwood_executor::{CpuTimes, DraftListener, Executor, Monitor, Platform};
 use driftwood_journal::{BookKeeper, Journal};
 use driftwood_net::Network;
 use driftwood_protocol::ClusterId;
+use driftwood_protocol::pressure::{Load, Pressure};
 use driftwood_runtime::World;
 use driftwood_worker::InProcess;
 use rand::SeedableRng;
@@ -223,6 +224,19 @@ impl Platform for Hardware {
 
     fn always_gathers(&self) -> bool {
         true
+    }
+
+    /// Calm, busy and overloaded in turn, so that faults meet every length of tick.
+    fn pretended_pressure(&self) -> Option<Pressure> {
+        let demand_millicores = match self.uptime().as_secs() % 15 {
+            0..7 => 300,
+            7..9 => 800,
+            _ => 1_200,
+        };
+        Some(Pressure {
+            load: Load { demand_millicores, supply_millicores: 1_000 },
+            ..Pressure::default()
+        })
     }
 
     fn spawn_blocking(&self, _: bool, job: Box<dyn FnOnce() + Send>) {

@@ -17,10 +17,7 @@ fn asked(board: &mut Switchboard) -> Vec<(ProgramId, bool)> {
 fn round(board: &mut Switchboard, links: &[LinkId]) -> Vec<Inquiry> {
     let inquiries = board.begin_round().inquiries;
     for &link in links {
-        board.handle_message(
-            link,
-            ToAnchor::Ping { echo: board.links.round(), has_leader: true, pace: Pace::Gathered },
-        );
+        board.handle_message(link, ToAnchor::Ping { echo: board.links.round(), has_leader: true });
     }
     inquiries
 }
@@ -196,10 +193,7 @@ fn few_links_at_a_time_relay_questions_and_only_those_whose_executors_have_a_lea
     assert_eq!(BTreeSet::from_iter(turns.concat()).len(), links.len());
 
     for &link in &links {
-        board.handle_message(
-            link,
-            ToAnchor::Ping { echo: Round(0), has_leader: link.0 == 200, pace: Pace::Gathered },
-        );
+        board.handle_message(link, ToAnchor::Ping { echo: Round(0), has_leader: link.0 == 200 });
     }
     (0..3).for_each(|_| assert_eq!(relays(&mut board, &[]), [LinkId(200)]));
     board.handle_leaders_answer(PROGRAM, Fate::Live);
@@ -214,7 +208,7 @@ fn an_unheard_anchor_asks_in_every_round_though_no_link_lasts() {
     (0..3).for_each(|_| _ = round(&mut board, &[]));
     for link in (1..20).map(LinkId) {
         assert!(board.open_link(link, Boot(1)));
-        let ping = ToAnchor::Ping { echo: Round(0), has_leader: true, pace: Pace::Gathered };
+        let ping = ToAnchor::Ping { echo: Round(0), has_leader: true };
         board.handle_message(link, ping);
         round(&mut board, &[link]);
         assert!(received(&mut board, link).iter().any(|it| matches!(it, FromAnchor::Inquire(_))));

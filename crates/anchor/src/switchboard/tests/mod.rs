@@ -3,6 +3,7 @@ mod model;
 
 use bytes::Bytes;
 use driftwood_protocol::inquiry::Fate;
+use driftwood_protocol::link::Pace;
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::stream::{Ending, FRAME_BYTES, Receiver, Sender, WINDOW_BYTES_MIN};
 use driftwood_protocol::timeouts::INQUIRY_PERIOD;
@@ -134,14 +135,71 @@ fn the_middle_of_an_answer_waits_for_the_tick_and_a_user_never_does() {
 }
 
 #[test]
-fn nothing_waits_for_a_tick_while_the_executor_wants_events_at_once() {
+fn a_link_ticks_as_its_executor_wants_and_as_far_as_max_delay_allows() {
     let (mut board, _, model) = with_answer();
-    let ping = |pace| ToAnchor::Ping { echo: Default::default(), has_leader: true, pace };
-    for (pace, is_sent) in [(Pace::AtOnce, true), (Pace::Gathered, false)] {
-        board.handle_message(A, ping(pace));
+    for (pace, period_ms) in
+        [(Pace::AT_ONCE, None), (Pace::every_ms(4), Some(4)), (Pace::every_ms(50), Some(12))]
+    {
+        board.handle_message(A, ToAnchor::Pace(pace));
+        board.handle_tick(A);
         received(&mut board, A);
         board.with(model, |stream| stream.write(b"b"));
-        assert_eq!(received(&mut board, A).len(), usize::from(is_sent));
+        assert_eq!(board.period(A), period_ms.map(Duration::from_millis));
+        assert_eq!(received(&mut board, A).len(), usize::from(period_ms.is_none()));
+    }
+}
+
+/// What a stream's task does when it is woken. Returns how it then leaves its socket.
+fn read(board: &mut Switchboard, slot: Slot, bytes: &[u8]) -> Reading {
+    if !bytes.is_empty() {
+        board.with(slot, |stream| stream.write(bytes));
+    }
+    board.with(slot, Stream::handle_drained);
+    board.with(slot, |stream| stream.reading())
+}
+
+/// The answer is faster than the ticks, and all that has been read of it is sent.
+fn with_fast_answer() -> (Switchboard, Slot) {
+    let (mut board, _, model) = with_answer();
+    board.handle_tick(A);
+    received(&mut board, A);
+    assert_eq!(
+        [b"b", b"c"].map(|it| read(&mut board, model, it)),
+        [Reading::AsItComes, Reading::AtTick]
+    );
+    board.handle_tick(A);
+    assert_eq!(read(&mut board, model, b"d"), Reading::AtTick);
+    assert_eq!(received(&mut board, A), [FromAnchor::Gathered(PROGRAM, MODEL, data(5, b"bcd"))]);
+    (board, model)
+}
+
+#[test]
+fn a_fast_answer_is_read_at_each_tick_and_goes_with_it_until_a_tick_finds_nothing() {
+    let (mut board, model) = with_fast_answer();
+    assert!(board.period(A).is_some());
+    board.handle_tick(A);
+    assert_eq!(board.with(model, |stream| stream.reading()), Reading::Now);
+    assert_eq!(read(&mut board, model, b"ef"), Reading::AtTick);
+    assert_eq!(received(&mut board, A), [FromAnchor::Gathered(PROGRAM, MODEL, data(8, b"ef"))]);
+    board.handle_tick(A);
+    assert_eq!(read(&mut board, model, b""), Reading::AsItComes);
+    assert_eq!((board.period(A), received(&mut board, A)), (None, vec![]));
+}
+
+#[test]
+fn a_socket_is_watched_again_once_no_tick_will_come_or_a_new_answer_begins() {
+    let causes: [fn(&mut Switchboard); 3] = [
+        |board| {
+            board.handle_message(A, ToAnchor::Pace(Pace::AT_ONCE));
+            board.handle_tick(A);
+        },
+        |board| attach(board, B, 2, holding(MODEL, b"....abcd")),
+        |board| _ = send(board, A, MODEL, data(0, b"and?")),
+    ];
+    for cause in causes {
+        let (mut board, model) = with_fast_answer();
+        cause(&mut board);
+        assert_eq!(read(&mut board, model, b"e"), Reading::AsItComes);
     }
 }
 

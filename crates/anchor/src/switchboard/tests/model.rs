@@ -305,7 +305,7 @@ impl World {
             executor.echo.handle_round(self.board.links.round(), Position(0));
             let echo = executor.echo.poll(Position(u64::from(!executor.is_sealed)));
             // It may even overtake what was sent before it, unless that is a finished incarnation's.
-            let ping = ToAnchor::Ping { echo, has_leader: false, pace: Default::default() };
+            let ping = ToAnchor::Ping { echo, has_leader: false };
             match executor.in_flight.is_empty() || executor.is_sealed {
                 true => _ = self.board.handle_message(LinkId(executor.link), ping),
                 false => executor.in_flight.push_back(ping),

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use driftwood_anchor::{
-    Alarms,    Anchor, Config, DESCRIPTORS_DEFAULT, Domain, FilteredTcp, LINGER_DEFAULT, LOCAL_PORTS_DEFAULT,
-    Listeners, Membership, Options, OutsideTcp, Proxies, PublicUrl, REQUEST_BYTES_DEFAULT,
-    Reserved, Trust, paced_runtime,
+    Alarms, Anchor, Config, DESCRIPTORS_DEFAULT, Domain, FilteredTcp, LINGER_DEFAULT,
+    LOCAL_PORTS_DEFAULT, Listeners, Membership, Options, OutsideTcp, Proxies, PublicUrl,
+    REQUEST_BYTES_DEFAULT, Reserved, Trust, paced_runtime,
 };
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::HostPattern;

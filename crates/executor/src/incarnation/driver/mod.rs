@@ -223,9 +223,7 @@ impl Driver {
                     self.captures.set_standbys(std::mem::take(standbys));
                 }
                 Mail::Frame(.., Urgency::Gathered) if self.tick.is_none() => {
-                    let tick = self.ports.log.join_tick(cx.waker());
-                    if let Some(worker) = self.worker.as_mut().filter(|_| tick.look_at.is_some()) { worker.allow_silent_answer(true); } // KNOB
-                    self.tick = Some(tick);
+                    self.tick = self.ports.log.join_tick();
                 }
                 Mail::Upgrade(.., bequest) => self.upgrades.set_bequest(bequest.take()),
                 _ => {}
@@ -248,13 +246,11 @@ impl Driver {
         if let Poll::Ready(built) = self.restores.poll_built(cx) {
             return Poll::Ready(Some(Input::Restored(Box::new(built.map(|it| self.adopt(it))))));
         }
-        let is_awaited = self.incarnation.awaits_gathered_answer();
-        if let Some(tick) = self.tick.as_mut().filter(|it| it.look_at.is_some() && (!is_awaited || it.must_look())) { tick.look_at = None; self.worker.iter_mut().for_each(|it| it.allow_silent_answer(false)); } // KNOB
         if let Poll::Ready(input) = self.poll_worker(cx) {
             return Poll::Ready(input);
         }
         // Only now has all that the worker said reached the log.
-        self.tick.take_if(|_| !is_awaited);
+        self.tick.take_if(|_| !self.incarnation.awaits_gathered_answer());
         self.alarm.as_mut().poll(cx).map(|()| None)
     }
 
