@@ -2,8 +2,6 @@
 //!
 //! Both ends are the same executable, so the encoding needs no version. A file travels as
 //! `SCM_RIGHTS` with the first byte of its message, and so never arrives later than that does.
-//!
-//! A few short messages may come through a [`ReplySlot`] instead. They keep their place among the others.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -24,7 +22,6 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::descriptor::{self, Files};
-use crate::reply_slot::ReplySlot;
 
 /// A layer that could not be put in a file travels as bytes, and may have over 4 GiB.
 const LENGTH_BYTES: usize = 8;
@@ -57,9 +54,6 @@ struct Outbox {
     sent: usize,
     /// Each with the offset in `bytes` of its message.
     files: VecDeque<(usize, Arc<File>)>,
-    /// All that the socket has ever taken.
-    written_bytes: u64,
-    slot: Option<ReplySlot>,
 }
 
 #[derive(Default)]
@@ -70,12 +64,6 @@ struct Inbox {
     end: usize,
     files: Files,
     message_bytes_max: usize,
-    /// All the socket's messages so far.
-    popped_bytes: u64,
-    slot: Option<ReplySlot>,
-    /// Whole messages that were in the slot, from `reply_start` on.
-    reply: Vec<u8>,
-    reply_start: usize,
 }
 
 impl Channel {
@@ -123,24 +111,6 @@ impl Channel {
             self.outbox.write(self.socket.as_fd(), wait)?;
         }
         Ok(())
-    }
-
-    /// Takes the file from the peer's [`AsyncChannel::open_slot`].
-    pub fn set_slot(&mut self, file: &File) -> io::Result<()> {
-        ReplySlot::map(file).map(|slot| self.outbox.slot = Some(slot))
-    }
-
-    /// Leaves everything that is queued in the slot, if that is open and has room. Returns whether it did.
-    /// The last [flush](Self::flush) must have run to its end.
-    pub fn flush_to_slot(&mut self) -> bool {
-        let Outbox { bytes, files, written_bytes, slot: Some(slot), .. } = &mut self.outbox else {
-            return false;
-        };
-        let is_left = !bytes.is_empty() && files.is_empty() && slot.fill(*written_bytes, bytes);
-        if is_left {
-            bytes.clear();
-        }
-        is_left
     }
 
     /// Drops what is queued, and closes the files among it.
@@ -204,7 +174,6 @@ impl Outbox {
         flags.set(SendFlags::DONTWAIT, wait == Wait::No);
         let count = retry_on_intr(|| sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags))?;
         self.sent += count;
-        self.written_bytes += count as u64;
 
         self.files.pop_front_if(|(at, _)| *at < self.sent);
         // A peer that is always a little behind must not make the buffer grow for ever.
@@ -219,24 +188,9 @@ impl Outbox {
 
 impl Inbox {
     fn pop<M: DeserializeOwned>(&mut self) -> io::Result<Option<M>> {
-        // Each time, since the slot was filled before whatever follows it was written to the socket.
-        if let Some(slot) = self.slot.as_ref().filter(|_| self.reply_start == self.reply.len()) {
-            self.reply.clear();
-            self.reply_start = 0;
-            slot.take(self.popped_bytes, &mut self.reply)?;
-        }
-        let body = if self.reply.is_empty() {
-            let unread = &self.buffer[self.start..self.end];
-            let Some(body) = first_body(unread, self.message_bytes_max)? else { return Ok(None) };
-            self.start += LENGTH_BYTES + body.len();
-            self.popped_bytes += (LENGTH_BYTES + body.len()) as u64;
-            body
-        } else {
-            let body = first_body(&self.reply[self.reply_start..], self.message_bytes_max)?;
-            let body = body.ok_or_else(|| io::Error::other("its reply is cut short"))?;
-            self.reply_start += LENGTH_BYTES + body.len();
-            body
-        };
+        let unread = &self.buffer[self.start..self.end];
+        let Some(body) = first_body(unread, self.message_bytes_max)? else { return Ok(None) };
+        self.start += LENGTH_BYTES + body.len();
         let message = descriptor::lend(&mut self.files, || postcard::from_bytes(body));
         message.map(Some).map_err(io::Error::other)
     }
@@ -312,24 +266,6 @@ impl AsyncChannel {
     /// Queues a message. It is written while the channel is [polled](Self::poll_recv).
     pub fn push(&mut self, message: &impl Serialize) {
         self.channel.get_mut().push(message);
-    }
-
-    /// Lets the peer leave its next reply in shared memory, which wakes no task. So the caller must
-    /// [close](Self::close_slot) the slot soon, and then poll.
-    ///
-    /// The first time, this returns a file that the peer needs for [`Channel::set_slot`].
-    pub fn open_slot(&mut self) -> io::Result<Option<File>> {
-        let (slot, mut file) = (&mut self.channel.get_mut().inbox.slot, None);
-        if slot.is_none() {
-            (*slot, file) = Some(ReplySlot::new()?).unzip();
-        }
-        slot.iter().for_each(|slot| slot.set_open(true));
-        Ok(file)
-    }
-
-    /// Whatever the peer sends from now on wakes the task again.
-    pub fn close_slot(&mut self) {
-        self.channel.get_ref().inbox.slot.iter().for_each(|slot| slot.set_open(false));
     }
 
     /// Writes what is queued, and waits for the next message.
@@ -429,84 +365,6 @@ mod tests {
         for text in texts {
             let echo = std::future::poll_fn(|cx| near.poll_recv::<Message>(cx)).await;
             assert_eq!(echo.unwrap().into_text(), text);
-        }
-    }
-
-    /// The two ends of a channel whose slot is open, and the slot's file.
-    fn with_slot() -> (AsyncChannel, Channel, File) {
-        let (near, far) = Channel::pair().unwrap();
-        let (mut near, mut far) = (AsyncChannel::new(near).unwrap(), Channel::new(far));
-        let file = near.open_slot().unwrap().unwrap();
-        far.set_slot(&file).unwrap();
-        (near, far, file)
-    }
-
-    /// Returns whether it went through the slot.
-    fn reply(far: &mut Channel, text: &str, as_file: bool) -> bool {
-        far.push(&Message::new(text, as_file));
-        let is_in_slot = far.flush_to_slot();
-        far.flush(Wait::Yes).unwrap();
-        is_in_slot
-    }
-
-    async fn next(near: &mut AsyncChannel) -> io::Result<String> {
-        std::future::poll_fn(|cx| near.poll_recv(cx)).await.map(Message::into_text)
-    }
-
-    #[tokio::test]
-    async fn a_reply_in_the_slot_keeps_its_place_among_those_in_the_socket() {
-        let (mut near, mut far, _) = with_slot();
-        let long = "x".repeat(5_000);
-        let replies = [(&*long, false), ("file", true), ("short", false), ("no room", false)];
-        let ways = replies.map(|(text, as_file)| reply(&mut far, text, as_file));
-        assert_eq!(ways, [false, false, true, false]);
-        near.close_slot();
-        for (text, _) in replies {
-            assert_eq!(next(&mut near).await.unwrap(), text);
-        }
-        assert!(!reply(&mut far, "it was open for one reply", false));
-        near.open_slot().unwrap();
-        near.close_slot();
-        assert!(!reply(&mut far, "too late", false));
-    }
-
-    #[tokio::test]
-    async fn no_reply_is_lost_to_a_slot_that_closes_as_it_is_filled() {
-        let (mut near, mut far, _) = with_slot();
-        std::thread::spawn(move || {
-            while let Ok(number) = far.recv::<u32>() {
-                (0..3).for_each(|_| _ = reply(&mut far, &number.to_string(), false));
-            }
-        });
-        for number in 0..2_000_u32 {
-            near.channel.get_mut().send(&number).unwrap();
-            for _ in 0..3 {
-                near.open_slot().unwrap();
-                (0..number).for_each(|_| std::hint::spin_loop());
-                near.close_slot();
-                assert_eq!(next(&mut near).await.unwrap(), number.to_string());
-            }
-        }
-    }
-
-    #[tokio::test]
-    async fn a_reply_in_the_slot_comes_before_the_news_of_its_writers_death() {
-        let (mut near, mut far, _) = with_slot();
-        assert!(reply(&mut far, "last words", false));
-        drop(far);
-        assert_eq!(next(&mut near).await.unwrap(), "last words");
-        assert!(next(&mut near).await.is_err());
-    }
-
-    #[tokio::test]
-    async fn nonsense_in_the_slot_is_an_error_and_its_file_cannot_be_cut_short() {
-        // A length, what it follows, and a message's own length.
-        for words in [[4_081, 0, 0], [u64::MAX - 1, 0, 0], [3, 0, 0], [16, 0, 9], [16, 0, u64::MAX]]
-        {
-            let (mut near, _far, file) = with_slot();
-            file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0).unwrap();
-            assert!(file.set_len(0).is_err());
-            assert!(next(&mut near).await.is_err(), "{words:?}");
         }
     }
 

@@ -18,7 +18,6 @@ mod channel;
 mod confine;
 pub mod descriptor;
 mod process;
-mod reply_slot;
 mod zygote;
 
 pub use call::{CallError, answer_call, call};

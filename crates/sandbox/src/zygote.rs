@@ -126,16 +126,6 @@ impl Child {
         self.channel.poll_recv(cx)
     }
 
-    /// See [`AsyncChannel::open_slot`].
-    pub fn open_slot(&mut self) -> io::Result<Option<File>> {
-        self.channel.open_slot()
-    }
-
-    /// See [`AsyncChannel::close_slot`].
-    pub fn close_slot(&mut self) {
-        self.channel.close_slot();
-    }
-
     /// Its process id, once it has been forked.
     pub fn id(&self) -> Option<i32> {
         self.process.as_ref().map(Process::id)

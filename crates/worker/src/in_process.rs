@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -37,7 +37,6 @@ struct Loaded(InProcess, Code);
 struct Task {
     commands: mpsc::UnboundedSender<(Command, Option<DuplexStream>)>,
     events: mpsc::Receiver<Event>,
-    is_silent: bool,
     task: AbortOnDropHandle<()>,
 }
 
@@ -56,12 +55,7 @@ impl Template for Loaded {
         let (outbox, events) = mpsc::channel(EVENTS_QUEUED_MAX);
         let runner = Runner::new(code.clone(), launcher.world.clone());
         let task = tokio::spawn(launcher.clone().drive(runner, inbox, outbox));
-        Ok(Box::new(Task {
-            commands,
-            events,
-            is_silent: false,
-            task: AbortOnDropHandle::new(task),
-        }))
+        Ok(Box::new(Task { commands, events, task: AbortOnDropHandle::new(task) }))
     }
 
     fn is_usable(&self) -> bool {
@@ -134,12 +128,7 @@ impl Connection for Task {
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
-        let cx = &mut Context::from_waker(if self.is_silent { Waker::noop() } else { cx.waker() });
         self.events.poll_recv(cx).map(|event| event.ok_or(io::ErrorKind::UnexpectedEof.into()))
-    }
-
-    fn allow_silent_answer(&mut self, is_allowed: bool) {
-        self.is_silent = is_allowed;
     }
 
     fn sample(&self) -> Option<Sample> {

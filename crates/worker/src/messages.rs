@@ -46,8 +46,6 @@ pub enum Command {
     Layer(#[serde(with = "sent::with_key")] Source),
     /// Where to ask for those of its bytes that have not arrived. This does not count as a command.
     Line(#[serde(with = "driftwood_sandbox::descriptor")] Arc<std::fs::File>),
-    /// Shared memory for answers that need wake nobody. This does not count either.
-    ReplySlot(#[serde(with = "driftwood_sandbox::descriptor")] Arc<std::fs::File>),
     /// Restore the program from those layers, or start it afresh if there were none.
     Start(Arc<Spec>),
     /// Replay these chunks, each with its place in its log.

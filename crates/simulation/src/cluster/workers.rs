@@ -109,10 +109,6 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         self.0.push_arriving(layer)
     }
 
-    fn allow_silent_answer(&mut self, is_allowed: bool) {
-        self.0.allow_silent_answer(is_allowed);
-    }
-
     /// A stopped worker's events wait. The executor's watchdog has this polled again.
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
         let fate = &mut *self.1.lock();
