@@ -1,5 +1,7 @@
 # A tick's answers, from shared memory and into one entry
 
+*This was [measured again, and deleted](a-tick-that-follows-the-load.md#the-other-steps-each-by-itself).*
+
 **The problem.** Each answer cost its worker a write and a `poll`, and woke the executor for a read. In a profile those system calls came to about 20 µs an event, with the executor's wake-ups on top.
 The executor then only put the answer aside until the tick's entry was due.
 

@@ -1,6 +1,6 @@
 # Letting events gather
 
-*One part is overturned: an answer that streams alone [no longer waits](gathering-only-in-company.md).*
+*One part is overturned: an answer that streams alone [no longer waits](gathering-only-in-company.md), and the tick now [follows the load](a-tick-that-follows-the-load.md).*
 
 2027-01-01
 
