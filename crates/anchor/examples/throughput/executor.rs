@@ -41,7 +41,7 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
             program,
             epoch: Epoch(1),
             app: String::new(),
-            max_delay_ms: 0,
+            max_delay_ms: args.max_delay_ms,
             resume_ms: 0,
             access: Default::default(),
             holdings: Holdings::default(),
@@ -59,13 +59,16 @@ pub async fn run(args: Args, boot: u64, anchor: String, model: SocketAddr) -> Re
         executor.link.flush().await?;
         tokio::select! {
             biased;
-            _ = commits.tick() => executor.commit(),
+            _ = commits.tick(), if !executor.gated.is_empty() => executor.commit(),
             _ = pings.tick() => executor.link.push(&ToAnchor::PING),
             _ = prompts.tick(), if args.prompts > 0 => {
                 prompted += 1;
                 executor.ask((prompter, Serial::Egress(prompted)), prompt.as_bytes());
             }
             first = inbound.recv() => {
+                if executor.gated.is_empty() {
+                    commits.reset();
+                }
                 let mut next = Some(first?);
                 while let Some(message) = next {
                     if let FromAnchor::Frame(program, serial, frame) | FromAnchor::Gathered(program, serial, frame) = message {

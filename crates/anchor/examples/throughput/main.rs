@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use driftwood_anchor::{Anchor, Config, OutsideTcp, Trust, paced_runtime};
+use driftwood_anchor::{Alarms, Anchor, Config, Options, OutsideTcp, Trust, paced_runtime};
 use driftwood_net::Tcp;
 use driftwood_protocol::Boot;
 use driftwood_protocol::control::AnchorSettings;
@@ -39,6 +39,9 @@ struct Args {
     /// Requests of 600 KB per second that each executor sends besides
     #[arg(long, default_value_t = 0)]
     prompts: u32,
+    /// As in a manifest. With any, executors ask for the longest tick that it allows
+    #[arg(long, default_value_t = 0)]
+    max_delay_ms: u64,
     #[arg(long, default_value = "8")]
     threads: NonZeroUsize,
     #[arg(long, default_value_t = 250)]
@@ -92,7 +95,7 @@ fn main() -> Result<()> {
 
 /// Serves until the parent is gone.
 async fn serve(args: Args) -> Result<()> {
-    let anchor = Anchor::bind(Config {
+    let config = Config {
         boot: ANCHOR,
         listen: "127.0.0.1:0".into(),
         link_listen: "127.0.0.1:0".into(),
@@ -100,8 +103,9 @@ async fn serve(args: Args) -> Result<()> {
         cluster: Arc::new(Tcp),
         outside: Arc::new(OutsideTcp),
         trust: Trust::nobody(),
-    })
-    .await?;
+    };
+    let options = Options { alarms: Alarms::precise()?, ..Options::default() };
+    let anchor = Anchor::bind_with(config, options).await?;
     anchor.spread_over(args.threads)?;
     println!("{} {}", anchor.url().trim_start_matches("ws://"), anchor.link_address());
     let executors = (0..args.executors).map(Boot).collect();
