@@ -206,10 +206,9 @@ impl Platform for Hardware {
         if self.overloaded_until.is_zero() { 2 } else { 1 }
     }
 
-    /// Simulated guests use no CPU time. In an overload, the executor's own process takes its whole core.
+    /// Simulated guests use no CPU time. In an overload, an executor has a quarter of a core, and its own process takes that.
     fn cpu_times(&self) -> Option<CpuTimes> {
-        let times =
-            CpuTimes { allowed_millicores: 1_000, own: self.uptime(), ..CpuTimes::default() };
+        let times = CpuTimes { allowed_millicores: 250, own: self.uptime(), ..CpuTimes::default() };
         (world::now() < self.overloaded_until).then_some(times)
     }
 
