@@ -71,8 +71,30 @@ The factor now begins at 0.8, and is linear up to about 50 ms, so that the load 
 Since turns wait once the load is 1, the load would never say more. So it also counts what the turns that came in the last 4 s and still wait would need, and older ones as work for a minute. Retries swell that, so only its logarithm counts.
 Leaving retries out was tried first. Then the load fell from 2.6 to 1.45 as the offered load doubled, since nearly every program had just been refused.
 
+## Before and after
+
+The Go harness ran over HTTP on one executor of four cores, with 1,400 programs, in steps of 12 s. Each build ran once, one after the other on the same cores. The new one stood for the final threshold by letting turns wait from 1.1 on a scale that is 1 at 16 ms.
+
+| Offered, turns a second | Before: good | p99 | After: good | p99 | Tries refused | Slowest 503 |
+|---|---|---|---|---|---|---|
+| 59 | 59 | 60 ms | 59 | 191 ms | 0 | |
+| 82 | 77 | 1,660 ms | 82 | 380 ms | 0 | |
+| 103 | 89 | 2,754 ms | 76 | 871 ms | 26 | 4.0 s |
+| 121 | 27 | 3,631 ms | 84 | 1,259 ms | 78 | 4.1 s |
+| 193 | 0 | 5,754 ms | 92 | 1,148 ms | 186 | 4.1 s |
+
+So the goodput holds, and **the p99 misses its aim of 250 ms.** A trace showed the mean wait staying between 20 and 30 ms throughout, so the controller does what it is told, and the mean is the wrong thing to tell it.
+A guest that is starved sends few statuses, and so counts for little. The same threshold gave 275 ms in the earlier run.
+
+With three executors of one core and users who retry, a spike of three times the load left 54% of its turns good, and all were good in the 20 s after it. Before, the cluster had not recovered in 100 s.
+
+With the journal's links at two thirds of their traffic, `status` named the journal within 4 s, and turns waited. But **next to none was good.** A turn that waits at the gate uses no core, and so loses its place. And one quick commit lets a burst in.
+
+The simulation's overload first had room for three turns on each executor after the scale changed, and refused nothing. Its tests said so, since they assert that refusals occur.
+
 ## What is left
 
+- A slow journal needs a limit on places that falls by a share and rises slowly. It must not engage at one hiccup of a disk.
 - Requests that join a turn are never refused, so [one program](../known-issues/lasting_overload_stalls_users_for_over_30_s.py) can still be sent more than it can do.
 - The mean wait hides the tail. Weighting waits by their length may give one threshold that suits both kinds of agent.
 - An overloaded anchor refuses requests, but does not make messages wait. It judges by how late its own timer is, which was not tried under real load.
