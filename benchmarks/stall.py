@@ -52,7 +52,9 @@ COLUMNS = {
     "usable": "two usable",
     "all": "all standbys",
     "requests": "requests/min",
+    "crossing": "bytes/event across zones",
 }
+CROSSING_COUNTED_FOR_S = 15
 Figures = dict[str, float]
 
 
@@ -124,6 +126,19 @@ def stay_calm(cluster: Cluster, minutes: float, programs: int) -> None:
     time.sleep(60 * minutes)
     sent = {role: (cluster.sent_mb(role) - mb) / minutes / programs for role, mb in before.items()}
     say(f"MB a minute for each program: executors sent {sent['e']:.1f}, the store {sent['s']:.1f}")
+
+
+def bytes_across_zones(cluster: Cluster) -> Figures:
+    """For each event, by the executors' own count. Older builds have none."""
+
+    def totals() -> list[int]:
+        all_vitals = [it.get("vitals") or {} for it in cluster.ask("nodes")]
+        return [sum(it.get(key, 0) for it in all_vitals) for key in ("cross_zone_bytes", "events")]
+
+    before = totals()
+    time.sleep(CROSSING_COUNTED_FOR_S)
+    crossed, events = (now - then for now, then in zip(totals(), before, strict=True))
+    return {"crossing": crossed / events} if crossed else {}
 
 
 def follow(programs: Programs, fault_at: float, seconds: float) -> Figures:
@@ -209,6 +224,8 @@ def play(checkout: Path, case: Case, work: Path, args: argparse.Namespace) -> Fi
     figures: Figures = {}
     if args.calm:
         stay_calm(cluster, args.calm, args.programs)
+    if case.fault == "zone":
+        figures |= bytes_across_zones(cluster)
     if args.cold_disks:
         chill(work / "disk")
     doomed = first_victims(case.fault, programs)
@@ -268,7 +285,7 @@ def summarize(results: dict[tuple[str, Path], list[Figures | None]]) -> None:
     for (case, checkout), runs in results.items():
         row = [case, checkout.name]
         for name in COLUMNS:
-            digits = 0 if name in ("one", "usable", "all") else 2
+            digits = 0 if name in ("one", "usable", "all", "crossing") else 2
             row.append(" ".join(f"{it[name]:.{digits}f}" for it in runs if it and name in it))
         table.append([*row, f"{runs.count(None)} FAILED" if None in runs else ""])
     widths = [max(map(len, column)) for column in zip(*table, strict=True)]

@@ -8,7 +8,8 @@ For 0.3.0, add `--driftwood ITS_BINARY --module ITS_HARNESS.wasm`.
   cpu       µs an event: all nodes, and then each part. `worker.other` is mostly captures
   wake-ups  how often each part's threads got a core, an event
   disk      bytes written, an event, as the kernel charges them to each role, and as this machine's disks count them
-  bytes     an event, by executors' own count: `fed` to standbys, `held` on holders' disks, to the `journal`, and as a `checkpoint`
+  bytes     an event, by executors' own count: `fed` to standbys, `held` on holders' disks, to the `journal`, as a `checkpoint`,
+            and to standbys in other zones (`cross_zone`, with `--zones N`)
   ms        events' added delay, p50/p99: in the window's median second, and over the whole run
   pss       MB at the end
 """

@@ -1,7 +1,11 @@
 //! Figures that tasks keep up to date for the heartbeat to report.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use driftwood_protocol::holding::Standbys;
+use parking_lot::Mutex;
 
 /// A number that any task may change.
 #[derive(Default)]
@@ -26,6 +30,9 @@ pub struct Meters {
     pub store_requests: Meter,
     pub fed_bytes: Meter,
     pub held_bytes: Meter,
+    pub cross_zone_bytes: Meter,
+    /// The addresses of the standbys that count for that. It has one for each executor at most.
+    other_zones: Mutex<BTreeSet<String>>,
     /// Shared with every call that waits for the store. A flag would outlast one that is cancelled.
     store_outage: Arc<()>,
     /// Likewise with those of them that wait for one object, while the store answers.
@@ -33,6 +40,20 @@ pub struct Meters {
 }
 
 impl Meters {
+    /// Learns which of these are in other zones.
+    pub fn handle_standbys(&self, Standbys { addresses, in_other_zones }: &Standbys) {
+        let mut known = self.other_zones.lock();
+        addresses.iter().flatten().for_each(|it| _ = known.remove(it));
+        known.extend(in_other_zones.iter().cloned());
+    }
+
+    /// So many bytes are being sent to the standby at `address`.
+    pub fn count_sent(&self, address: &str, bytes: usize) {
+        if self.other_zones.lock().contains(address) {
+            self.cross_zone_bytes.add(bytes);
+        }
+    }
+
     /// The store counts as down until the result is dropped.
     pub fn wait_for_store(&self) -> Arc<()> {
         self.store_outage.clone()

@@ -170,7 +170,7 @@ impl ClusterBuilder {
     /// Returns once the cluster serves.
     pub fn up(self) -> Result<Cluster> {
         let Self { binary, shape, replicated, tls, insecure, outside_tls, .. } = self;
-        let Shape { executors, racks, anchors } = shape;
+        let Shape { executors, racks, anchors, zones } = shape;
         let mut dir = match &self.parent {
             Some(parent) => TempDir::new_in(parent)?,
             None => folders::temporary("cluster-")?,
@@ -207,6 +207,7 @@ impl ClusterBuilder {
             _cores: cores,
         };
         let up = format!("up --detach --executors {executors} --racks {racks} --anchors {anchors}");
+        let up = zones.map_or(up.clone(), |zones| format!("{up} --zones {zones}"));
         let flags =
             [(replicated, "--replicated"), (tls, "--tls"), (insecure && !tls, "--insecure")];
         let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag));
@@ -219,7 +220,7 @@ impl ClusterBuilder {
 impl Cluster {
     /// In a test of the `driftwood` crate, `binary` is `env!("CARGO_BIN_EXE_driftwood")`.
     pub fn builder(binary: impl Into<PathBuf>) -> ClusterBuilder {
-        let shape = Shape { executors: 2, racks: 2, anchors: 2 };
+        let shape = Shape { executors: 2, racks: 2, anchors: 2, zones: None };
         ClusterBuilder {
             binary: binary.into(),
             shape,

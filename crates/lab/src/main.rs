@@ -84,6 +84,9 @@ struct Overrides {
     /// The number of executors
     #[arg(long, value_name = "N")]
     executors: Option<usize>,
+    /// Give each executor a rack of its own, and deal those over so many zones
+    #[arg(long, value_name = "N")]
+    zones: Option<usize>,
     /// The number of anchors
     #[arg(long, value_name = "N")]
     anchors: Option<usize>,
@@ -110,6 +113,9 @@ impl Overrides {
         let shape = &mut workload.cluster;
         shape.executors = self.executors.unwrap_or(shape.executors);
         shape.racks = shape.racks.min(shape.executors);
+        if self.zones.is_some() {
+            (shape.racks, shape.zones) = (shape.executors, self.zones);
+        }
         shape.anchors = self.anchors.unwrap_or(shape.anchors);
     }
 }

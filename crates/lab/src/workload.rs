@@ -94,6 +94,8 @@ pub struct Shape {
     pub executors: usize,
     pub racks: usize,
     pub anchors: usize,
+    /// The racks are dealt over so many. By default there is one.
+    pub zones: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -194,7 +196,7 @@ impl Workload {
             socket_life_ms: None,
             model_resumes: false,
             garbage_percent: None,
-            cluster: Shape { executors: 2, racks: 2, anchors: 2 },
+            cluster: Shape { executors: 2, racks: 2, anchors: 2, zones: None },
             faults: Vec::new(),
         }
     }

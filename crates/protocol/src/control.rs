@@ -550,6 +550,8 @@ pub struct Vitals {
     pub fed_bytes: u64,
     /// Bytes of chains written to its own disk since then.
     pub held_bytes: u64,
+    /// Bytes of chains and of chunks sent to standbys in other zones since then.
+    pub cross_zone_bytes: u64,
 }
 
 impl Vitals {

@@ -31,6 +31,15 @@ pub struct Run {
     pub written_at: Duration,
 }
 
+impl Run {
+    /// The size of its chunks' records.
+    pub fn records_bytes(&self) -> usize {
+        let bytes =
+            |item: &Item| if let Item::Chunk(.., records) = item { records.len() } else { 0 };
+        self.items.iter().map(bytes).sum()
+    }
+}
+
 /// One piece of news.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item {

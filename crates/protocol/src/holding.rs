@@ -58,6 +58,8 @@ pub struct Standbys {
     /// Where each standby listens, if it does. The first would take over.
     /// A candidate or a move's destination may follow the standbys.
     pub addresses: Vec<Option<String>>,
+    /// Those of them that are not in the owner's zone.
+    pub in_other_zones: Vec<String>,
 }
 
 /// How far an executor can restore a program without the store.

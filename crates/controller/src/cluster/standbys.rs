@@ -158,7 +158,10 @@ impl Cluster {
         let addresses =
             self.fleet.standbys_of(program).map(|(it, _)| it.vitals.address.clone()).collect();
         if let Some(owner) = program.record.owner() {
-            self.order(owner, Order::Feed(id, Standbys { addresses }));
+            let zone = self.fleet.executor(owner).map(|it| &it.site.zone);
+            let far = self.fleet.standbys_of(program).filter(|(it, _)| Some(&it.site.zone) != zone);
+            let in_other_zones = far.filter_map(|(it, _)| it.vitals.address.clone()).collect();
+            self.order(owner, Order::Feed(id, Standbys { addresses, in_other_zones }));
         }
     }
 

@@ -34,6 +34,8 @@ impl Monitored for driftwood_executor::Monitor {
         page.counter("executor_store_requests", "Calls to save or restore.", it.store_requests);
         page.counter("executor_fed_bytes", "Bytes of chains sent to standbys.", it.fed_bytes);
         page.counter("executor_held_bytes", "Bytes of chains put on its disk.", it.held_bytes);
+        let help = "Bytes of chains and chunks sent to standbys in other zones.";
+        page.counter("executor_cross_zone_bytes", help, it.cross_zone_bytes);
 
         let (stalled, unlinked) = (it.stalled_ms as f64 / 1e3, it.unreachable.len());
         page.gauge("executor_memory_bytes", "Linear memory of waking programs.", it.memory_bytes);

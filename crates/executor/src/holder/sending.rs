@@ -77,6 +77,7 @@ impl Feed {
                     .await;
             }
             holders.layers.meters.fed_bytes.add(bytes.len());
+            holders.layers.meters.count_sent(&peer.address, bytes.len());
             let (is_full, sent_at) = (share == Some(bytes.len()), Instant::now());
             let piece = Some((label, from, bytes));
             answer =

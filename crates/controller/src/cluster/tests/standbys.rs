@@ -335,7 +335,7 @@ fn a_standby_hears_of_checkpoints_only_while_no_owner_feeds_it_and_is_replaced_i
     assert!(standbys(&world) == ["e2", "e3"] && !world.has_problem(WAITS));
     let addresses = standbys(&world).into_iter().map(Some).collect();
     let last_feed = world.nodes["e0"].received.iter().rfind(|it| matches!(it, Order::Feed(..)));
-    assert_eq!(last_feed, Some(&Order::Feed(id, Standbys { addresses })));
+    assert_eq!(last_feed, Some(&Order::Feed(id, Standbys { addresses, ..Standbys::default() })));
 }
 
 #[test]

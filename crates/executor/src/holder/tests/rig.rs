@@ -334,7 +334,7 @@ impl Owner {
         let stored = &self.history.latest.checkpoint.layers;
         standbys.iter().for_each(|it| it.holders.hold(self.id.program, latest(stored)));
         let addresses = standbys.iter().map(|it| Some(it.address.clone())).collect();
-        self.ownership.set_standbys(Standbys { addresses }, &own.peers);
+        self.ownership.set_standbys(Standbys { addresses, ..Standbys::default() }, &own.peers);
     }
 
     pub fn capture(&mut self, bytes: usize) {

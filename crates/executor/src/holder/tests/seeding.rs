@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use driftwood_protocol::holding::Supply;
+use driftwood_protocol::holding::{Standbys, Supply};
 use driftwood_protocol::pressure::Load;
 use driftwood_protocol::{Epoch, ProgramId};
 use tokio::time::{Instant, sleep};
@@ -113,4 +113,17 @@ async fn the_busier_end_sets_a_bases_pace_unless_the_store_is_down() {
         until(|| b.has(&owner)).await;
         assert!(seconds.contains(&began.elapsed().as_secs()), "{loads:?}: {:?}", began.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_is_sent_to_a_standby_in_another_zone_counts_as_crossing_zones() {
+    let [a, b, c] = Cluster::new().nodes().await;
+    let mut owner = stored(&a, PROGRAM, MIB).await;
+    owner.feed(&a, &[&b, &c]);
+    let addresses = vec![Some(b.address.clone()), Some(c.address.clone())];
+    let standbys = Standbys { addresses, in_other_zones: vec![c.address.clone()] };
+    owner.ownership.set_standbys(standbys, &a.peers);
+    until(|| b.has(&owner) && c.has(&owner)).await;
+    let meters = &a.holders.layers.meters;
+    assert_eq!(2 * meters.cross_zone_bytes.get(), meters.fed_bytes.get());
 }

@@ -28,6 +28,7 @@ pub use self::received::Received;
 use self::routes::Routes;
 use super::batch::Chunk;
 use crate::holder::dial;
+use crate::meters::Meters;
 
 /// Each run costs both ends a wake-up. An heir reads about this much from the journal.
 const SEND_EVERY: Duration = Duration::from_millis(50);
@@ -87,6 +88,7 @@ impl Forwarder {
         log: Boot,
         network: Arc<dyn Network>,
         cluster: ClusterId,
+        meters: &Meters,
     ) -> Infallible {
         let mut senders = BTreeMap::<Arc<str>, Sender>::new();
         loop {
@@ -109,7 +111,10 @@ impl Forwarder {
                     continue;
                 };
                 match self.routes.lock().poll_run(log, &address, request.is_fresh) {
-                    Some(run) => _ = request.answer.send(run),
+                    Some(run) => {
+                        meters.count_sent(&address, run.records_bytes());
+                        _ = request.answer.send(run);
+                    }
                     None => sender.request = Some(request),
                 }
             }
