@@ -38,3 +38,21 @@ It was the idle cores × 150 ms ÷ the cores used, and took the load's supply le
 | The first formula | 279, 356, 473 | 434, 456, 514 |
 
 It had two faults. The supply counts a core that another process uses, as long as no guest waits for it, so the kernel's idle time now bounds the figure too. And loading the victims had already taken the whole 150 ms, so that is now charged.
+
+With 45 victims for one heir, the first formula fell to the old pace by itself. Ninety agents at 30 events a second ran on two executors that shared seven cores, and one was killed. The worst stall was 741 ms before and 773 ms after, in one run each, and loading took 550 ms of both.
+
+**The present formula's stalls and bytes have not been measured.** All the figures in this entry are of the first. With few victims it still replays more than the old pace did, by design: up to 250 ms of running, which took about 150 ms. A pause should hide that once loading is quick, but a kill is noticed at once and does not. If the lab shows a worse stall, lower `REPLAY_BUDGET` or the 250 ms in `incarnation/limits.rs`.
+
+## Text that nothing repeats
+
+Sixty `tool-loop-dense` harnesses of 5 to 25 MB ran on embedded stores, from 45 to 107 s. Both builds ran side by side on four quiet cores each, once.
+
+| For an event | Sent to standbys, KB | Written by holders, KB | Captures, µs | Executors' general and background threads, µs |
+|---|---|---|---|---|
+| Before | 10.3 | 12.0 | 67 | 97 |
+| Words, references and rarer drafts | 10.1 | 11.3 | 57 | 83 |
+
+That is 15% less CPU, where the aim was a third. The prototype had a tenth more from two changes that were not built here, because each moves work into a failover and there was no measurement of that:
+
+- **Reused buffers on standbys.** A draft in a file in memory is handed to a worker as it is. One in a reused buffer would have to be copied first, and a program may have 8 MB of them.
+- **Direct writes.** They leave holders' files out of the page cache, so an heir would read its victims' pages from the disk. `write_back.rs` therefore stays.

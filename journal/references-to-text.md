@@ -13,7 +13,7 @@
 
 ## Figures
 
-In the cluster of [changed words](changed-words.md#figures), with words and rarer drafts in both rows:
+In the cluster of [changed words](changed-words.md#figures), with words and the first formula for rarer drafts in both rows:
 
 | For an event | Sent to standbys, KB | Written by holders, KB | Captures, µs | Executors' background threads, µs |
 |---|---|---|---|---|
