@@ -60,6 +60,11 @@ def parse() -> argparse.Namespace:
         action="store_true",
         help="fill the store with one executor in each rack, and only then start the other nodes",
     )
+    parser.add_argument(
+        "--crowd",
+        action="store_true",
+        help="before each loss, move every program that has a user to the executors that will go",
+    )
     losses = ["rack", "zone", "zone+metadata-leader"]
     parser.add_argument("--losses", nargs="*", choices=losses, default=["rack"] * 3)
     return parser.parse_args()

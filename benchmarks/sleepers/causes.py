@@ -62,14 +62,16 @@ def count_threads() -> int:
 
 def timeline(events: list[Any], lost_at: float, victims: set[str]) -> str:
     """The milliseconds from a loss to each step of its failovers, by the new leader's events."""
-    steps: dict[str, list[int]] = {"elected": [], "evicted": [], "sealed": [], "live": []}
+    names = ["elected", "evicted", "sealed", "committed", "live"]
+    steps: dict[str, list[int]] = {name: [] for name in names}
     for event in events:
         if event["text"].startswith("leads in term"):
             steps["elected"].append(event["at_ms"])
         if failover := event["failover"]:
             began = failover["last_heard_at_ms"]
             steps["evicted"].append(began + failover["detected_ms"])
-            steps["sealed"] += [began + failover["sealed_ms"]] if failover["sealed_ms"] else []
+            for step in "sealed", "committed":
+                steps[step] += [began + failover[f"{step}_ms"]] if failover[f"{step}_ms"] else []
             live = (it for it in failover["recovered"] if it["name"] in victims)
             steps["live"] += (began + it["running_ms"] for it in live)
     spans = (

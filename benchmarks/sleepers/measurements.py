@@ -201,6 +201,8 @@ class Run:
         await each(arrive, awake, self.args.clients)
         for turn, loss in enumerate(self.args.losses):
             began, cpu = time.time(), CpuMeter(self.cluster)
+            if self.args.crowd:
+                await self.crowd(awake, [it for it in self.doomed(loss, turn) if it[0] == "e"])
             await self.settle(len(awake))
             if turn > 0:
                 self.report(f"  green {time.time() - began:.0f} s later: {self.last_problem[:70]}")
@@ -231,6 +233,14 @@ class Run:
             for asker in filter(asyncio.Task.done, askers):
                 asker.result()
             await asyncio.to_thread(self.cluster.restart_lost)
+
+    async def crowd(self, awake: list[User], executors: list[str]) -> None:
+        async def move(number: int) -> None:
+            body = {"to": executors[number % len(executors)]}
+            await self.api.ask(f"programs/{awake[number].program}/migrate", body)
+
+        await asyncio.to_thread(self.find_leader)
+        await each(move, range(len(awake)), 2 * len(executors))
 
     async def victims(self, awake: list[User], doomed: set[str]) -> list[User]:
         async def owned(names: list[str]) -> list[User]:
