@@ -80,8 +80,30 @@ impl Image {
         if memory.len() != memory_bytes {
             return Err(Corrupt::WrongMemory { image_bytes: memory_bytes, bytes: memory.len() });
         }
+        let began = std::time::Instant::now();
         let (initial, grown, sums) = self.split()?;
+        let planned = began.elapsed();
         eager::load(&initial, memory, baseline_bytes)?;
+        let loaded = began.elapsed();
+        let mut pages = Vec::from_iter(initial.page_sums().map(|it| it.0));
+        pages.sort();
+        let runs = Vec::from_iter(pages.chunk_by(|a, b| a + 1 == *b).map(|it| it.len()));
+        let over = |n| {
+            (
+                runs.iter().filter(|it| **it >= n).count(),
+                runs.iter().filter(|it| **it >= n).sum::<usize>(),
+            )
+        };
+        eprintln!(
+            "LOAD layers {} baseline {} memory {} blocks {} grown {} runs {:?} plan {planned:?} eager {:?}",
+            self.layers.len(),
+            baseline_bytes / 4096,
+            memory_bytes / 4096,
+            initial.len(),
+            grown.len(),
+            [1, 2, 4, 8, 16, 64].map(over),
+            loaded - planned
+        );
 
         let is_lazy = mode == Mode::Fastest && grown.len() > 0;
         let grown = Arc::new(Backing::whole(grown, &self.tip));
