@@ -39,7 +39,7 @@ pub const HEARTBEAT_EVERY: Duration = ms(25);
 /// How often each end of a control connection says something on it: an executor its vitals, and the
 /// leader its term.
 pub const VITALS_EVERY: Duration = ms(250);
-/// How often the leader looks at its nodes. It counts silence in these ticks.
+/// How often the leader looks at its nodes. A silence counts only as far as these ticks keep coming.
 pub const TICK: Duration = ms(50);
 /// An executor that has been silent for longer gets no new programs, and its standbys begin to
 /// restore those that it has.

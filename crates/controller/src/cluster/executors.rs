@@ -23,10 +23,10 @@ impl Cluster {
         }
     }
 
-    pub(super) fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
+    pub(super) fn handle_heartbeat(&mut self, heartbeat: &Heartbeat, age: Duration) {
         let executor = self.fleet.executor_mut(heartbeat.boot()).filter(|it| it.eviction.is_none());
         if let Some(progress) = executor.and_then(|it| it.heartbeats.handle_heartbeat(heartbeat)) {
-            self.handle_log_progress(heartbeat.boot(), progress);
+            self.handle_log_progress(heartbeat.boot(), progress, age);
         }
     }
 
@@ -34,16 +34,16 @@ impl Cluster {
         self.settings.handle_room(vitals.memory.room_bytes(), &mut self.unsaved);
         self.detector.handle_orders_stall(boot, Duration::from_millis(vitals.orders_stalled_ms));
         if let Some(earlier) = self.fleet.handle_vitals(boot, vitals, self.now) {
-            self.handle_log_progress(boot, earlier.log_progress());
+            self.handle_log_progress(boot, earlier.log_progress(), Duration::ZERO);
         }
     }
 
     /// Heartbeats and vitals overtake each other, so the later of their two accounts is kept.
-    fn handle_log_progress(&mut self, boot: Boot, progress: LogProgress) {
+    fn handle_log_progress(&mut self, boot: Boot, progress: LogProgress, age: Duration) {
         let Some(Executor { vitals, .. }) = self.fleet.executor_mut(boot) else { return };
         let latest = progress.max(vitals.log_progress());
         vitals.set_log_progress(latest);
-        self.detector.handle_heartbeat(boot, latest);
+        self.detector.handle_heartbeat(boot, latest, age);
         self.handle_sign_of_life(boot);
     }
 
@@ -74,6 +74,7 @@ impl Cluster {
         {
             self.handle_vitals(boot, vitals);
             self.welcome(boot);
+            self.handle_heir_connected();
         }
     }
 

@@ -97,6 +97,25 @@ impl Cluster {
         }
     }
 
+    /// When some suspect's time will be up, if that is before the next tick.
+    pub fn verdict_due_at(&self) -> Option<Duration> {
+        self.detector.verdict_due_at()
+    }
+
+    pub(super) fn handle_verdict_due(&mut self) {
+        self.detector.handle_verdict_due();
+        if !self.detector.hears_nobody() && !self.awaits_heirs() {
+            self.check_executors();
+        }
+    }
+
+    /// A new leader's verdicts wait for the last of the executors that it hears, and not also for a tick.
+    pub(super) fn handle_heir_connected(&mut self) {
+        if self.is_newly_elected() && !self.awaits_heirs() {
+            self.handle_verdict_due();
+        }
+    }
+
     fn check_executors(&mut self) {
         let has_successor = self.fleet.executors().values().any(|it| match it.fitness() {
             Fitness::Draining => self.detector.verdict(it.boot) == Verdict::Alive,

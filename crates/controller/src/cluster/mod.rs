@@ -174,6 +174,8 @@ pub struct RequestId(pub u64);
 pub enum Input {
     /// Due every [`TICK`], once all else has been handled but anchors' lists of programs. Missed ones are not made up for.
     Tick,
+    /// The same, for the time that [`Cluster::verdict_due_at`] gives.
+    VerdictDue,
     Connected(SessionId, Hello),
     /// That caller has only an anchor's key, which is for the host where it says that it listens.
     Certified(SessionId),
@@ -182,8 +184,8 @@ pub enum Input {
     /// The other.
     LogAbsent(SessionId),
     Report(SessionId, Report),
-    /// A datagram, which is yet to be verified.
-    Heartbeat(Heartbeat),
+    /// A datagram, which is yet to be verified, and how long ago it arrived.
+    Heartbeat(Heartbeat, Duration),
     AnchorReport(SessionId, AnchorReport),
     Disconnected(SessionId, DisconnectReason),
     /// The controller of this name is alive.
@@ -396,12 +398,13 @@ impl Cluster {
         self.detector.handle_time(now);
         match input {
             Input::Tick => self.tick(),
+            Input::VerdictDue => self.handle_verdict_due(),
             Input::Connected(session, hello) => self.handle_connected(session, hello),
             Input::Certified(session) => self.membership.handle_certified(session),
             Input::LogFound(session) => self.membership.handle_log_found(session),
             Input::LogAbsent(session) => self.handle_log_absent(session),
             Input::Report(session, report) => self.handle_report(session, report),
-            Input::Heartbeat(heartbeat) => self.handle_heartbeat(&heartbeat),
+            Input::Heartbeat(heartbeat, age) => self.handle_heartbeat(&heartbeat, age),
             Input::AnchorReport(session, report) => self.handle_anchor_report(session, report),
             Input::Disconnected(session, reason) => self.handle_disconnected(session, reason),
             Input::Follower(name) => self.handle_follower(name),

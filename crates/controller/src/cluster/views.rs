@@ -82,7 +82,11 @@ impl Cluster {
     }
 
     fn awaits<'a>(&self, mut nodes: impl Iterator<Item = &'a Presence>) -> bool {
-        self.since(self.elected_at) < NODES_RECONNECT_WITHIN && nodes.any(|it| it.session.is_none())
+        self.is_newly_elected() && nodes.any(|it| it.session.is_none())
+    }
+
+    pub(super) fn is_newly_elected(&self) -> bool {
+        self.since(self.elected_at) < NODES_RECONNECT_WITHIN
     }
 
     pub fn url_builder(&self) -> UrlBuilder {

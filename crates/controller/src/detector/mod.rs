@@ -10,8 +10,9 @@
 //! Short [pauses] add up. An executor that alone keeps having them is *slow*. If most do, they are
 //! *starved*, and each is given far longer for everything.
 //!
-//! Time is counted in the leader's own ticks, which come only after all waiting input. So a leader
-//! that is paused or overloaded holds none of that time against anybody.
+//! Time is counted by the leader's own ticks, which come only after all waiting input, and of which none counts
+//! for more than it should have taken. So a leader that is paused or overloaded holds none of that time against
+//! anybody. A silence begins when the last message arrived, and a timer ends it between two ticks.
 
 mod node;
 mod pauses;
@@ -24,9 +25,9 @@ use std::time::Duration;
 
 use driftwood_protocol::Boot;
 use driftwood_protocol::heartbeat::LogProgress;
-use driftwood_protocol::timeouts::{DOUBT_LASTS, LEADER_PAUSE, TICK};
+use driftwood_protocol::timeouts::{DOUBT_LASTS, LEADER_PAUSE, LEASE_EXPIRES_AFTER, TICK};
 
-use self::node::Node;
+use self::node::{Node, Sign};
 use crate::view::Cause;
 
 /// What is being watched.
@@ -54,6 +55,7 @@ pub struct Detector {
     /// From the start of the leader's last pause until it has read what arrived meanwhile.
     backlog: Range<Duration>,
     are_most_starved: bool,
+    verdict_due_at: Option<Duration>,
 }
 
 impl Detector {
@@ -65,6 +67,7 @@ impl Detector {
             last_tick_at: now,
             backlog: now..now,
             are_most_starved: false,
+            verdict_due_at: None,
         }
     }
 
@@ -74,9 +77,13 @@ impl Detector {
     }
 
     /// This controller heard the executor's heartbeats while it followed, the last of them so long ago. There
-    /// is then no doubt about it, though it still gets two ticks in which to connect.
+    /// is then no doubt about it. But one that fell silent well before the last leader did, and was not evicted, may
+    /// have lost only its way to this controller. It gets two ticks in which to connect.
     pub fn inherit(&mut self, boot: Boot, silence: Duration) {
-        let counted = silence.min(self.evict_after.saturating_sub(2 * TICK));
+        let counted = match silence < LEASE_EXPIRES_AFTER {
+            true => silence,
+            false => silence.min(self.evict_after.saturating_sub(2 * TICK)),
+        };
         self.update(boot, |node, now| node.inherit(silence, counted, now));
     }
 
@@ -110,10 +117,15 @@ impl Detector {
         self.nodes.get(&boot)?.alive_at
     }
 
-    fn hear(&mut self, boot: Boot, handle: impl FnOnce(&mut Node, Duration)) {
-        let sent_at = self.earliest_sending(self.now);
+    /// How much of the present tick had passed so long ago.
+    fn time_into_tick(&self, age: Duration) -> Duration {
+        self.now.saturating_sub(self.last_tick_at + age).min(TICK)
+    }
+
+    fn hear(&mut self, boot: Boot, age: Duration, handle: impl FnOnce(&mut Node, Sign)) {
+        let (sent_at, into_tick) = (self.earliest_sending(self.now), self.time_into_tick(age));
         self.update(boot, |node, now| {
-            handle(node, now);
+            handle(node, Sign { read_at: now, into_tick });
             // Heartbeats stop counting if nothing comes on the connection.
             if node.heard_at() == now {
                 node.alive_at = Some(sent_at);
@@ -122,7 +134,7 @@ impl Detector {
     }
 
     pub fn handle_connected(&mut self, boot: Boot) {
-        self.hear(boot, Node::handle_connected);
+        self.hear(boot, Duration::ZERO, Node::handle_connected);
     }
 
     pub fn handle_disconnected(&mut self, boot: Boot) {
@@ -136,12 +148,12 @@ impl Detector {
 
     /// The node has said something on its control connection.
     pub fn handle_report(&mut self, boot: Boot) {
-        self.hear(boot, Node::handle_report);
+        self.hear(boot, Duration::ZERO, Node::handle_report);
     }
 
-    /// An executor has sent a heartbeat, by whatever way.
-    pub fn handle_heartbeat(&mut self, boot: Boot, log: LogProgress) {
-        self.hear(boot, |node, now| node.handle_heartbeat(log, now));
+    /// An executor has sent a heartbeat, by whatever way, which arrived so long ago.
+    pub fn handle_heartbeat(&mut self, boot: Boot, log: LogProgress, age: Duration) {
+        self.hear(boot, age, |node, sign| node.handle_heartbeat(log, sign));
     }
 
     /// An executor has said for how long it has followed no orders.
@@ -153,15 +165,43 @@ impl Detector {
         let since_last = self.now.saturating_sub(self.last_tick_at);
         self.last_tick_at = self.now;
         // Hearing nobody says nothing about any one of them.
+        let counts = !self.hears_nobody();
+        self.nodes.values_mut().for_each(|node| node.handle_tick(counts));
+        self.doubt_shared_silence();
+        self.watch_logs();
+        self.watch_pauses(since_last);
+        self.set_timer(Duration::ZERO);
+    }
+
+    /// When some suspect will have been silent for too long, if that is before the next tick.
+    pub fn verdict_due_at(&self) -> Option<Duration> {
+        self.verdict_due_at
+    }
+
+    /// Like a tick, for the nodes that are silent already.
+    pub fn handle_verdict_due(&mut self) {
+        let into_tick = self.time_into_tick(Duration::ZERO);
         if !self.hears_nobody() {
-            self.nodes.values_mut().for_each(Node::count_silence);
+            let silent = self.nodes.values_mut().filter(|it| !it.is_heard());
+            silent.for_each(|node| node.count_silence(into_tick));
         }
+        self.doubt_shared_silence();
+        self.set_timer(into_tick);
+    }
+
+    fn doubt_shared_silence(&mut self) {
         if self.is_silence_shared() {
             let silent = self.nodes.values_mut().filter(|node| !node.is_heard());
             silent.for_each(|node| node.doubt_until(self.now + DOUBT_LASTS));
         }
-        self.watch_logs();
-        self.watch_pauses(since_last);
+    }
+
+    fn set_timer(&mut self, after: Duration) {
+        let suspects =
+            self.nodes.iter().filter(|(boot, _)| self.verdict(**boot) == Verdict::Suspect);
+        let due = suspects.map(|(_, node)| node.silence_reaches(self.evict_after));
+        let first = due.filter(|it| after < *it && *it < TICK).min();
+        self.verdict_due_at = first.map(|it| self.last_tick_at + it);
     }
 
     fn watch_pauses(&mut self, since_last_tick: Duration) {

@@ -13,6 +13,14 @@ use super::pauses::Pauses;
 use super::{Kind, Verdict};
 use crate::view::Cause;
 
+/// A message that shows a node to be alive.
+#[derive(Clone, Copy)]
+pub struct Sign {
+    pub read_at: Duration,
+    /// How long after the last tick it arrived.
+    pub into_tick: Duration,
+}
+
 /// Silences and the stall are sums of ticks, and not differences of clock readings.
 pub struct Node {
     kind: Kind,
@@ -25,7 +33,9 @@ pub struct Node {
     /// The earliest that its last message can have been sent, unless it has sent this controller none.
     pub alive_at: Option<Duration>,
     silence: Duration,
-    /// The same, leaving out heartbeats that came as datagrams.
+    /// How far into the present tick that has been counted.
+    counted_to: Duration,
+    /// Its silence in whole ticks, leaving out heartbeats that came as datagrams.
     control_silence: Duration,
     /// Until then, its silence or a dropped connection may be the leader's fault.
     doubted_until: Duration,
@@ -51,6 +61,8 @@ impl Node {
             heard_at: now,
             alive_at: None,
             silence: Duration::ZERO,
+            // A leader's first tick comes at once.
+            counted_to: TICK,
             control_silence: Duration::ZERO,
             doubted_until,
             commit_wait: Duration::ZERO,
@@ -84,9 +96,9 @@ impl Node {
     }
 
     /// A new connection shows that the way to the node is open, whatever happened before.
-    pub fn handle_connected(&mut self, now: Duration) {
-        (self.is_connected, self.is_dropped, self.doubted_until) = (true, false, now);
-        self.handle_report(now);
+    pub fn handle_connected(&mut self, sign: Sign) {
+        (self.is_connected, self.is_dropped, self.doubted_until) = (true, false, sign.read_at);
+        self.handle_report(sign);
     }
 
     pub fn handle_disconnected(&mut self) {
@@ -97,13 +109,20 @@ impl Node {
         self.is_dropped = true;
     }
 
-    pub fn handle_report(&mut self, now: Duration) {
-        (self.heard_at, self.silence, self.control_silence) = (now, Duration::ZERO, Duration::ZERO);
+    pub fn handle_report(&mut self, sign: Sign) {
+        self.end_silence(sign);
+        self.control_silence = Duration::ZERO;
     }
 
-    pub fn handle_heartbeat(&mut self, log: LogProgress, now: Duration) {
+    /// A datagram may be read after a report that arrived later.
+    fn end_silence(&mut self, Sign { read_at, into_tick }: Sign) {
+        (self.heard_at, self.silence) = (read_at, Duration::ZERO);
+        self.counted_to = self.counted_to.max(into_tick);
+    }
+
+    pub fn handle_heartbeat(&mut self, log: LogProgress, sign: Sign) {
         if self.control_silence <= CONTROL_SILENCE_MAX {
-            (self.heard_at, self.silence) = (now, Duration::ZERO);
+            self.end_silence(sign);
             self.commit_wait = Duration::from_millis(log.stalled_ms);
             self.contact_wait = Duration::from_millis(log.unreached_ms);
             self.pauses.handle_report(log.paused_ms);
@@ -117,9 +136,22 @@ impl Node {
         self.orders_stall = stall;
     }
 
-    pub fn count_silence(&mut self) {
-        self.silence += TICK;
-        self.control_silence += TICK;
+    pub fn handle_tick(&mut self, silence_counts: bool) {
+        if silence_counts {
+            self.count_silence(TICK);
+            self.control_silence += TICK;
+        }
+        self.counted_to = Duration::ZERO;
+    }
+
+    pub fn count_silence(&mut self, into_tick: Duration) {
+        self.silence += into_tick.saturating_sub(self.counted_to);
+        self.counted_to = self.counted_to.max(into_tick);
+    }
+
+    /// How long after the last tick its silence will have lasted for `limit`.
+    pub fn silence_reaches(&self, limit: Duration) -> Duration {
+        (self.counted_to + limit).saturating_sub(self.silence)
     }
 
     pub fn count_stall(&mut self, blame: Duration) {
@@ -156,7 +188,7 @@ impl Node {
         // An operator who allows a long silence means it for every case.
         if self.is_dropped {
             Verdict::Failed(Cause::Dropped)
-        } else if self.silence > silence.fail.max(evict_after) {
+        } else if self.silence >= silence.fail.max(evict_after) {
             Verdict::Failed(Cause::Silent)
         } else if cut_off_for > LOG_EVICT_AFTER.max(evict_after) {
             Verdict::Failed(Cause::CutOff)
@@ -164,7 +196,7 @@ impl Node {
             Verdict::Failed(Cause::Stalled)
         } else if self.orders_stall >= STALLED_AFTER.max(evict_after) {
             Verdict::Failed(Cause::Stuck)
-        } else if self.silence > silence.suspect || cut_off_for > LOG_SUSPECT_AFTER {
+        } else if self.silence >= silence.suspect || cut_off_for > LOG_SUSPECT_AFTER {
             Verdict::Suspect
         } else {
             Verdict::Alive
@@ -177,7 +209,7 @@ impl Node {
 
     pub fn is_heard(&self) -> bool {
         let limit = if self.rack().is_some() { SUSPECT_AFTER } else { ANCHOR_SUSPECT_AFTER };
-        (self.is_connected || self.is_expected) && self.silence <= limit
+        (self.is_connected || self.is_expected) && self.silence < limit
     }
 
     pub fn lacks_commit(&self) -> bool {

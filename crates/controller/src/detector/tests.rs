@@ -76,7 +76,7 @@ impl Fleet {
                 self.detector.handle_report(boot);
             }
             let log = LogProgress { stalled_ms, unreached_ms, ..LogProgress::default() };
-            self.detector.handle_heartbeat(boot, log);
+            self.detector.handle_heartbeat(boot, log, Duration::ZERO);
         }
         self.detector.handle_tick();
     }
@@ -110,6 +110,29 @@ fn a_silent_executor_is_suspected_and_then_fails_however_often_it_has_been_late(
         fleet.set(0..1, Behaviour::Well);
         fleet.pass(TICK);
     }
+}
+
+#[test]
+fn a_verdict_comes_when_the_time_since_the_last_heartbeats_arrival_is_up_and_not_at_a_tick() {
+    let mut fleet = Fleet::new(5, 5);
+    fleet.set(0..2, Behaviour::Silent);
+    let began = fleet.now;
+    fleet.detector.handle_time(began + TICK);
+    fleet.detector.handle_heartbeat(Boot(0), LogProgress::default(), TICK - ms(7));
+    fleet.detector.handle_heartbeat(Boot(1), LogProgress::default(), TICK - ms(31));
+    while fleet.detector.verdict_due_at().is_none() {
+        fleet.tick(TICK);
+    }
+    for (boot, arrival) in [(Boot(0), ms(7)), (Boot(1), ms(31))] {
+        let due = began + arrival + EVICT_AFTER;
+        assert_eq!(fleet.detector.verdict_due_at(), Some(due));
+        for (now, verdict) in [(due - ms(1), Verdict::Suspect), (due, SILENT)] {
+            fleet.detector.handle_time(now);
+            fleet.detector.handle_verdict_due();
+            assert_eq!(fleet.detector.verdict(boot), verdict);
+        }
+    }
+    assert_eq!(fleet.detector.verdict_due_at(), None);
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! The leader does not wake for them. It reads them whenever it wakes for something else, which is
 //! before every decision, and more often the larger the fleet, as each executor also sends vitals.
 
+use std::time::Duration;
+
 use driftwood_net::{DatagramReceiver, Network};
 use driftwood_protocol::heartbeat::Heartbeat;
 
@@ -22,12 +24,12 @@ impl HeartbeatPort {
         Self(receiver.inspect_err(warn).ok())
     }
 
-    /// Those that have arrived by now.
-    pub fn waiting(&mut self) -> impl Iterator<Item = Heartbeat> {
+    /// Those that have arrived by now, and how long ago each did.
+    pub fn waiting(&mut self) -> impl Iterator<Item = (Heartbeat, Duration)> {
         let mut buffer = [0; BUFFER_BYTES];
         let next = move || {
-            let length = self.0.as_mut()?.try_recv(&mut buffer)?;
-            Some(Heartbeat::parse(&buffer[..length]))
+            let (length, age) = self.0.as_mut()?.try_recv(&mut buffer)?;
+            Some(Heartbeat::parse(&buffer[..length]).map(|it| (it, age)))
         };
         std::iter::from_fn(next).take(WAITING_MAX).flatten()
     }

@@ -102,7 +102,7 @@ impl Lobby {
     }
 
     fn hear(&mut self, heartbeats: &mut HeartbeatPort) {
-        for heartbeat in heartbeats.waiting() {
+        for (heartbeat, _) in heartbeats.waiting() {
             if let Some(pulse) = self.executors.get_mut(&heartbeat.boot())
                 && pulse.verifier.verify(&heartbeat).is_some()
             {

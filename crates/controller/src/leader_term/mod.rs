@@ -17,9 +17,10 @@ use driftwood_checkpoint::Loss;
 use driftwood_net::{Listener, Network};
 use driftwood_protocol::control::Down;
 use driftwood_protocol::{Boot, ClusterId, Term};
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 pub use self::heartbeat_port::HeartbeatPort;
 use self::inbox::Inbox;
@@ -55,6 +56,11 @@ impl Clock {
     /// It never jumps, and so is no date.
     pub fn now(&self) -> Duration {
         self.wall_at_origin + self.origin.elapsed()
+    }
+
+    /// When [`Self::now`] says so much.
+    fn instant(&self, time: Duration) -> Instant {
+        self.origin + time.saturating_sub(self.wall_at_origin)
     }
 
     pub fn wall(&self) -> Duration {
@@ -176,6 +182,8 @@ impl LeaderTerm {
             if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
             }
+            let verdict_due =
+                self.cluster.verdict_due_at().map(|it| sleep_until(self.clock.instant(it)));
             // See `inbox` for what comes before a tick, and what after.
             let done = tokio::select! {
                 biased;
@@ -191,6 +199,7 @@ impl LeaderTerm {
                     may_accept = true;
                     Ok(Done::Input(Input::Tick))
                 }
+                Some(()) = OptionFuture::from(verdict_due) => Ok(Done::Input(Input::VerdictDue)),
                 socket = listener.accept(), if may_accept => {
                     may_accept = socket.is_ok();
                     let socket = socket.ok().filter(|_| self.sessions.len() < SESSIONS_MAX);
@@ -210,8 +219,8 @@ impl LeaderTerm {
                 }
             };
             self.cluster.set_wall(self.clock.wall(), self.clock.now());
-            for heartbeat in heartbeats.waiting() {
-                self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat));
+            for (heartbeat, age) in heartbeats.waiting() {
+                self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat, age));
             }
             let (began, count) = (Instant::now(), received.len());
             self.handle_incoming(&mut received)?;

@@ -13,9 +13,12 @@ use super::{Host, at, chance, current, net, now, verdict};
 /// What a socket holds for a process that does not read. Later datagrams are lost.
 const QUEUED_MAX: usize = 256;
 
+/// A datagram, and when it arrived.
+type Arrived = (Vec<u8>, Duration);
+
 #[derive(Default)]
 struct Ports {
-    bound: BTreeMap<String, (Host, mpsc::Sender<Vec<u8>>)>,
+    bound: BTreeMap<String, (Host, mpsc::Sender<Arrived>)>,
     dropped_until: Duration,
 }
 
@@ -42,12 +45,12 @@ impl DatagramSender for Sender {
         for _ in 0..if chance::one_in(200) { 2 } else { 1 } {
             let Some(arrival) = net::datagram_arrival(current().host, host) else { continue };
             let (queue, datagram) = (queue.clone(), datagram.to_vec());
-            at(arrival, move || _ = queue.try_send(datagram));
+            at(arrival, move || _ = queue.try_send((datagram, arrival)));
         }
     }
 }
 
-pub struct Receiver(mpsc::Receiver<Vec<u8>>);
+pub struct Receiver(mpsc::Receiver<Arrived>);
 
 pub fn bind(address: &str) -> Receiver {
     let (queue, queued) = mpsc::channel(QUEUED_MAX);
@@ -56,7 +59,8 @@ pub fn bind(address: &str) -> Receiver {
 }
 
 impl DatagramReceiver for Receiver {
-    fn try_recv(&mut self, buffer: &mut [u8]) -> Option<usize> {
-        io::Read::read(&mut &self.0.try_recv().ok()?[..], buffer).ok()
+    fn try_recv(&mut self, buffer: &mut [u8]) -> Option<(usize, Duration)> {
+        let (datagram, arrival) = self.0.try_recv().ok()?;
+        Some((io::Read::read(&mut &datagram[..], buffer).ok()?, now().saturating_sub(arrival)))
     }
 }

@@ -16,7 +16,7 @@ fn lives_on(heartbeat: impl Fn(&World, u64) -> Heartbeat) -> bool {
     let mut world = World::with_programs(3, 3, 3);
     world.node("e0").is_paused = true;
     for serial in 0..20 {
-        world.input(Input::Heartbeat(heartbeat(&world, serial)));
+        world.input(Input::Heartbeat(heartbeat(&world, serial), ms(0)));
         world.pass(TICK);
     }
     world.evictions().is_empty()
@@ -44,14 +44,14 @@ fn are_arriving(world: &World) -> bool {
 fn an_executor_is_told_whether_its_heartbeats_arrive() {
     let mut world = World::new(1, 1);
     assert!(!are_arriving(&world));
-    world.input(Input::Heartbeat(heartbeat(&world, "e0", 1)));
+    world.input(Input::Heartbeat(heartbeat(&world, "e0", 1), ms(0)));
     world.pass(TICK);
     assert!(are_arriving(&world));
 
     let backlog = vec![Report::Vitals(world.node("e0").vitals.clone()); 10];
     backlog.into_iter().for_each(|vitals| world.report("e0", vitals));
     assert!(are_arriving(&world), "a leader that is behind must not ask for more vitals");
-    world.input(Input::Heartbeat(heartbeat(&world, "e0", 2)));
+    world.input(Input::Heartbeat(heartbeat(&world, "e0", 2), ms(0)));
     world.pass(TICK);
     assert!(are_arriving(&world));
     world.pass(TICK);
@@ -63,7 +63,7 @@ fn a_heartbeat_for_one_leader_cannot_be_replayed_to_the_next() {
     let mut world = World::new(1, 1);
     let recorded = heartbeat(&world, "e0", 1);
     world.elect();
-    world.input(Input::Heartbeat(recorded));
+    world.input(Input::Heartbeat(recorded, ms(0)));
     world.pass(TICK);
     assert!(!are_arriving(&world));
 }
@@ -74,7 +74,7 @@ fn vitals_that_a_heartbeat_has_overtaken_do_not_take_the_log_back() {
     let (boot, mut late) = (world.node("e0").hello.boot, world.node("e0").vitals.clone());
     late.stalled_ms = 9_000;
     world.node("e0").vitals.durable = Position(1_000);
-    world.input(Input::Heartbeat(heartbeat(&world, "e0", 1)));
+    world.input(Input::Heartbeat(heartbeat(&world, "e0", 1), ms(0)));
     world.report("e0", Report::Vitals(late));
     let known = world.cluster.fleet.executors()[&boot].vitals.log_progress();
     assert_eq!(known, LogProgress { durable: Position(1_000), ..LogProgress::default() });

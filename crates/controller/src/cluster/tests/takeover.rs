@@ -86,12 +86,10 @@ fn an_executor_that_is_slow_to_connect_is_not_evicted_while_it_is_heard_or_if_it
         world.node("e0").is_paused = true;
         world.elect();
         for serial in 0..40 {
-            world.input(Input::Heartbeat(Heartbeat::sign(
-                &Secret::default(),
-                boot,
-                serial,
-                LogProgress::default(),
-            )));
+            world.input(Input::Heartbeat(
+                Heartbeat::sign(&Secret::default(), boot, serial, LogProgress::default()),
+                ms(0),
+            ));
             world.pass(TICK);
         }
         assert!(world.evictions().is_empty());
