@@ -194,6 +194,7 @@ impl Supervisor {
             Order::Check(check) => self.check(check),
             Order::Rebase(program, layer) => self.post(program, Mail::LayerLost(layer)),
             Order::Prepare(assignment) => self.prepare(assignment),
+            Order::Suspected(owner) => self.report_forwarded(owner),
             Order::Abandon(program) => {
                 self.preparations.remove(&program);
                 self.post(program, Mail::WithdrawUpgrade);
@@ -536,6 +537,12 @@ impl Supervisor {
         let earlier = self.preparations.remove(&program);
         self.holders.set_lenders(program, assignment.holders.clone());
         self.preparations.insert(program, self.ports.restorer.clone().prepare(assignment, earlier));
+    }
+
+    fn report_forwarded(&self, owner: Boot) {
+        let writers = self.ports.restorer.tails.forwarded.writers_to(owner);
+        self.holders.report(writers.iter().map(|it| it.program));
+        self.report(writers.chunks(LIST_ITEMS_MAX).map(|it| Report::Forwarded(it.to_vec())));
     }
 
     /// The new code's worker waits as a replica for the assignment that follows the upgrade's commit.

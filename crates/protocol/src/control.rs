@@ -248,6 +248,9 @@ pub enum Order {
     /// copy, [closed](History::close) at a position known to be durable. A later `Assign` goes on
     /// from the replica if its latest checkpoint is the same.
     Prepare(Assignment),
+    /// That executor may have failed, and this leader has yet to hear which of its programs are awake. Answer with
+    /// `Forwarded`.
+    Suspected(Boot),
     /// Drop the replica.
     Abandon(ProgramId),
     /// Answer with the program's stdout and stderr from an offset on.
@@ -401,6 +404,9 @@ pub enum Report {
     Prepared(Incarnation, Result<(), String>),
     /// That replica is [stalled](Status::Stalled). It goes on trying.
     ReplicaStalled(Incarnation),
+    /// Some of the incarnations that wrote to a `Suspected` executor's log in its last seconds. `Holding` has just
+    /// been sent for each.
+    Forwarded(Vec<Incarnation>),
     /// No anchor can act for the program any more without knowing of this version of its access.
     /// Sent after `Permit` and `Sync`, unless it is the first version.
     AccessKnown(Incarnation, AccessVersion),

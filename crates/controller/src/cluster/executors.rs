@@ -144,6 +144,7 @@ impl Cluster {
             Report::Prepared(incarnation, result) => {
                 self.handle_prepared(boot, incarnation, result)
             }
+            Report::Forwarded(incarnations) => self.handle_forwarded(&incarnations),
             Report::ReplicaStalled(id) => self.handle_replica_stalled(boot, id.program),
             Report::Diverged(Incarnation { program, epoch }, text) => {
                 let executor = self.name_of(boot);

@@ -8,17 +8,18 @@
 //!
 //! Every arrow is taken the moment that it can be, and executors do not wait for one another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use driftwood_protocol::control::{Incarnation, Order};
 use driftwood_protocol::timeouts::TICK;
 use driftwood_protocol::{Boot, Position, ProgramId};
 
 use super::accusations::Charge;
 use super::anchor_states::Finding;
 use super::controllers::Standing;
-use super::fleet::{Activity, Executor, Fitness, Purpose};
+use super::fleet::{Activity, Executor, Fitness, Program, Purpose, Readiness, Standby};
 use super::policies::{recovery, slowness};
 use super::{Cluster, DisconnectReason, Output, SessionId};
 use crate::detector::Verdict;
@@ -177,6 +178,37 @@ impl Cluster {
             self.abandon_replica(id);
             _ = self.grant(&wish);
         }
+        self.ask_standbys(boot);
+    }
+
+    /// A new leader knows neither which of a suspect's programs are awake, nor which standbys are ready. They do.
+    fn ask_standbys(&mut self, suspect: Boot) {
+        let unreported = self.fleet.executor(suspect).into_iter().flat_map(Executor::unreported);
+        let hosts = self.fleet.each(unreported).flat_map(Program::standbys).map(|it| it.host);
+        for host in BTreeSet::from_iter(hosts) {
+            let session = self.fleet.executor(host).and_then(|it| it.presence.session);
+            self.outputs.extend(session.map(|it| Output::Order(it, Order::Suspected(suspect))));
+        }
+    }
+
+    /// A standby has answered that. Each heir is chosen once all have, or the quickest would inherit everything.
+    pub(super) fn handle_forwarded(&mut self, incarnations: &[Incarnation]) {
+        let is_awaited = |(host, it): (&Executor, &Standby)| {
+            it.readiness == Readiness::Unknown && host.presence.is_responsive()
+        };
+        for &incarnation @ Incarnation { program: id, .. } in incarnations {
+            let is_due = |it: &&Program| {
+                it.incarnation() == incarnation && !self.fleet.standbys_of(it).any(is_awaited)
+            };
+            let Some(program) = self.fleet.program(id).filter(is_due) else { continue };
+            self.policies.wakes.handle_demand(program, self.now);
+            match self.fleet.owner_of(program) {
+                Some(owner) if owner.is_suspect && owner.eviction.is_none() => {
+                    self.prepare_victim(id)
+                }
+                _ => self.hasten_failover(id),
+            }
+        }
     }
 
     fn clear_suspicion(&mut self, boot: Boot) {
@@ -203,7 +235,7 @@ impl Cluster {
         // The seal does the fencing, so it need not wait for the eviction to be saved.
         self.outputs.push_back(Output::Seal(boot));
         let event = self.events.handle_eviction(executor, ending, &self.detector, self.now);
-        // A new leader could not tell on suspicion which programs have users.
+        // Those that have users, and of which a new leader has heard nothing else.
         let mut unprepared = Vec::new();
         for program in self.fleet.each(executor.owned()) {
             crate::metrics::FAILOVERS.with_label_values(&[&program.spec.app]).inc();

@@ -275,9 +275,14 @@ impl Holders {
     /// Tells a new leader of all that it holds.
     pub fn report_all(&self) {
         let programs = Vec::from_iter(self.shared.book.lock().entries.keys().copied());
+        self.report(programs);
+        self.report_leftovers();
+    }
+
+    /// Tells it of these, whether or not anything has changed.
+    pub fn report(&self, programs: impl IntoIterator<Item = ProgramId>) {
         programs.into_iter().for_each(|program| self.change(program, |it| it.reported = None));
         self.send_reports();
-        self.report_leftovers();
     }
 
     /// The programs that it has files of and no duty to. It says so even if there are none.

@@ -121,7 +121,12 @@ impl Case<'_> {
             (Duty::Own | Duty::Wake | Duty::StandBy { .. } | Duty::Replica(Purpose::Race), _) => {
                 Ok(())
             }
-            (Duty::Replica(Purpose::Suspicion), Some(owner)) if owner.eviction.is_some() => Ok(()),
+            (Duty::Replica(Purpose::Suspicion), Some(owner))
+                if owner.eviction.is_some()
+                    || self.program.is_some_and(|it| owner.unreported().contains(&it.id())) =>
+            {
+                Ok(())
+            }
             _ if !self.program.is_some_and(|it| {
                 it.is_movable() || it.is_staying() && self.needs.anchor.is_some()
             }) =>

@@ -30,8 +30,8 @@ pub struct Victims {
 }
 
 impl Victims {
-    /// Its owner is being evicted. A new leader does not know which programs are awake, and goes by the
-    /// anchors, which ask at once for each that has a connection.
+    /// Its owner is being evicted. A new leader does not know which programs are awake, and goes by their
+    /// standbys, and by the anchors, which ask at once for each that has a connection.
     pub fn handle_eviction(&mut self, program: &Program, was_just_asked_for: bool) {
         if was_just_asked_for || matches!(program.activity, Activity::Running | Activity::NotLive) {
             self.awaited.insert(program.id());

@@ -66,6 +66,13 @@ impl Received {
         excerpts.lock().get(of, wanted)
     }
 
+    /// Those of which chunks of `log` are here, which have therefore run of late.
+    pub fn writers_to(&self, log: Boot) -> Vec<Incarnation> {
+        let Some(excerpts) = self.logs.lock().get(&log).cloned() else { return Vec::new() };
+        let all = &excerpts.lock().incarnations;
+        all.iter().filter(|(_, (_, chunks))| !chunks.is_empty()).map(|(id, _)| *id).collect()
+    }
+
     /// Whether the writer of `log` has forwarded that incarnation's chunks here.
     pub fn has_any_of(&self, incarnation: Incarnation, log: Boot) -> bool {
         let excerpts = self.logs.lock().get(&log).cloned();
