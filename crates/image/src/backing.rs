@@ -12,7 +12,7 @@ use crate::table::Table;
 use crate::writer::narrow;
 use crate::{Corrupt, Image, Layer, PAGE_BYTES, Source};
 
-/// Says where in a chain each page beyond the baseline is. See [`Tracker::back_with`].
+/// Says where in a chain each page is. See [`Tracker::back_with`].
 ///
 /// [`Tracker::back_with`]: crate::Tracker::back_with
 pub struct Backing {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::holes::Holes;
 use crate::layer::{self, Header};
 use crate::page_sums::PageSums;
 use crate::pager::Paging;
@@ -46,10 +47,10 @@ impl Image {
 
     /// Where the memory's pages can be loaded from once they have been evicted.
     pub fn backing(&self) -> Result<Backing, Corrupt> {
-        let (_, grown, _) = self.split()?;
+        let (plan, _) = self.plan()?;
         Ok(match self.is_by_region() {
             true => Backing::on_demand(self.layers.clone(), self.memory, &self.tip, None),
-            false => Backing::whole(grown, &self.tip),
+            false => Backing::whole(plan, &self.tip),
         })
     }
 
@@ -69,7 +70,8 @@ impl Image {
     /// # Safety
     ///
     /// As for [`Tracker::new`]. Also, pages may arrive only when they are first touched, and a
-    /// system call does not count as touching: copy bytes out rather than pass them to the kernel.
+    /// system call does not count as touching: copy bytes out rather than pass them to the kernel. Parts of the
+    /// baseline may be mapped anew.
     pub unsafe fn load(
         &self,
         memory: &mut [u8],
@@ -80,41 +82,21 @@ impl Image {
         if memory.len() != memory_bytes {
             return Err(Corrupt::WrongMemory { image_bytes: memory_bytes, bytes: memory.len() });
         }
-        let began = std::time::Instant::now();
-        let (initial, grown, sums) = self.split()?;
-        let planned = began.elapsed();
-        eager::load(&initial, memory, baseline_bytes)?;
-        let loaded = began.elapsed();
-        let mut pages = Vec::from_iter(initial.page_sums().map(|it| it.0));
-        pages.sort();
-        let runs = Vec::from_iter(pages.chunk_by(|a, b| a + 1 == *b).map(|it| it.len()));
-        let over = |n| {
-            (
-                runs.iter().filter(|it| **it >= n).count(),
-                runs.iter().filter(|it| **it >= n).sum::<usize>(),
-            )
-        };
-        eprintln!(
-            "LOAD layers {} baseline {} memory {} blocks {} grown {} runs {:?} plan {planned:?} eager {:?}",
-            self.layers.len(),
-            baseline_bytes / 4096,
-            memory_bytes / 4096,
-            initial.len(),
-            grown.len(),
-            [1, 2, 4, 8, 16, 64].map(over),
-            loaded - planned
-        );
-
-        let is_lazy = mode == Mode::Fastest && grown.len() > 0;
-        let grown = Arc::new(Backing::whole(grown, &self.tip));
-        // SAFETY: the caller's promise.
-        let paging = is_lazy
-            .then(|| unsafe { page_lazily(&grown, memory, baseline_bytes, reserved_bytes) })
-            .flatten();
+        let (plan, sums) = self.plan()?;
+        let backing = Arc::new(Backing::whole(plan, &self.tip));
+        let plan = &backing.region(0)?.plan;
+        let mut paging = None;
+        if mode == Mode::Fastest && plan.len() > 0 {
+            // SAFETY: the caller's promise.
+            let holes = unsafe { Holes::punch(plan, &mut memory[..baseline_bytes]) };
+            eager::load(plan, memory, baseline_bytes, |offset| !holes.contains(offset))?;
+            // SAFETY: the same.
+            paging = unsafe { page_lazily(&backing, memory, holes, reserved_bytes) };
+        }
         let detector = if let Some(paging) = paging {
             Detector::Paged(paging)
         } else {
-            eager::load(&grown.region(0)?.plan, memory, baseline_bytes)?;
+            eager::load(plan, memory, baseline_bytes, |_| true)?;
             // SAFETY: the caller's promise.
             unsafe { Detector::new(memory, reserved_bytes, mode) }
         };
@@ -139,8 +121,9 @@ impl Image {
         let is_lazy =
             mode == Mode::Fastest && self.is_by_region() && memory.len() == self.memory_len();
         // SAFETY: the caller's promise.
-        let paging =
-            is_lazy.then(|| unsafe { page_lazily(&backing.into(), memory, 0, reserved_bytes) });
+        let paging = is_lazy.then(|| unsafe {
+            page_lazily(&backing.into(), memory, Holes::beyond(0), reserved_bytes)
+        });
         let Some(paging) = paging.flatten() else {
             // SAFETY: the same.
             return unsafe { self.load(memory, reserved_bytes, mode) };
@@ -163,21 +146,19 @@ impl Image {
         self.memory > 0 && self.tip.baseline_bytes == 0
     }
 
-    /// The pages within the baseline, those beyond it, and the checksums of all. The baseline may be a
-    /// mapping of a file, in which no page can be made missing.
-    fn split(&self) -> Result<(Plan, Plan, PageSums), Corrupt> {
+    /// Where its pages are, and their checksums.
+    fn plan(&self) -> Result<(Plan, PageSums), Corrupt> {
         let mut newer = Newer::none(self.tip.pages());
         let plan = Plan::beneath(&self.layers, self.memory, &mut newer)?;
         let sums = plan.sums(self.tip.pages());
         if !newer.words.is_empty() || sums.total() != self.tip.sum {
             return Err(Corrupt::NotAsCaptured);
         }
-        let (initial, grown) = plan.split_at(self.tip.baseline_bytes);
-        Ok((initial, grown, sums))
+        Ok((plan, sums))
     }
 }
 
-/// Leaves `memory` beyond the baseline to be loaded from `backing`, if the kernel can.
+/// Leaves the `holes` of `memory` to be loaded from `backing`, if the kernel can.
 ///
 /// # Safety
 ///
@@ -185,14 +166,15 @@ impl Image {
 unsafe fn page_lazily(
     backing: &Arc<Backing>,
     memory: &[u8],
-    baseline_bytes: usize,
+    holes: Holes,
     reserved_bytes: usize,
 ) -> Option<Paging> {
+    let baseline_bytes = holes.baseline_bytes();
     // SAFETY: the caller's promise.
-    let paging = unsafe { Paging::new(&memory[..baseline_bytes], reserved_bytes) }?;
+    let paging = unsafe { Paging::new(&memory[..baseline_bytes], holes, reserved_bytes) }?;
     // A page that was merely read is present, and would never be asked for.
     let grown = baseline_bytes / PAGE_BYTES..memory.len() / PAGE_BYTES;
-    (paging.set_backing(backing.clone(), baseline_bytes))
+    (paging.set_backing(backing.clone()))
         // SAFETY: nobody has seen them yet, so they are what the backing says by definition.
         .and_then(|()| unsafe { paging.evict(grown) })
         .inspect_err(|error| tracing::warn!(%error, "this memory must be loaded eagerly"))

@@ -17,6 +17,7 @@ use parking_lot::RwLock;
 
 use crate::backing::Region;
 use crate::block::BLOCK_BYTES;
+use crate::holes::Holes;
 use crate::inflater::Inflater;
 use crate::page_sums::FirstSums;
 use crate::section::{REGION_PAGES, regions_of};
@@ -99,6 +100,8 @@ impl Prefetch {
 /// What the owner, the fault handler and a prefetch share.
 pub(crate) struct Pager {
     address: usize,
+    /// No other page is ever missing, and none can be installed.
+    holes: Holes,
     state: RwLock<State>,
     damage: OnceLock<Corrupt>,
     /// For a memory that was restored unread, with how many pages it had then.
@@ -113,30 +116,33 @@ struct State {
 }
 
 impl Paging {
-    /// Tracks a memory that begins with `present`, if the kernel can. No page is missing yet.
+    /// Tracks a memory that begins with `present`, if the kernel can. It needs a backing before anything
+    /// touches a hole within that.
     ///
     /// # Safety
     ///
     /// As for [`crate::Image::load`].
-    pub unsafe fn new(present: &[u8], reserved_bytes: usize) -> Option<Self> {
+    pub unsafe fn new(present: &[u8], holes: Holes, reserved_bytes: usize) -> Option<Self> {
         // SAFETY: the caller's promise.
-        let watch = Some(unsafe { Watch::new(present, reserved_bytes) }?);
-        let state = RwLock::new(State { watch, backing: None });
+        let watch = unsafe { Watch::new(present, reserved_bytes) }?;
+        holes.within_baseline().iter().try_for_each(|it| watch.catch_missing(it.clone())).ok()?;
+        let state = RwLock::new(State { watch: Some(watch), backing: None });
         let address = present.as_ptr().addr();
         Some(Self(Arc::new(Pager {
             address,
+            holes,
             state,
             damage: OnceLock::new(),
             first_sums: OnceLock::new(),
         })))
     }
 
-    /// Has pages beyond the baseline come from `backing` whenever they are missing.
-    pub fn set_backing(&self, backing: Arc<Backing>, baseline_bytes: usize) -> io::Result<()> {
+    /// Has pages come from `backing` whenever they are missing.
+    pub fn set_backing(&self, backing: Arc<Backing>) -> io::Result<()> {
         let (Self(pager), memory_bytes) = (self, backing.memory_bytes);
         let State { watch, backing: current } = &mut *pager.state.write();
         fault::route(pager.address..pager.address + memory_bytes, pager.clone());
-        watch.as_ref().expect(WATCHED).catch_missing(baseline_bytes..memory_bytes)?;
+        watch.as_ref().expect(WATCHED).catch_missing(pager.holes.baseline_bytes()..memory_bytes)?;
         *current = Some(backing);
         Ok(())
     }
@@ -213,7 +219,8 @@ impl Pager {
     /// Installs the page that holds `address`, and the others of its block.
     pub fn handle_fault(&self, address: usize, inflater: &mut Inflater) -> io::Result<()> {
         let (page, state) = ((address - self.address) / PAGE_BYTES, self.state.read());
-        let watch = state.watch.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let watch = state.watch.as_ref().filter(|_| self.holes.contains(page * PAGE_BYTES));
+        let watch = watch.ok_or(io::ErrorKind::NotFound)?;
         let region =
             state.backing.as_ref().and_then(|backing| self.region_or_damage(backing, page));
         match region.and_then(|region| Some((region, region.block_of(page)?))) {
@@ -268,7 +275,17 @@ impl Pager {
             &ZEROS
         });
         for run in block.runs() {
-            watch.install(run.in_memory.start, &contents[run.in_block])?;
+            let pages = run.in_memory.clone().step_by(PAGE_BYTES);
+            if pages.clone().all(|offset| self.holes.contains(offset)) {
+                watch.install(run.in_memory.start, &contents[run.in_block])?;
+                continue;
+            }
+            // A later backing also has pages of the baseline that the guest has written to since.
+            let mut pages = pages.zip(contents[run.in_block].chunks(PAGE_BYTES));
+            pages.try_for_each(|(offset, page)| match self.holes.contains(offset) {
+                true => watch.install(offset, page),
+                false => Ok(()),
+            })?;
         }
         region.installed[index].store(true, Ordering::Release);
         Ok(())

@@ -109,22 +109,6 @@ impl Plan {
         self.iter().flat_map(|(block, _)| block.live().map(|(slot, page)| (page, block.sums[slot])))
     }
 
-    /// The plans for the memory below `offset`, and for the rest.
-    pub fn split_at(mut self, offset: usize) -> (Self, Self) {
-        let is_below = |page: u32| (page as usize) < offset / PAGE_BYTES;
-        let mut below = Vec::new();
-        self.blocks.retain_mut(|(block, layer)| {
-            if block.pages.into_iter().any(is_below) {
-                let pages = block.pages.map(|page| if is_below(page) { page } else { DEAD });
-                below.push((Block { pages, ..block.clone() }, *layer));
-                block.pages = block.pages.map(|page| if is_below(page) { DEAD } else { page });
-            }
-            block.live().next().is_some()
-        });
-        let words = self.words.extract_if(.., |page, _| is_below(*page)).collect();
-        (Self { layers: self.layers.clone(), blocks: Table(below), words }, self)
-    }
-
     /// Puts the blocks in the order of their first pages.
     pub fn sort(&mut self) {
         self.blocks.sort_unstable_by_key(|(block, _)| block.pages.into_iter().min());

@@ -9,6 +9,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use crate::changes::{Changes, Precopy, Shared};
 use crate::eviction::Eviction;
 use crate::hasher::Hasher;
+use crate::holes::Holes;
 use crate::layer::{Header, Id, MAX_MEMORY_BYTES};
 use crate::page_sums::PageSums;
 use crate::pager::Paging;
@@ -48,8 +49,11 @@ impl Detector {
     /// As for [`Tracker::new`].
     pub unsafe fn new(memory: &[u8], reserved_bytes: usize, mode: Mode) -> Self {
         let assisted = match mode {
-            // SAFETY: the caller's promise.
-            Mode::Fastest => unsafe { Paging::new(memory, reserved_bytes) }.map(Self::Paged),
+            Mode::Fastest => {
+                // SAFETY: the caller's promise.
+                unsafe { Paging::new(memory, Holes::beyond(memory.len()), reserved_bytes) }
+                    .map(Self::Paged)
+            }
             // SAFETY: the same.
             Mode::Eager => unsafe { Watch::new(memory, reserved_bytes) }.map(Self::Kernel),
             Mode::Portable => None,
@@ -204,9 +208,7 @@ impl Tracker {
         let Detector::Paged(paging) = &self.detector else { return };
         let Some(index) = self.tips.iter().position(|(id, _)| *id == backing.tip) else { return };
         let pages = self.baseline_bytes / PAGE_BYTES..backing.memory_bytes / PAGE_BYTES;
-        if (evict || paging.has_backing())
-            && paging.set_backing(backing.into(), self.baseline_bytes).is_ok()
-        {
+        if (evict || paging.has_backing()) && paging.set_backing(backing.into()).is_ok() {
             self.tips.drain(..index);
             self.eviction.end_round();
             if evict {

@@ -68,6 +68,38 @@ fn background_loading_never_undoes_or_hides_a_write() {
 }
 
 #[test]
+fn changed_pages_of_the_baseline_are_loaded_when_touched_from_whichever_backing_is_current() {
+    // The larger has more runs of them than are left missing.
+    for pages in [64, 7_000] {
+        let data = module_data(pages);
+        let restore = |layers: &[Bytes]| {
+            Memory::restore(&data, &Image::open(layers.to_vec()).unwrap(), Mode::Fastest).unwrap()
+        };
+        let mut oracle = Memory::start(&data, Mode::Fastest);
+        (0..2 * pages).filter(|page| page % 3 != 0).for_each(|page| stamp(&mut oracle, page));
+        let (zeroed, cold) = (10, 40);
+        oracle[zeroed * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+        let base = oracle.capture(&[]).encode();
+
+        let mut memory = restore(std::slice::from_ref(&base));
+        assert!(!is_resident(&memory, cold));
+        // This one is still the module's, and a merge puts it in a block with missing pages.
+        for memory in [&mut memory, &mut oracle] {
+            [cold - 1, 1].into_iter().for_each(|page| memory[page * PAGE_BYTES + 9] ^= 1);
+        }
+        let snapshot = memory.capture(&[]);
+        assert_eq!(snapshot.changed_bytes(), 2 * PAGE_BYTES);
+        let layers = [base, snapshot.encode()];
+        let merged = driftwood_image::merge(&layers);
+        memory.back_with(&[merged.unwrap()], true);
+        memory.evict();
+        assert!(!is_resident(&memory, cold));
+        assert!(*memory == *oracle && *restore(&layers) == *oracle);
+        assert_eq!(memory.capture(&[]).changed_bytes(), 0);
+    }
+}
+
+#[test]
 fn only_pages_that_the_backing_has_are_evicted_and_they_come_back_when_touched() {
     let (mut memory, base) = stamped(3000);
     let mut expected = memory.to_vec();
