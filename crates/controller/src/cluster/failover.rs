@@ -245,7 +245,7 @@ impl Cluster {
                 unprepared.push(program.id());
             }
         }
-        self.policies.victims.handle_seal_ordered(executor.owned(), self.now);
+        self.policies.victims.handle_seal_ordered(executor.owned().len(), self.now);
         self.withhold_turns_of(boot);
         self.accusations.forget(boot);
         self.end_boot(boot);
@@ -280,6 +280,12 @@ impl Cluster {
         }
         self.fleet.remove_executor(boot);
         self.reject_sessions_of(boot);
+    }
+
+    /// Whether it is one of many victims, whose standbys are appointed and told only once all have owners.
+    pub(super) fn do_standbys_wait(&self, id: ProgramId) -> bool {
+        self.policies.victims.is_in_head_start(self.now)
+            && self.fleet.program(id).is_some_and(|it| it.failover.is_some())
     }
 
     /// Peers wait for this program, so it must not wait for its turn in a failover.

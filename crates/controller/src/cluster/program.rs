@@ -72,7 +72,9 @@ impl Cluster {
         shed_bytes.into_iter().for_each(|bytes| executor.arrivals.expect(bytes, self.now));
         let from = executor.vitals.durable;
         self.fleet.change(id, |program| program.begin_incarnation(owner, from, self.now));
-        self.appoint_missing_standbys(id);
+        if !self.do_standbys_wait(id) {
+            self.appoint_missing_standbys(id);
+        }
         self.unsaved.urgently(Key::Program(id));
     }
 

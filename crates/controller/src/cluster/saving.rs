@@ -242,7 +242,10 @@ impl Cluster {
             }
         }
         let [before, after] = [&old, &new].map(|it| &it.history.latest.checkpoint.layers);
-        if !is_same_incarnation {
+        if !is_same_incarnation && self.do_standbys_wait(id) {
+            self.tell_what_to_keep(id);
+            self.policies.standbys.request(id);
+        } else if !is_same_incarnation {
             self.tell_holders(id);
         } else if !after.starts_with(before) {
             self.tell_unfed_standbys(id);

@@ -25,8 +25,9 @@ pub struct Victims {
     turns_end_at: Duration,
     /// When the first of those began.
     turns_began_at: Duration,
-    /// Until then, the seal of an executor that had many sleepers comes before all bulk work.
-    seal_goes_first_until: Duration,
+    /// How many programs have lost their executors in one loss, and when that began.
+    lost: usize,
+    lost_at: Duration,
 }
 
 impl Victims {
@@ -38,11 +39,12 @@ impl Victims {
         }
     }
 
-    /// Call it after [`Self::handle_eviction`], with all of that executor's programs.
-    pub fn handle_seal_ordered(&mut self, owned: &BTreeSet<ProgramId>, now: Duration) {
-        if owned.difference(&self.awaited).count() > BURST as usize {
-            self.seal_goes_first_until = now + HEAD_START;
+    /// An executor with so many programs has been evicted. Those of a rack are, one after another.
+    pub fn handle_seal_ordered(&mut self, programs: usize, now: Duration) {
+        if self.lost == 0 || now >= self.lost_at + HEAD_START {
+            (self.lost, self.lost_at) = (0, now);
         }
+        self.lost += programs;
     }
 
     /// Peers wait for this program of an evicted executor. Returns whether that is news.
@@ -66,9 +68,10 @@ impl Victims {
         self.turns_end_at > self.turns_began_at + TURN * BURST
     }
 
-    /// Whether other bulk work should wait too.
+    /// Whether the leader has so many programs to give out that all other bulk work should wait. That includes
+    /// finding them new standbys, which took it longer than the rest. See `journal/a-racks-commit.md`.
     pub fn is_in_head_start(&self, now: Duration) -> bool {
-        now < self.seal_goes_first_until
+        self.lost > BURST as usize && now < self.lost_at + HEAD_START
             || self.are_many() && now < self.turns_began_at + HEAD_START
     }
 }
@@ -78,13 +81,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn bulk_work_waits_for_a_seal_only_if_there_are_many_sleepers_and_not_for_ever() {
-        let (mut victims, owned) = (Victims::default(), (0..1_000).map(ProgramId).collect());
-        victims.handle_seal_ordered(&owned, TURN);
-        assert!(victims.is_in_head_start(TURN) && !victims.is_in_head_start(TURN + HEAD_START));
+    fn bulk_work_waits_only_if_many_programs_are_lost_together_and_not_for_ever() {
+        let mut victims = Victims::default();
+        victims.handle_seal_ordered(200, TURN);
+        assert!(!victims.is_in_head_start(TURN));
+        victims.handle_seal_ordered(200, 2 * TURN);
+        assert!(victims.is_in_head_start(2 * TURN) && !victims.is_in_head_start(TURN + HEAD_START));
 
-        owned.iter().for_each(|id| _ = victims.handle_demand(*id));
-        victims.handle_seal_ordered(&owned, 2 * HEAD_START);
+        victims.handle_seal_ordered(200, 2 * HEAD_START);
         assert!(!victims.is_in_head_start(2 * HEAD_START));
     }
 }

@@ -1,5 +1,6 @@
 //! What a new leader does first.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Secret};
@@ -38,6 +39,39 @@ fn the_programs_that_were_awake_in_a_rack_fail_over_in_one_commit() {
         .iter()
         .map(|it| it.iter().filter(|it| it.path.starts_with("programs/")).count());
     assert_eq!(programs.max(), Some(2_000));
+}
+
+#[test]
+fn a_racks_programs_get_their_owners_first_and_then_their_standbys_even_from_the_next_leader() {
+    for leader_dies in [false, true] {
+        let mut world = World::with_programs(8, 4, 1_200);
+        world.pass(secs(5));
+        world.nodes.values_mut().for_each(|it| it.received.clear());
+        world.kill(&["e0", "e4"]);
+        world.pass(2 * TICK);
+        let count = |is_it: fn(&&Order) -> bool| orders(&world).filter(is_it).count();
+        assert_eq!(count(|it| matches!(it, Order::Assign(_))), 300);
+        assert_eq!(count(|it| matches!(it, Order::Keep(..))), 300);
+        assert_eq!(count(|it| matches!(it, Order::Hold(..) | Order::Feed(..))), 0);
+
+        if leader_dies {
+            world.elect();
+        }
+        world.pass(secs(2));
+        for program in world.cluster.fleet.programs().values() {
+            let id = program.id();
+            let holders = world.nodes.values().filter(|it| it.warm.contains_key(&id)).count();
+            assert!(holders >= 2, "program {id} has {holders} standbys");
+        }
+        let fed = orders(&world).filter_map(|it| match it {
+            Order::Feed(id, standbys) if standbys.addresses.len() >= 2 => Some(*id),
+            _ => None,
+        });
+        let fed = BTreeSet::from_iter(fed);
+        assert!(
+            orders(&world).all(|it| !matches!(it, Order::Assign(it) if !fed.contains(&it.spec.id)))
+        );
+    }
 }
 
 #[test]
