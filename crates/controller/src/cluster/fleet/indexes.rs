@@ -155,8 +155,8 @@ pub struct Indexes {
     pub to_pack: BTreeSet<ProgramId>,
     pub zone_loads: BTreeMap<Option<String>, usize>,
     pub rack_loads: BTreeMap<Site, usize>,
-    /// How many programs of each rack have an executor as their first standby.
-    pub rack_shares: BTreeMap<Boot, BTreeMap<Site, usize>>,
+    /// How many programs of each rack have an executor as their first standby, and as their second.
+    pub rack_shares: [BTreeMap<Boot, BTreeMap<Site, usize>>; 2],
 }
 
 /// Adds one program to indexes, or takes it out.
@@ -200,16 +200,28 @@ impl Indexes {
         new: Links,
     ) {
         if old != new {
-            self.apply(executors, Edit::Remove(id), old);
-            self.apply(executors, Edit::Add(id), new);
+            self.apply(executors, Edit::Remove(id), &old, &new);
+            self.apply(executors, Edit::Add(id), &new, &old);
         }
     }
 
-    fn apply(&mut self, executors: &mut BTreeMap<Boot, Executor>, edit: Edit, links: Links) {
-        edit.mark(&mut self.unassigned, links.is_unassigned);
-        edit.mark(&mut self.troubled, links.is_troubled);
-        edit.mark(&mut self.with_old_spans, links.has_old_spans);
-        edit.mark(&mut self.preparing, links.is_preparing);
+    /// Leaves alone the indexes for which the `other` links would do the same. A failover changes each of
+    /// thousands of programs a dozen times.
+    fn apply(
+        &mut self,
+        executors: &mut BTreeMap<Boot, Executor>,
+        edit: Edit,
+        links: &Links,
+        other: &Links,
+    ) {
+        let only_ours = |flag: fn(&Links) -> bool| flag(links) && !flag(other);
+        let only_our =
+            |boot: fn(&Links) -> Option<Boot>| boot(links).filter(|it| Some(*it) != boot(other));
+        edit.mark(&mut self.unassigned, only_ours(|it| it.is_unassigned));
+        edit.mark(&mut self.troubled, only_ours(|it| it.is_troubled));
+        edit.mark(&mut self.with_old_spans, only_ours(|it| it.has_old_spans));
+        edit.mark(&mut self.preparing, only_ours(|it| it.is_preparing));
+        edit.mark(&mut self.with_standbys, only_ours(|it| it.standbys[0].is_some()));
         let standbys = links.standbys.into_iter().flatten();
         let holders = standbys.clone().count() + usize::from(links.owner.is_some());
         let [ready, unready] =
@@ -220,7 +232,6 @@ impl Indexes {
         edit.add(&mut self.with_unready_standby, waits.into());
         edit.add(&mut self.lacking_only_bases, (waits && has_heirs).into());
         edit.add(&mut self.unready_standbys, unready);
-        edit.mark(&mut self.with_standbys, links.standbys[0].is_some());
         if let Some(short) = self.short_of_standbys.get_mut(holders) {
             edit.mark(short, links.lacks_standby);
         }
@@ -233,33 +244,41 @@ impl Indexes {
             }
         }
         if let Some(owner) = links.owner.and_then(|it| executors.get_mut(&it)) {
-            edit.count(&mut self.zone_loads, &owner.site.zone);
-            edit.count(&mut self.rack_loads, &owner.site);
-            edit.mark(&mut owner.duties.owned, true);
+            if links.owner != other.owner {
+                edit.count(&mut self.zone_loads, &owner.site.zone);
+                edit.count(&mut self.rack_loads, &owner.site);
+                edit.mark(&mut owner.duties.owned, true);
+            }
             edit.mark(&mut owner.duties.waking, links.is_waking);
             edit.mark(&mut owner.duties.unreported, links.is_unreported);
             edit.mark(&mut owner.duties.moving, links.is_moving);
-            if let Some((heir, _)) = links.standbys[0] {
-                edit.count(&mut owner.duties.shares, &heir);
-                let shares = self.rack_shares.entry(heir).or_default();
+            for (rank, rack_shares) in self.rack_shares.iter_mut().enumerate() {
+                let heir = |it: &Links| Some((it.owner, it.standbys[rank]?.0));
+                let Some((_, heir)) = heir(links).filter(|it| Some(*it) != heir(other)) else {
+                    continue;
+                };
+                if rank == 0 {
+                    edit.count(&mut owner.duties.shares, &heir);
+                }
+                let shares = rack_shares.entry(heir).or_default();
                 edit.count(shares, &owner.site);
                 if shares.is_empty() {
-                    self.rack_shares.remove(&heir);
+                    rack_shares.remove(&heir);
                 }
             }
         }
-        if let Some(owner) = links.saved_owner.and_then(|it| executors.get_mut(&it)) {
+        if let Some(owner) = only_our(|it| it.saved_owner).and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut owner.duties.assigned, true);
         }
-        for (host, is_ready) in standbys {
+        for (host, is_ready) in standbys.filter(|it| !other.standbys.contains(&Some(*it))) {
             let Some(standby) = executors.get_mut(&host) else { continue };
             edit.mark(&mut standby.duties.standing_by, true);
             edit.mark(&mut standby.duties.unready, !is_ready);
         }
-        if let Some(host) = links.replica.and_then(|it| executors.get_mut(&it)) {
+        if let Some(host) = only_our(|it| it.replica).and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.replicas, true);
         }
-        if let Some(host) = links.fetcher.and_then(|it| executors.get_mut(&it)) {
+        if let Some(host) = only_our(|it| it.fetcher).and_then(|it| executors.get_mut(&it)) {
             edit.mark(&mut host.duties.fetching, true);
         }
     }
@@ -274,7 +293,7 @@ impl super::Fleet {
             Vec::from_iter(self.executors.values_mut().map(|it| std::mem::take(&mut it.duties)));
         for &id in self.names.values() {
             let links = Links::of(self.program(id).expect("every name has a program"));
-            self.indexes.apply(&mut self.executors, Edit::Add(id), links);
+            self.indexes.apply(&mut self.executors, Edit::Add(id), &links, &Links::default());
         }
         self.indexes.to_pack.clone_from(&indexes.to_pack);
         assert_eq!(self.indexes, indexes);

@@ -7,9 +7,12 @@ use driftwood_protocol::pressure::{SPARE_LOAD, Shortage};
 use super::{Case, Duty};
 use crate::cluster::fleet::{CRITICAL_PERCENT, Executor, Fitness, Purpose, Readiness, Standby};
 
+/// Restores share an heir's idle cores, so the busiest heir's users wait longest. So few more make no difference.
+const RESTORES_ALIKE: usize = 4;
+
 impl<'a> Case<'a> {
     /// Who could run the program sooner than any score would tell: whoever has it in memory, and then
-    /// the standbys, the readier and then the healthier first, and then the one with less load.
+    /// the standbys, the readier and then the healthier first, and then the one with less load or fewer restores.
     pub(super) fn head_starts(&self) -> impl Iterator<Item = &'a Executor> {
         // A move goes where it was sent, even to an executor that once gave the program up.
         let replica = self.program.and_then(|it| it.replica.as_ref());
@@ -33,7 +36,11 @@ impl<'a> Case<'a> {
                 )
             };
             let load = |host| load_as_heir(host, millicores);
-            rank(one, its).cmp(&rank(other, theirs)).then(load(one).total_cmp(&load(other)))
+            let restores = |host: &Executor| host.replicas().len() / RESTORES_ALIKE;
+            rank(one, its)
+                .cmp(&rank(other, theirs))
+                .then(load(one).total_cmp(&load(other)))
+                .then(restores(one).cmp(&restores(other)))
         });
         // A replica that was begun on suspicion, with no chain, may wait for the store for long.
         let is_guess = self

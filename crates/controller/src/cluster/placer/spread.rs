@@ -48,7 +48,7 @@ impl<'a> Case<'a> {
         let (holdings_max, unready_max) = (self.fleet.holdings_max(), self.fleet.unready_max());
         let minds_queues = !is_first && replaced.is_none();
         let bequeather = self.owner.filter(|_| is_first);
-        let rack_share_max = bequeather.map_or(0, |it| self.fleet.rack_share_max(it));
+        let rack_share_max = self.owner.map_or(0, |it| self.fleet.rack_share_max(it));
 
         // The executor that it has just left has all of it already.
         let former = program.saved.as_ref().and_then(|it| self.fleet.executor(it.owner()?));
@@ -67,8 +67,9 @@ impl<'a> Case<'a> {
                 is_swamped: minds_queues && lacks_copy && it.unready().len() >= unready_max,
                 exposure,
                 has_its_share_of_the_rack: lacks_copy
-                    && bequeather
-                        .is_some_and(|of| self.fleet.rack_share(of, it.boot) >= rack_share_max),
+                    && self.owner.is_some_and(|of| {
+                        self.fleet.rack_share(of, it.boot, is_first) >= rack_share_max
+                    }),
             })?;
             *flawless += usize::from(drawbacks <= none);
             let share = bequeather.map(|owner| owner.share_of(it.boot));

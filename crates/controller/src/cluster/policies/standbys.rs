@@ -190,7 +190,8 @@ impl<'a> Holders<'a> {
                 is_leaving(host),
                 host.history.was_slow,
                 host.site == owner.site,
-                self.fleet.rack_share(owner, host.boot) + more > self.fleet.rack_share_max(owner),
+                self.fleet.rack_share(owner, host.boot, true) + more
+                    > self.fleet.rack_share_max(owner),
                 share,
             )
         };

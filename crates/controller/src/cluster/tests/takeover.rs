@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftwood_protocol::control::{Order, Secret};
 use driftwood_protocol::heartbeat::{Heartbeat, HeartbeatVerifier, LogProgress};
+use driftwood_protocol::holding::Supply;
 use driftwood_protocol::{FormatLevel, ProgramId, Spec};
 
 use super::world::*;
@@ -108,6 +109,56 @@ fn when_a_rack_is_lost_with_the_leader_awaited_programs_go_first_and_restating_c
     assert!(synced(&world) <= 1);
     world.pass(secs(3));
     assert_eq!((synced(&world), assigned(&world).len()), (6, 2_000));
+}
+
+#[test]
+fn a_new_leader_has_the_programs_that_were_awake_restored_by_even_heirs_before_it_has_saved_anything()
+ {
+    let mut world = World::with_programs(24, 3, 2_400);
+    world.pass(secs(20));
+    let lost = Vec::from_iter((0..8).map(|it| format!("e{}", 3 * it)));
+    let mut awake = BTreeSet::new();
+    for name in (0..2_400).filter(|it| it % 5 > 0).map(|it| format!("p{it}")) {
+        let (owner, incarnation) = (world.owner(&name), world.incarnation(&name));
+        let log = world.nodes[&owner].hello.boot;
+        awake.extend(lost.contains(&owner).then_some(incarnation.program));
+        for standby in world.inspect(&name).standbys {
+            world.node(&standby).forwarded.entry(log).or_default().push(incarnation);
+        }
+    }
+    let unready = *awake.first().unwrap();
+    let name = world.cluster.fleet.program(unready).unwrap().spec.name.clone();
+    let [first, second] = world.inspect(&name).standbys.try_into().unwrap();
+    world.node(&first).supplies.insert(unready, Supply::NoRoom);
+
+    lost.iter().for_each(|it| world.node(it).is_paused = true);
+    hear_all(&mut world, ms(500));
+    world.is_metadata_down = true;
+    world.elect();
+    let replicas = world.nodes.values().flat_map(|it| it.replicas.iter().copied());
+    assert_eq!(BTreeSet::from_iter(replicas), awake);
+    assert!(world.nodes[&second].replicas.contains(&unready));
+    let most = world.nodes.values().map(|it| it.replicas.len()).max().unwrap();
+    assert!(most <= awake.len() / 16 + 6, "one heir has {most} of {}", awake.len());
+
+    world.is_metadata_down = false;
+    world.run_until_idle();
+    let running = world.nodes.values().filter(|it| !it.is_paused).flat_map(|it| it.running());
+    assert!(BTreeSet::from_iter(running.map(|it| it.program)).is_superset(&awake));
+}
+
+#[test]
+fn a_new_leader_shares_a_rack_evenly_though_only_some_standbys_have_reported() {
+    let mut world = World::with_programs(24, 3, 2_400);
+    world.pass(secs(20));
+    let lost = Vec::from_iter((0..8).map(|it| format!("e{}", 3 * it)));
+    lost.iter().for_each(|it| world.node(it).is_paused = true);
+    hear_all(&mut world, ms(500));
+    world.elect();
+    world.pass(secs(3));
+    let loads = world.nodes.values().filter(|it| it.is_executor() && !it.is_paused);
+    let loads = Vec::from_iter(loads.map(|it| it.running().count()));
+    assert!(loads.iter().all(|it| (130..=160).contains(it)), "{loads:?}");
 }
 
 #[test]
