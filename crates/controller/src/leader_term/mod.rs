@@ -175,12 +175,7 @@ impl LeaderTerm {
             let (began, mut outputs) = (Instant::now(), 0);
             while let Some(output) = self.cluster.poll_output() {
                 outputs += 1;
-                let is_urgent = matches!(output, Output::Commit(_) | Output::Seal(_));
                 self.perform(output)?;
-                // Tokio keeps a new task for the thread that spawned it, until that has no input left.
-                if is_urgent {
-                    tokio::task::yield_now().await;
-                }
             }
             trace(began, &format_args!("outputs {outputs}"));
             self.send_confirmed_answers();
