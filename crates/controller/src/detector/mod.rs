@@ -123,7 +123,8 @@ impl Detector {
     }
 
     fn hear(&mut self, boot: Boot, age: Duration, handle: impl FnOnce(&mut Node, Sign)) {
-        let (sent_at, into_tick) = (self.earliest_sending(self.now), self.time_into_tick(age));
+        let arrived_at = self.now.saturating_sub(age).max(self.last_tick_at);
+        let (sent_at, into_tick) = (self.earliest_sending(arrived_at), self.time_into_tick(age));
         self.update(boot, |node, now| {
             handle(node, Sign { read_at: now, into_tick });
             // Heartbeats stop counting if nothing comes on the connection.

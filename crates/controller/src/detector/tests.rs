@@ -180,7 +180,7 @@ fn after_a_pause_of_the_leader_each_node_is_in_doubt_until_it_connects_again() {
     assert!(fleet.detector.trusts_connection(Boot(0)));
 
     fleet.set(0..2, Behaviour::Silent);
-    assert_eq!([fleet.ms_until(0, SILENT), fleet.ms_until(1, SILENT)], [300, 2_200]);
+    assert_eq!([fleet.ms_until(0, SILENT), fleet.ms_until(1, SILENT)], [250, 2_250]);
 }
 
 #[test]

@@ -49,6 +49,8 @@ impl<'a> Case<'a> {
         let minds_queues = !is_first && replaced.is_none();
         let bequeather = self.owner.filter(|_| is_first);
         let rack_share_max = self.owner.map_or(0, |it| self.fleet.rack_share_max(it));
+        // A second inherits less often. The same cap would scatter each owner's programs over many more heirs.
+        let rack_share_max = rack_share_max + if is_first { 0 } else { HEIRS_PER_EXECUTOR };
 
         // The executor that it has just left has all of it already.
         let former = program.saved.as_ref().and_then(|it| self.fleet.executor(it.owner()?));

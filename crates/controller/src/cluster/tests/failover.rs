@@ -301,7 +301,7 @@ fn standbys_are_few_even_and_in_another_rack_and_keep_the_latest_checkpoint() {
         let all = world.cluster.fleet.executors().values();
         let heirs = Vec::from_iter(all.filter(|it| executor.share_of(it.boot) > 0));
         let shares = Vec::from_iter(heirs.iter().map(|it| executor.share_of(it.boot)));
-        assert!(shares.len() <= 18 && shares.iter().all(|it| *it <= 3));
+        assert!(shares.len() <= 18 && shares.iter().all(|it| *it <= 3), "{shares:?}");
         assert_eq!(shares.iter().sum::<usize>(), 36);
         assert!(executor.standing_by().len().abs_diff(2 * 36) <= 2);
         assert!(heirs.iter().all(|it| it.site != executor.site));

@@ -449,7 +449,7 @@ fn a_rack_whose_executors_are_neighbours_in_the_ring_is_inherited_evenly() {
     let fleet = &world.cluster.fleet;
     let owner = fleet.executor(world.nodes["e0"].hello.boot).unwrap();
     let as_second = fleet.executors().keys().map(|&it| fleet.rack_share(owner, it, false));
-    assert!(as_second.clone().max() <= Some(15), "{:?}", Vec::from_iter(as_second));
+    assert!(as_second.clone().max() <= Some(20), "{:?}", Vec::from_iter(as_second));
 
     world.kill(&Vec::from_iter(rack.iter().map(String::as_str)));
     let loads = BTreeSet::from_iter(survivors.iter().map(|it| world.load(it)));
