@@ -56,3 +56,12 @@ pub fn history_in_record(value: &[u8]) -> Option<driftwood_protocol::History> {
 pub fn holders_in_record(value: &[u8]) -> Option<Vec<driftwood_protocol::Boot>> {
     Some(records::decode::<records::ProgramRecord>(value).ok()?.holders().collect())
 }
+
+/// If `key` is that of a failover's record, the value that it stands for under each of its programs' own keys.
+pub fn records_in_failover(key: &str, value: &[u8]) -> Option<Vec<(String, bytes::Bytes)>> {
+    let records::Key::Failover(_) = records::Key::of_path(key)? else { return None };
+    let programs = records::decode::<records::FailoverRecord>(value).ok()?.programs.into_iter();
+    Some(
+        programs.map(|(id, it)| (records::Key::Program(id).path(), records::encode(&it))).collect(),
+    )
+}

@@ -20,6 +20,7 @@ mod cluster;
 mod faults;
 mod guest;
 mod history;
+mod interrupted_failovers;
 mod last_copies;
 mod long_sleeps;
 mod lost_holders;

@@ -80,6 +80,8 @@ pub enum Scenario {
     LostHolders,
     /// A program's owner is lost while its new standbys lack the base, with the store out or not.
     SecondLoss,
+    /// Executors die, and the leader dies at one step or another of saving their programs.
+    InterruptedFailovers,
     /// Controllers, the metadata or the store are out for long, which no live program may notice.
     Outages,
     /// The store goes out just as an upgrade asks a program for its state, and nothing else goes wrong.
@@ -140,6 +142,7 @@ impl Scenario {
                 | Self::LastCopy(_)
                 | Self::LostHolders
                 | Self::SecondLoss
+                | Self::InterruptedFailovers
                 | Self::Outages
                 | Self::RestartAtRackLoss
                 | Self::MovesOutOfReach
@@ -227,6 +230,7 @@ impl FromStr for Scenario {
             Self::ChangesOfLimits,
             Self::LostHolders,
             Self::SecondLoss,
+            Self::InterruptedFailovers,
             Self::Outages,
             Self::RestartAtRackLoss,
             Self::MovesOutOfReach,
@@ -374,6 +378,10 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         }
         Scenario::LastCopy(risk) => {
             last_copies::play(operator, risk).await;
+            false
+        }
+        Scenario::InterruptedFailovers => {
+            crate::interrupted_failovers::play(operator).await;
             false
         }
         Scenario::LostHolders => {
@@ -718,7 +726,9 @@ async fn check_reclaimed(operator: &Operator) -> Result<(), String> {
     let cluster = &operator.cluster;
     let records =
         ["programs", "specs", "damage"].into_iter().flat_map(|dir| cluster.metadata.keys(dir));
-    if let Some(key) = records.chain(cluster.objects.keys("programs")).next() {
+    if let Some(key) =
+        records.chain(cluster.metadata.failovers()).chain(cluster.objects.keys("programs")).next()
+    {
         return Err(format!("`{key}` outlives its program"));
     }
     if cluster.anchors_records() > 0 {

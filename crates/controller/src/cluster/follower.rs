@@ -11,7 +11,7 @@ use std::time::Duration;
 use driftwood_protocol::audit::{Object, Subject};
 use driftwood_protocol::control::{Hello, Role};
 use driftwood_protocol::heartbeat::HeartbeatVerifier;
-use driftwood_protocol::{Boot, FormatRange, KeyRing, ProgramId, Term};
+use driftwood_protocol::{Boot, FormatRange, KeyRing, ProgramId, Spec, Term};
 use rand::Rng;
 
 use super::audit::Audit;
@@ -28,7 +28,9 @@ use super::unsaved::{Outdated, Unsaved};
 use super::{Cluster, Leader};
 use crate::Unreadable;
 use crate::detector::Detector;
-use crate::records::{BootRecord, Key, Record, Secrets, Settings, Stored};
+use crate::records::{
+    BootRecord, FailoverRecord, FailoverRecords, Key, Record, Secrets, Settings, Stored,
+};
 use crate::view::Cause;
 
 pub struct Follower {
@@ -38,6 +40,8 @@ pub struct Follower {
     secrets: Option<Secrets>,
     settings: Settings,
     damage: BTreeMap<Subject, Vec<Object>>,
+    /// Every program is loaded with the record that these give it, so nothing else need know of them.
+    failovers: FailoverRecords,
     /// Programs that did not fit when they were read: their owners had ended or were not known, or their names
     /// were still those of programs that have been removed since.
     parked: BTreeMap<ProgramId, Program>,
@@ -69,6 +73,7 @@ impl Follower {
             secrets: None,
             settings: Settings::default(),
             damage: BTreeMap::new(),
+            failovers: FailoverRecords::default(),
             parked: BTreeMap::new(),
             loose_ends: BTreeSet::new(),
             unchecked: BTreeSet::new(),
@@ -121,8 +126,16 @@ impl Follower {
                 self.cluster.accesses.handle_stored(id, access);
                 self.unchecked.insert(id);
             }
+            Record::Failover(number, record) => self.replace_failover(number, record),
             Record::Program(id, found) => {
-                self.replace_program(id, found.map(|it| Program::found(it.0, it.1)))
+                let found = found.map(|it| {
+                    let (spec, own) = *it;
+                    Program::found(
+                        spec,
+                        self.failovers.later_than(id, &own).cloned().unwrap_or(own),
+                    )
+                });
+                self.replace_program(id, found)
             }
             Record::Damage(subject, Some(objects)) => _ = self.damage.insert(subject, objects),
             Record::Damage(subject, None) => _ = self.damage.remove(&subject),
@@ -138,6 +151,20 @@ impl Follower {
             hello.filter(|_| membership.is_live(boot) && fleet.executor(boot).is_none())
         {
             fleet.add_executor(Executor::new(hello, leader.rng.random(), *now));
+        }
+    }
+
+    /// One that has gone changes no program, since the own record of each was written before.
+    fn replace_failover(&mut self, number: u64, record: Option<FailoverRecord>) {
+        let ids = Vec::from_iter(record.iter().flat_map(|it| it.programs.keys().copied()));
+        self.failovers.set(number, record);
+        for id in ids {
+            if let Some(known) = self.parked.get(&id).or_else(|| self.cluster.fleet.program(id))
+                && let Some(later) = self.failovers.later_than(id, &known.record)
+            {
+                let program = Program::found(Spec::clone(&known.spec), later.clone());
+                self.replace_program(id, Some(program));
+            }
         }
     }
 
@@ -235,6 +262,7 @@ impl Follower {
         cluster.unsaved = Unsaved::new(self.outdated, now);
         cluster.begin_term();
         cluster.inherit_nodes(parked.into_values().collect());
+        cluster.inherit_failover_records(&self.failovers);
         cluster.idle_modules = IdleModules::new(&cluster.fleet, &cluster.apps);
         if !heard.is_empty() {
             cluster.detector.expect_anchors();

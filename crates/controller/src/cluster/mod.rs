@@ -34,6 +34,7 @@ mod events;
 mod executors;
 mod failed_deletions;
 mod failover;
+mod failover_records;
 mod families;
 mod fleet;
 mod follower;
@@ -296,6 +297,7 @@ pub struct Cluster {
     fork_proofs: BTreeMap<driftwood_protocol::control::Incarnation, fork_proofs::ForkProof>,
     unreadable: UnreadableRecords,
     unsaved: Unsaved,
+    saved_failovers: failover_records::SavedFailovers,
     events: Events,
     waiters: BTreeMap<RequestId, Waiter>,
     /// Whether a waiter's goal may have been reached.
@@ -369,6 +371,7 @@ impl Cluster {
             fork_proofs: BTreeMap::new(),
             unreadable: UnreadableRecords::default(),
             unsaved: Unsaved::new(Outdated::default(), now),
+            saved_failovers: Default::default(),
             fleet: Fleet::new(ProgramId(1)),
             anchors: AnchorStates::default(),
             controllers: Controllers::default(),

@@ -75,7 +75,13 @@ impl Cluster {
 
     pub(super) fn begin_commit(&mut self) {
         let Some(mut batch) = self.unsaved.poll_batch() else { return };
-        while let Some(key) = self.unsaved.next_key(&batch) {
+        loop {
+            match self.add_failover_record(&mut batch) {
+                Some(true) => continue,
+                Some(false) => break,
+                None => {}
+            }
+            let Some(key) = self.unsaved.next_key(&batch) else { break };
             let mut writes = Vec::new();
             let copy = self.write(&key, &mut writes);
             let has_spec = writes.len() > 1;
@@ -135,6 +141,8 @@ impl Cluster {
                 program.saving = record.cloned();
                 (record.map(encode_compactly), Copy::Program(id))
             }
+            // It is unsaved only once it can go.
+            Key::Failover(_) => (None, Copy::Unneeded),
             &Key::Access(id) => {
                 let access = self.accesses.wanted().get(&id);
                 (access.map(|it| self.leader.encrypt(it)), Copy::Access(id, access.cloned()))
@@ -155,10 +163,14 @@ impl Cluster {
         for copy in self.unsaved.handle_committed(self.now) {
             match copy {
                 Copy::Boot(boot, record) => membership_changed |= self.boot_saved(boot, record),
-                Copy::Program(id) => match self.fleet.change(id, |it| it.saving.take()).flatten() {
-                    Some(record) => ended.extend(self.program_saved(id, record)),
-                    None => ended.extend(self.program_deleted(id)),
-                },
+                Copy::Program(id) => {
+                    self.handle_own_record_saved(id);
+                    ended.extend(self.program_written(id));
+                }
+                Copy::Victim(id, number) => {
+                    self.handle_saved_as_victim(id, number);
+                    ended.extend(self.program_written(id));
+                }
                 Copy::Access(id, access) => self.access_saved(id, access),
                 Copy::Keys(ring) => self.keys_saved(ring),
                 Copy::Calls(page, serial) => self.teams.audit_log.handle_saved(page, serial),
@@ -201,6 +213,14 @@ impl Cluster {
     pub(super) fn use_keys(&mut self) {
         let ring = self.keys.saved().cloned();
         self.outputs.extend(ring.map(Output::UseKeys));
+    }
+
+    /// Returns `id` if it has just ended, or been deleted.
+    fn program_written(&mut self, id: ProgramId) -> Option<ProgramId> {
+        match self.fleet.change(id, |it| it.saving.take()).flatten() {
+            Some(record) => self.program_saved(id, record),
+            None => self.program_deleted(id),
+        }
     }
 
     /// Tells everybody concerned how `new` differs from what was saved before. Returns `id` if it has just ended.

@@ -81,6 +81,8 @@ pub enum Copy {
     Boot(Boot, Option<BootRecord>),
     /// The record is the program's `saving`, and there is none if it is being deleted.
     Program(ProgramId),
+    /// The same, where it is written as a part of the failover's record with this number.
+    Victim(ProgramId, u64),
     Access(ProgramId, Option<Access>),
     Unneeded,
 }
@@ -180,6 +182,13 @@ pub struct Batch {
     copies: BTreeMap<Key, Copy>,
 }
 
+/// Each path is also in the list of changes, in quotes and with a comma.
+fn size(write: &Write) -> usize {
+    Op::guarded_size(&write.path, write.value.as_ref().map_or(0, |it| it.len()))
+        + write.path.len()
+        + 3
+}
+
 /// One commit after another.
 impl Unsaved {
     /// An empty batch, if a commit is due.
@@ -201,12 +210,6 @@ impl Unsaved {
     /// Returns false, and leaves the record out, if it does not fit. The store would refuse the whole
     /// commit, and so depose one leader after another.
     pub fn add(&mut self, batch: &mut Batch, key: Key, writes: Vec<Write>, copy: Copy) -> bool {
-        // Each path is also in the list of changes, in quotes and with a comma.
-        let size = |it: &Write| {
-            Op::guarded_size(&it.path, it.value.as_ref().map_or(0, |it| it.len()))
-                + it.path.len()
-                + 3
-        };
         let bytes = writes.iter().map(size).sum::<usize>();
         self.oversized.remove(&key);
         let fits = batch.bytes + bytes <= COMMIT_BYTES_MAX;
@@ -223,6 +226,27 @@ impl Unsaved {
             self.oversized.insert(key);
         } else {
             self.urgently(key);
+        }
+        fits
+    }
+
+    /// In the order in which they will be taken.
+    pub fn urgent_keys(&self) -> impl Iterator<Item = &Key> {
+        self.urgent.iter()
+    }
+
+    /// Has one write stand for these urgent keys, unless it does not fit.
+    pub fn add_shared(
+        &mut self,
+        batch: &mut Batch,
+        write: Write,
+        copies: impl Iterator<Item = (Key, Copy)>,
+    ) -> bool {
+        let fits = batch.bytes + size(&write) <= COMMIT_BYTES_MAX;
+        if fits {
+            batch.bytes += size(&write);
+            batch.writes.push(write);
+            batch.copies.extend(copies.inspect(|(key, _)| _ = self.urgent.remove(key)));
         }
         fits
     }

@@ -5,8 +5,8 @@ use driftwood_protocol::control::Access;
 use driftwood_protocol::{Boot, EgressRule, FormatLevel, KeyRing, ProgramId, Retry, Spec};
 
 use super::{
-    App, BootRecord, Key, NameDigest, ProgramRecord, Receipt, Reservation, Revisions, Secrets,
-    Settings, decode, decrypt, split_level,
+    App, BootRecord, FailoverRecord, Key, NameDigest, ProgramRecord, Receipt, Reservation,
+    Revisions, Secrets, Settings, decode, decrypt, split_level,
 };
 use crate::Vault;
 use crate::view::{AuditEntry, Token};
@@ -33,6 +33,7 @@ pub enum Record {
     App(String, Option<Revisions>),
     Reservation(NameDigest, Option<Reservation>),
     Access(ProgramId, Option<Access>),
+    Failover(u64, Option<FailoverRecord>),
     Program(ProgramId, Option<Box<(Spec, ProgramRecord)>>),
     Damage(Subject, Option<Vec<Object>>),
 }
@@ -58,6 +59,7 @@ impl Stored<'_> {
             Key::App(name) => Record::App(name, value.map(|it| app(it, vault)).transpose()?),
             Key::Reservation(name) => Record::Reservation(name, value.map(decode).transpose()?),
             Key::Access(id) => Record::Access(id, value.map(|it| decrypt(it, vault)).transpose()?),
+            Key::Failover(number) => Record::Failover(number, value.map(decode).transpose()?),
             Key::Program(id) => Record::Program(
                 id,
                 value.map(|it| program(it, spec, vault).map(Box::new)).transpose()?,

@@ -7,6 +7,7 @@
 //!   cluster/next-id     the first ProgramId that was never used
 //!   cluster/settings    Settings
 //!   cluster/tokens      the Tokens, encrypted
+//!   cluster/failover-N  FailoverRecord, which overrides the programs in it until each has been written again
 //!   calls/PAGE          entries of the audit log, encrypted
 //!   receipts/SLOT       Receipt, encrypted; written in the same commit as its command's first change
 //!   boots/BOOT          BootRecord
@@ -27,6 +28,7 @@ mod archive;
 mod changes;
 mod compression;
 mod decoding;
+mod failover;
 mod family;
 mod long_sleep;
 mod receipt;
@@ -51,6 +53,7 @@ pub use self::app::App;
 pub use self::archive::Archive;
 pub use self::changes::{CHANGES_DIRECTORY, CHANGES_KEPT, Changes};
 pub use self::decoding::{Record, Stored};
+pub use self::failover::{FailoverRecord, FailoverRecords};
 pub use self::family::{ChildName, ChildOf, Removal};
 pub use self::long_sleep::{LongSleep, SleepClock};
 pub use self::receipt::Receipt;
@@ -87,6 +90,8 @@ pub enum Key {
     App(String),
     /// Before the program, which would have the cluster's secrets without it.
     Access(ProgramId),
+    /// Before the programs, so that a controller which reads everything loads each of them once.
+    Failover(u64),
     Program(ProgramId),
     Damage(Subject),
 }
@@ -104,6 +109,7 @@ impl Key {
             Self::Boot(boot) => format!("boots/{boot}"),
             Self::App(name) => format!("apps/{name}"),
             Self::Reservation(name) => format!("reserved/{:032x}", name.0),
+            Self::Failover(number) => format!("cluster/failover-{number}"),
             Self::Program(id) => format!("programs/{id}"),
             Self::Access(id) => format!("access/{id}"),
             Self::Damage(Subject::Program(id)) => format!("damage/program-{id}"),
@@ -122,6 +128,7 @@ impl Key {
             ("cluster", "secrets") => Self::Secrets,
             ("cluster", "next-id") => Self::NextId,
             ("cluster", "settings") => Self::Settings,
+            ("cluster", name) => Self::Failover(name.strip_prefix("failover-")?.parse().ok()?),
             ("boots", boot) => Self::Boot(Boot(u64::from_str_radix(boot, 16).ok()?)),
             ("apps", name) => Self::App(name.to_owned()),
             ("reserved", name) => {

@@ -78,7 +78,8 @@ impl Cluster {
     pub fn histories(&self) -> Vec<(ProgramId, History)> {
         let history = |key: String| {
             let Subject::Program(id) = Subject::of_key(&key)? else { return None };
-            Some((id, driftwood_controller::history_in_record(&self.metadata.value(&key)?)?))
+            let record = self.metadata.roles().last_record(&key)?;
+            Some((id, driftwood_controller::history_in_record(&record)?))
         };
         self.metadata.keys("programs").into_iter().filter_map(history).collect()
     }

@@ -12,6 +12,8 @@ use super::service::at_once;
 use crate::world::current;
 use crate::world::moments::{self, Moment};
 
+const FAILOVER_PREFIX: &str = "cluster/failover-";
+
 #[derive(Clone)]
 pub struct Metadata {
     service: Service,
@@ -34,6 +36,11 @@ impl Metadata {
         listed.into_iter().map(|(key, _)| key).collect()
     }
 
+    /// The keys of the failovers' records.
+    pub fn failovers(&self) -> Vec<String> {
+        self.keys("cluster").into_iter().filter(|it| it.starts_with(FAILOVER_PREFIX)).collect()
+    }
+
     async fn call<T: Send + 'static>(
         &self,
         work: impl FnOnce(Memory) -> Result<T, Error> + Send + 'static,
@@ -41,10 +48,6 @@ impl Metadata {
         let table = self.table.clone();
         let answer = self.service.call(move || work(table)).await;
         answer.unwrap_or_else(|| Err(Error::Unavailable("no answer".into())))
-    }
-
-    pub fn value(&self, key: &str) -> Option<bytes::Bytes> {
-        Some(at_once(self.table.get(key)).ok()??.value)
     }
 }
 
@@ -70,8 +73,12 @@ impl Contract for Metadata {
     }
 
     async fn commit(&self, ops: Vec<Op>) -> Result<Vec<Version>, Error> {
-        for (dir, moment) in [("programs/", Moment::SavesProgram), ("logs/", Moment::ChangesChain)]
-        {
+        for (dir, moment) in [
+            ("programs/", Moment::SavesProgram),
+            (FAILOVER_PREFIX, Moment::SavesProgram),
+            (FAILOVER_PREFIX, Moment::ChangesFailover),
+            ("logs/", Moment::ChangesChain),
+        ] {
             if ops.iter().any(|op| op.key().starts_with(dir)) {
                 moments::announce(moment, current().host);
             }

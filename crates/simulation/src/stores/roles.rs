@@ -32,11 +32,20 @@ impl Roles {
                 self.writers.entry(key).or_insert(by);
             } else if key.starts_with("programs/") {
                 self.records.entry(key).or_default().push((now(), value));
+            } else if let Some(records) = driftwood_controller::records_in_failover(&key, &value) {
+                for (key, value) in records {
+                    self.records.entry(key).or_default().push((now(), value));
+                }
             }
         }
         if matches!(by, Host::Controller(_)) && self.leaders.last().is_none_or(|it| it.1 != by) {
             self.leaders.push((now(), by));
         }
+    }
+
+    /// What was last saved for a program's key, be it as a part of a failover's record.
+    pub fn last_record(&self, key: &str) -> Option<Bytes> {
+        Some(self.records.get(key)?.last()?.1.clone())
     }
 
     /// Each leads from its first commit until another's.

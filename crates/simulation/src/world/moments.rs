@@ -10,6 +10,8 @@ use super::{Host, Pid, schedule_turn};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     SavesProgram,
+    /// It writes or deletes a failover's record.
+    ChangesFailover,
     ChangesChain,
     ChangesLedger,
     StoresLayer,

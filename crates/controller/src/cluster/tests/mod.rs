@@ -12,6 +12,7 @@ mod consoles;
 mod custody;
 mod door;
 mod failover;
+mod failover_records;
 mod families;
 mod following;
 mod give_ups;

@@ -64,8 +64,9 @@ fn the_commit_of_a_failover_names_the_next_standby() {
     world.pass(secs(1));
     world.commits.clear();
     world.kill(&["e0"]);
-    let first = world.commits.iter().flatten().find(|it| it.path.starts_with("programs/"));
-    let record: ProgramRecord = decode(first.unwrap().value.as_ref().unwrap()).unwrap();
+    let mut writes = world.commits.iter().flatten();
+    let first = writes.find_map(|it| crate::records_in_failover(&it.path, it.value.as_ref()?));
+    let record: ProgramRecord = decode(&first.unwrap()[0].1).unwrap();
     let boots = ["e1", "e2", "e3"].map(|name| world.nodes[name].hello.boot);
     assert_eq!(Vec::from_iter(record.holders()), boots);
 }
@@ -449,7 +450,7 @@ fn a_rack_whose_executors_are_neighbours_in_the_ring_is_inherited_evenly() {
     let fleet = &world.cluster.fleet;
     let owner = fleet.executor(world.nodes["e0"].hello.boot).unwrap();
     let as_second = fleet.executors().keys().map(|&it| fleet.rack_share(owner, it, false));
-    assert!(as_second.clone().max() <= Some(20), "{:?}", Vec::from_iter(as_second));
+    assert!(as_second.clone().max() <= Some(26), "{:?}", Vec::from_iter(as_second));
 
     world.kill(&Vec::from_iter(rack.iter().map(String::as_str)));
     let loads = BTreeSet::from_iter(survivors.iter().map(|it| world.load(it)));

@@ -30,19 +30,6 @@ fn orders(world: &World) -> impl Iterator<Item = &Order> {
 }
 
 #[test]
-fn the_programs_that_were_awake_in_a_rack_fail_over_in_one_commit() {
-    let mut world = World::with_programs(6, 3, 6_000);
-    world.pass(secs(5));
-    world.commits.clear();
-    world.kill(&["e0", "e3"]);
-    let programs = world
-        .commits
-        .iter()
-        .map(|it| it.iter().filter(|it| it.path.starts_with("programs/")).count());
-    assert_eq!(programs.max(), Some(2_000));
-}
-
-#[test]
 fn a_racks_programs_get_their_owners_first_and_then_their_standbys_even_from_the_next_leader() {
     for leader_dies in [false, true] {
         let mut world = World::with_programs(8, 4, 1_200);

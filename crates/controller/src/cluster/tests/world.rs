@@ -68,6 +68,8 @@ pub struct World {
     pub heard: Vec<Heard>,
 
     following: Following,
+    /// The last value that was saved for each path, be it as a part of a failover's record.
+    last_saved: BTreeMap<String, Bytes>,
     inputs: VecDeque<Input>,
     session_names: BTreeMap<SessionId, String>,
     held_commit: Option<Vec<Write>>,
@@ -109,6 +111,7 @@ impl World {
         let mut world = Self {
             cluster: follow(1).follower.take_over(Term(1), Vec::new(), now),
             following: follow(2),
+            last_saved: BTreeMap::new(),
             heard: Vec::new(),
             now,
             nodes: BTreeMap::new(),
@@ -212,6 +215,10 @@ impl World {
     /// A controller that has just read the records, and would lead in `term`.
     pub fn follow(&self, term: Term) -> Following {
         Following::new(leader(term, &self.vault), &self.metadata, self.now)
+    }
+
+    pub fn has_commit_in_flight(&self) -> bool {
+        self.held_commit.is_some()
     }
 
     /// While the metadata store is down, it takes just the commit in flight.
@@ -346,6 +353,11 @@ impl World {
         let size = |write: &Write| 200 + write.value.as_ref().map_or(0, Bytes::len);
         assert!(writes.iter().map(size).sum::<usize>() < MAX_COMMIT_BYTES);
         for Write { path, value } in writes.clone() {
+            if let Some(value) = &value {
+                let shared = crate::records_in_failover(&path, value);
+                self.last_saved
+                    .extend(shared.unwrap_or_else(|| vec![(path.clone(), value.clone())]));
+            }
             match value {
                 Some(value) => self.metadata.insert(path, value),
                 None => self.metadata.remove(&path),
@@ -449,7 +461,10 @@ impl World {
 
     fn check(&mut self, name: &str, assignment: &Assignment) {
         let (id, boot) = (assignment.spec.id, self.nodes[name].hello.boot);
-        let saved: ProgramRecord = decode(&self.metadata[&format!("programs/{id}")]).unwrap();
+        let path = format!("programs/{id}");
+        let is_shared = self.failover_records() > 0;
+        let values = if is_shared { &self.last_saved } else { &self.metadata };
+        let saved: ProgramRecord = decode(&values[&path]).unwrap();
         assert_eq!((saved.epoch, saved.owner()), (assignment.epoch, Some(boot)));
         assert!(self.metadata.contains_key(&format!("boots/{boot}")));
 
@@ -460,6 +475,10 @@ impl World {
             let is_older = |it: Incarnation| it.program == id && it.epoch != assignment.epoch;
             assert!(!old.running().any(is_older), "program {id} would run twice");
         }
+    }
+
+    pub fn failover_records(&self) -> usize {
+        self.metadata.range("cluster/failover-".to_owned().."cluster/failover.".to_owned()).count()
     }
 
     pub fn ask(&mut self, command: Command) -> RequestId {

@@ -1,0 +1,98 @@
+//! Saves a failover's programs [as one record](crate::records::FailoverRecord), and deletes that when it can go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_protocol::ProgramId;
+
+use super::Cluster;
+use super::unsaved::{Batch, Copy};
+use crate::records::{FailoverRecord, FailoverRecords, Key, Write, encode_compactly};
+
+/// Encoding so many keeps the leader from its other work for about ten milliseconds.
+const PROGRAMS_MAX: usize = 2_048;
+/// Well under what a commit may have. A rack's programs take a tenth of this.
+const BYTES_MAX: usize = 512 << 10;
+
+/// The failovers' records that are in the metadata store.
+#[derive(Default)]
+pub struct SavedFailovers {
+    /// For each, the programs whose own records have yet to be written.
+    awaited: BTreeMap<u64, BTreeSet<ProgramId>>,
+    /// How many this leader has made.
+    count: u64,
+}
+
+impl Cluster {
+    /// Whether all that has to be saved of the program is its record, which gives it an heir.
+    fn may_share_a_record(&self, key: &Key) -> Option<ProgramId> {
+        let &Key::Program(id) = key else { return None };
+        let program = self.fleet.programs().get(&id).filter(|it| it.failover.is_some())?;
+        let is_due = program.saved.as_ref()?.epoch < program.record.epoch
+            && !(program.is_spec_dirty || program.removed || self.unsaved.is_outdated(key))
+            && self.teams.receipts.waiting_for(key).is_empty();
+        is_due.then_some(id)
+    }
+
+    /// Adds one record for the victims that are next in line, which keeps the order in which keys are saved.
+    /// Returns whether the commit had room for it, if there are any.
+    pub(super) fn add_failover_record(&mut self, batch: &mut Batch) -> Option<bool> {
+        let next = self.unsaved.urgent_keys().map_while(|key| self.may_share_a_record(key));
+        let ids = Vec::from_iter(next.take(PROGRAMS_MAX));
+        let programs = self.fleet.each(&ids).map(|it| (it.id(), it.record.clone()));
+        let mut record = FailoverRecord { programs: programs.collect() };
+        let value = loop {
+            if record.programs.is_empty() {
+                return None;
+            }
+            match encode_compactly(&record) {
+                value if value.len() <= BYTES_MAX => break value,
+                _ => _ = record.programs.split_off(&ids[record.programs.len() / 2]),
+            }
+        };
+        let number = self.leader.term.0 << 32 | self.saved_failovers.count;
+        let write = Write { path: Key::Failover(number).path(), value: Some(value) };
+        let copies = record.programs.keys().map(|&id| (Key::Program(id), Copy::Victim(id, number)));
+        if !self.unsaved.add_shared(batch, write, copies) {
+            return Some(false);
+        }
+        self.saved_failovers.count += 1;
+        for (id, record) in record.programs {
+            self.fleet.change(id, |program| program.saving = Some(record));
+        }
+        Some(true)
+    }
+
+    /// The failover's record with this number has the program, whose own is now out of date.
+    pub(super) fn handle_saved_as_victim(&mut self, id: ProgramId, number: u64) {
+        self.saved_failovers.awaited.entry(number).or_default().insert(id);
+        self.unsaved.routinely(Key::Program(id));
+    }
+
+    /// The program's own record has been written or deleted.
+    pub(super) fn handle_own_record_saved(&mut self, id: ProgramId) {
+        self.saved_failovers.awaited.retain(|&number, programs| {
+            programs.remove(&id);
+            if programs.is_empty() {
+                self.unsaved.routinely(Key::Failover(number));
+            }
+            !programs.is_empty()
+        });
+    }
+
+    /// Goes on with those that earlier leaders have left. One stays for as long as a program in it is unreadable.
+    pub(super) fn inherit_failover_records(&mut self, records: &FailoverRecords) {
+        let unreadable = BTreeSet::from_iter(self.unreadable.programs());
+        for (number, record) in records.iter() {
+            for &id in record.programs.keys() {
+                if self.fleet.contains(id) {
+                    self.handle_saved_as_victim(id, number);
+                } else if unreadable.contains(&id) {
+                    self.saved_failovers.awaited.entry(number).or_default().insert(id);
+                }
+            }
+            if !self.saved_failovers.awaited.contains_key(&number) {
+                self.unsaved.routinely(Key::Failover(number));
+            }
+        }
+    }
+}
