@@ -93,7 +93,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Fencing](fencing.md)
 - [Failure detection](failure-detection.md), and [noticing a kill](noticing-a-kill.md)
 - [New owners read the dead log themselves](no-splitter.md)†
-- [Restoring lazily or eagerly](lazy-or-eager-restore.md)
+- [Restoring lazily or eagerly](lazy-or-eager-restore.md), and [an interpreter's initial memory](lazy-initial-memory.md)
 - [Restore storms](restore-storms.md)†
 - [Drafts: keeping a standby within a second](drafts.md)†
 - [The worst stall](the-worst-stall.md), [a seal in one write](a-seal-in-one-write.md), [forwarding chunks to standbys](forwarding-chunks.md) and [five journal copies](five-journal-copies.md)
@@ -101,6 +101,7 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Holders on twelve executors](holders-on-twelve-executors.md), [reseeding](reseeding.md), [the newest parts first](newest-parts-first.md), and [the lines of code that keep copies](lines-that-keep-copies.md)
 - [Real agents in the lab](real-agents-in-the-lab.md)
 - [Losing a full rack](losing-a-full-rack.md), [three misses of failover](three-misses-of-failover.md), and [a zone full of sleepers](a-zone-full-of-sleepers.md)
+- [A rack's commit, its verdict and its heirs](a-racks-commit.md)
 - [Failing over a slow executor](slow-executors.md)
 - [Warm followers](warm-followers.md), [smaller records](smaller-records.md), [no scans on the leader](no-scans-on-the-leader.md), [long sleepers](long-sleepers.md), and [all that at full size](control-plane-at-full-size.md)
 - [The last hundred milliseconds of a failover](the-last-hundred-milliseconds.md)

@@ -71,7 +71,7 @@ miss.
   and `Tracker::check` then disowns the slice, before any output leaves.
 - If a mapped layer is truncated by someone else, or is evicted and the disk then fails, the executor dies.
   That is a failover, not a wrong answer.
-- Pages within the module's initial memory may be a mapping of a file, and are loaded eagerly.
+- Pages within the module's initial memory may be a mapping of a file, and were loaded eagerly, [until later](lazy-initial-memory.md).
 - `malloc` kept the tables of finished restores: 82–152 MB after 50 programs. They are now handed back, and
   24 MB remained, thread stacks and all.
 
