@@ -82,8 +82,11 @@ impl Cluster {
         let Some(boot) = self.membership.admitted_boot(session) else {
             return self.handle_newcomers_report(session, report);
         };
-        // A relayed list may have waited for so long that its executor has died since.
-        if !matches!(report, Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..)) {
+        // A list may have waited for so long that its executor has died since.
+        if !matches!(
+            report,
+            Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..) | Report::Leftovers(_)
+        ) {
             self.detector.handle_report(boot);
             self.handle_sign_of_life(boot);
         }

@@ -1,8 +1,8 @@
 //! The queues in which nodes' messages wait for the leader.
 //!
 //! A tick comes after all that may show a node to be alive, or a backlog would look like silence. Anchors'
-//! lists of programs show nothing of the kind, and their volume grows with the cluster. So they have a queue
-//! of their own, which the leader reads only while it has nothing else to do, and no verdict waits for them.
+//! lists of programs, and executors' lists of files, show nothing of the kind and grow with the cluster. So they have
+//! a queue of their own, which the leader reads only while it has nothing else to do, and no verdict waits for them.
 
 use driftwood_protocol::control::{AnchorReport, Report};
 use tokio::sync::mpsc;
@@ -11,7 +11,7 @@ use super::session::Incoming;
 use crate::cluster::Input;
 
 const MESSAGES_MAX: usize = 4_096;
-/// 32 MiB of ids at most.
+/// Enough for the files of a million long sleepers.
 const LISTS_MAX: usize = 1_024;
 
 /// The sessions' end.
@@ -47,10 +47,11 @@ impl Inbox {
                 _ = self.lists.try_send(list);
             }
             Incoming::Input(
-                list @ Input::AnchorReport(
+                list @ (Input::AnchorReport(
                     _,
                     AnchorReport::Inquire(_) | AnchorReport::Witness(_) | AnchorReport::LookUp(..),
-                ),
+                )
+                | Input::Report(_, Report::Leftovers(_))),
             ) => _ = self.lists.send(list).await,
             message => _ = self.messages.send(message).await,
         }
@@ -71,6 +72,7 @@ mod tests {
         let send = |input| inbox.send(Incoming::Input(input)).now_or_never().is_some();
         let (session, programs) = (SessionId(1), Vec::new());
         assert!(send(Input::AnchorReport(session, AnchorReport::Inquire(programs.clone()))));
+        assert!(send(Input::Report(session, Report::Leftovers(Vec::new()))));
         for _ in 0..2 * MESSAGES_MAX {
             assert!(send(Input::Report(session, Report::Inquire(Boot(1), programs.clone()))));
         }
