@@ -172,12 +172,9 @@ impl LeaderTerm {
         self.await_losses(Vec::new());
         let (mut received, mut may_accept) = (Vec::new(), true);
         loop {
-            let (began, mut outputs) = (Instant::now(), 0);
             while let Some(output) = self.cluster.poll_output() {
-                outputs += 1;
                 self.perform(output)?;
             }
-            trace(began, &format_args!("outputs {outputs}"));
             self.send_confirmed_answers();
             if let Some(calls) = unpublished.take_if(|_| self.cluster.knows_node_states()) {
                 leadership.send_replace(Leadership::Leading(calls));
@@ -210,9 +207,7 @@ impl LeaderTerm {
                 }
                 Some(call) = calls.recv() => Ok(self.answer(call)),
                 Some(list) = queues.lists.recv() => {
-                    let began = Instant::now();
                     self.cluster.handle(self.clock.now(), list);
-                    trace(began, &"list");
                     // Sockets and timers get their turn, however many lists wait.
                     tokio::task::yield_now().await;
                     Ok(Done::Nothing)
@@ -222,18 +217,8 @@ impl LeaderTerm {
             for (heartbeat, age) in heartbeats.waiting() {
                 self.cluster.handle(self.clock.now(), Input::Heartbeat(heartbeat, age));
             }
-            let (began, count) = (Instant::now(), received.len());
             self.handle_incoming(&mut received)?;
-            trace(began, &format_args!("reports {count}"));
-            let (began, done) = (Instant::now(), done.expect("a task of the controller panicked"));
-            let kind = match &done {
-                Done::Committed(_) => "committed",
-                Done::Input(Input::Tick) => "tick",
-                Done::Input(Input::Sealed(..)) => "sealed",
-                _ => "other",
-            };
-            self.finish(done)?;
-            trace(began, &kind);
+            self.finish(done.expect("a task of the controller panicked"))?;
         }
     }
 
@@ -377,12 +362,10 @@ impl LeaderTerm {
             Output::Commit(writes) => {
                 let mut writer = self.writer.take().expect("one commit at a time");
                 self.urgent.spawn(async move {
-                    let (began, count) = (Instant::now(), writes.len());
-                    let bytes: usize =
-                        writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum();
-                    let outcome = writer.commit(writes).await;
-                    trace(began, &format_args!("zookeeper {count} records {bytes} bytes"));
-                    outcome.map_or_else(Done::Deposed, |()| Done::Committed(writer))
+                    writer
+                        .commit(writes)
+                        .await
+                        .map_or_else(Done::Deposed, |()| Done::Committed(writer))
                 });
             }
             Output::Seal(log) => self.seal(log, false),
@@ -430,12 +413,5 @@ impl LeaderTerm {
         if let Some(sender) = self.sessions.get(&session) {
             _ = sender.send(message);
         }
-    }
-}
-
-fn trace(began: Instant, what: &dyn std::fmt::Display) {
-    let us = began.elapsed().as_micros();
-    if us > 200 {
-        tracing::info!("TRACE {us} {what}");
     }
 }
