@@ -7,7 +7,7 @@ use driftwood_protocol::control::{
     ASSIGNMENTS_MAX, ClusterInfo, Incarnation, LIST_ITEMS_MAX, Order, Report, Vitals,
 };
 use driftwood_protocol::heartbeat::{Heartbeat, LogProgress};
-use driftwood_protocol::{Boot, Page, ProgramId};
+use driftwood_protocol::{Boot, ModuleHash, Page, ProgramId};
 
 use super::door::Asker;
 use super::fleet::{Deferred, Departure, Executor, is_log_moving};
@@ -82,11 +82,7 @@ impl Cluster {
         let Some(boot) = self.membership.admitted_boot(session) else {
             return self.handle_newcomers_report(session, report);
         };
-        // A list may have waited for so long that its executor has died since.
-        if !matches!(
-            report,
-            Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..) | Report::Leftovers(_)
-        ) {
+        if shows_life(&report) {
             self.detector.handle_report(boot);
             self.handle_sign_of_life(boot);
         }
@@ -154,10 +150,7 @@ impl Cluster {
                 let text = format!("had a replay revoked in epoch {epoch} on {executor}: {text}");
                 self.record_event_of(program, text);
             }
-            Report::RefusedCode(module, why) => {
-                let text = format!("refused machine code for module {:.12}: {why}", module.0);
-                self.record_event(self.name_of(boot), text);
-            }
+            Report::RefusedCode(module, why) => self.handle_refused_code(boot, &module, &why),
             Report::Holding(all) => {
                 all.into_iter().for_each(|(id, holding)| self.handle_holding(boot, id, holding))
             }
@@ -191,6 +184,11 @@ impl Cluster {
         self.release_if_outrun(id, owner);
         self.advance_history(id);
         self.tell_what_to_keep(id);
+    }
+
+    fn handle_refused_code(&mut self, boot: Boot, module: &ModuleHash, why: &str) {
+        let text = format!("refused machine code for module {:.12}: {why}", module.0);
+        self.record_event(self.name_of(boot), text);
     }
 
     fn handle_leaving(&mut self, boot: Boot) {
@@ -304,4 +302,12 @@ impl Cluster {
             self.outputs.extend(orders.iter().map(|order| Output::Order(session, order.clone())));
         }
     }
+}
+
+/// A list may have waited for so long that its executor has died since.
+fn shows_life(report: &Report) -> bool {
+    !matches!(
+        report,
+        Report::Inquire(..) | Report::LookUp(..) | Report::Errand(..) | Report::Leftovers(_)
+    )
 }
