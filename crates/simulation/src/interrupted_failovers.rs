@@ -16,15 +16,16 @@ const STEPS: [&[Moment]; 3] = [
 ];
 const STEP_MAX: Duration = Duration::from_secs(3);
 
-pub async fn play(operator: &Operator) {
+/// Returns whether a disk was lost, which none is.
+pub async fn play(operator: &Operator) -> bool {
     let cluster = &operator.cluster;
     for step in STEPS {
         await_health(operator).await;
-        let Some((name, _)) = operator.programs().into_iter().next() else { return };
+        let Some((name, _)) = operator.programs().into_iter().next() else { break };
         let inspect = async |leader: Handle| leader.inspect(&name).await;
         let owner = operator.retry("inspect a program", inspect).await.program.executor;
         let mut executors = cluster.all(Host::Executor).into_iter();
-        let Some(owner) = executors.find(|it| Some(it.to_string()) == owner) else { return };
+        let Some(owner) = executors.find(|it| Some(it.to_string()) == owner) else { break };
         cluster.cut_power(owner, now() + chance::millis(1_000..4_000));
 
         let mut leader = None;
@@ -41,4 +42,5 @@ pub async fn play(operator: &Operator) {
         }
         sleep(Duration::from_secs(4)).await;
     }
+    false
 }

@@ -380,10 +380,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
             last_copies::play(operator, risk).await;
             false
         }
-        Scenario::InterruptedFailovers => {
-            crate::interrupted_failovers::play(operator).await;
-            false
-        }
+        Scenario::InterruptedFailovers => crate::interrupted_failovers::play(operator).await,
         Scenario::LostHolders => {
             crate::lost_holders::play(operator).await;
             false
