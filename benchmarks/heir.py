@@ -74,7 +74,7 @@ def show_failover(cluster: Cluster) -> None:
 
 def play(cluster: Cluster, args: argparse.Namespace, flags: list[str], cores: list[int]) -> bool:
     log, listing = cluster.folder / "lab.log", cluster.listing()
-    command = [f"{cluster.binary}-lab", "run", ROOT / "workloads/full-heir.json", "--api", listing["api"]]
+    command = [f"{cluster.binary}-lab", "run", f"{ROOT}/workloads/full-heir.json", "--api", listing["api"]]
     with log.open("w") as stderr:
         lab = subprocess.Popen(
             [*command, "--json", "--coarse-timer", *flags],
