@@ -30,7 +30,7 @@ With all nine of those nodes on three cores, the same steps took 680 ms. No func
 
 | Change | What it gave |
 |---|---|
-| **One record for many victims** | One key in place of thousands. It has not been timed yet. |
+| **One record for many victims** | 1,350 victims took 47 KB, and 3 ms of the metadata nodes. All six such commits of a rack took them 29 ms. That was a development build on a busy machine, whose leader was so much slower that the whole took 490 ms. **A release build's whole has not been timed.** |
 | **Standbys wait** until 800 ms after a loss of over 256 programs | Three orders for a victim, and not six. Closing and choosing took 38 ms, and not 51. That includes the next row. |
 | A change to a program updates only the indexes that it affects | Not timed alone. |
 | Yielding, so that Tokio starts a commit's task at once | **A loss, and reverted** ("Start a commit or a seal at once on a busy leader"). Commits had begun only 0 to 3 ms late, and yielding ran every connection that had orders, for up to 20 ms. |

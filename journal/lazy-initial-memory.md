@@ -39,7 +39,7 @@ These are `benchmarks/heir.py`, with agents on the official SDKs. **Each is one 
 | The last of the 45 was live, from the last heartbeat | 968 | 718 |
 | The worst stall of any user in the next 5 s; in the 25 s before | 992; 1,092 | 1,061; 1,133 |
 
-The later build also had its verdict 38 ms sooner. The stalls say little, since they were as long before the loss. The lost executor shared six cores with the lab and the anchor, and the heir was left with more work than cores.
+Both builds were from before drafts became rarer, and the later one also had its verdict about 40 ms sooner. The stalls say little, since they were as long before the loss. The lost executor shared six cores with the lab and the anchor, and the heir was left with more work than cores.
 
 **Loading meets the aim of 30 ms, and loading with replay does not.** A guest soon touches much of what it has changed.
 

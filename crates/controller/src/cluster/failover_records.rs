@@ -8,9 +8,9 @@ use super::Cluster;
 use super::unsaved::{Batch, Copy};
 use crate::records::{FailoverRecord, FailoverRecords, Key, Write, encode_compactly};
 
-/// Encoding so many keeps the leader from its other work for about ten milliseconds.
+/// The leader does nothing else while it encodes one, and a follower while it loads one.
 const PROGRAMS_MAX: usize = 2_048;
-/// Well under what a commit may have. A rack's programs take a tenth of this.
+/// Well under what a commit may have. So many small programs take about 70 KB.
 const BYTES_MAX: usize = 512 << 10;
 
 /// The failovers' records that are in the metadata store.
