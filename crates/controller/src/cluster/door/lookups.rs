@@ -12,7 +12,7 @@ use driftwood_protocol::naming::{Denial, Holder, LookedUp, Lookup, Match, Proof}
 use driftwood_protocol::share::Places;
 use driftwood_protocol::stop_point::StopPoint;
 
-use crate::cluster::fleet::Program;
+use crate::cluster::fleet::{Executor, Program};
 use crate::cluster::{Cluster, Output, SessionId};
 use crate::manifest::{Create, check_program_name};
 use crate::view::RefusalKind::{Conflict, NotFound, Overloaded, Unavailable};
@@ -196,6 +196,13 @@ impl Cluster {
         }
         let start = Start { app, name: name.clone(), ..Start::default() };
         if let Err(refusal) = self.check_metadata().and_then(|()| self.start(start)) {
+            // Any other obstacle, such as the pace of starts or a failover, passes while the user waits.
+            let serving = || self.fleet.executors().values().filter(|it| it.eviction.is_none());
+            let is_short = |it: &Executor| it.vitals.pressure.shortage.is_some();
+            if serving().next().is_some() && serving().all(is_short) {
+                let message = "there is no room for another program just now; try again later";
+                return Err(Denial { status: 503, message: message.into() });
+            }
             self.door.lookups.last_unplaced =
                 Some(Unplaced { name: name.clone(), why: refusal.error, at: self.now });
             return Ok(Finding::Unplaced);

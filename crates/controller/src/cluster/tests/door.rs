@@ -436,6 +436,17 @@ fn a_user_who_only_takes_a_connection_up_neither_wakes_a_long_sleeper_nor_keeps_
 }
 
 #[test]
+fn a_first_request_is_refused_while_every_executor_is_overloaded() {
+    let mut world = world(CREATING);
+    for shortage in [Some(driftwood_protocol::pressure::Shortage::Cores), None] {
+        world.nodes.values_mut().for_each(|it| it.vitals.pressure.shortage = shortage);
+        world.pass(secs(10));
+        let refusal = world.visit("chat/a", LOGIN).err();
+        assert_eq!(refusal, shortage.map(|_| 503));
+    }
+}
+
+#[test]
 fn a_first_request_that_no_executor_can_take_is_a_problem_until_it_is_served_or_given_up() {
     const WAIT: &str = "first requests wait";
     let mut world = world(CREATING);
