@@ -378,7 +378,7 @@ impl Cluster {
         self.add_program(Program::new(spec, record));
         self.begin_incarnation(id, owner);
         if let Some(it) = self.fleet.executor_mut(owner) {
-            it.starts.handle_start(it.vitals.pressure.allowed_millicores, self.now);
+            it.starts.handle_start(it.vitals.pressure.load, self.now);
         }
         id
     }

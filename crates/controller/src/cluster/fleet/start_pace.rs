@@ -4,8 +4,12 @@
 
 use std::time::Duration;
 
-/// Of one core. A small Go program takes about half of this, with its worker and its first draft.
-const PER_START: Duration = Duration::from_millis(20);
+use driftwood_protocol::pressure::Load;
+
+/// Of one core. A small Go program takes about a quarter of this, at a higher priority than guests that stream.
+const PER_START: Duration = Duration::from_millis(40);
+/// Starts slow down with the spare cores, to this share of their pace. A user may be waiting for one.
+const PACE_MIN: f64 = 0.25;
 /// So much of all its cores' time may be asked for at once.
 const BURST: Duration = Duration::from_millis(100);
 
@@ -21,9 +25,10 @@ impl StartPace {
     }
 
     /// An executor that has not counted its cores is not paced.
-    pub fn handle_start(&mut self, millicores: u64, now: Duration) {
-        let millicores = u32::try_from(millicores).unwrap_or(u32::MAX);
+    pub fn handle_start(&mut self, load: Load, now: Duration) {
+        let millicores = u32::try_from(load.supply_millicores).unwrap_or(u32::MAX);
         let time = (PER_START * 1_000).checked_div(millicores).unwrap_or_default();
-        self.busy_until = self.busy_until.max(now) + time;
+        self.busy_until =
+            self.busy_until.max(now) + time.div_f64(load.background_pace().max(PACE_MIN));
     }
 }

@@ -64,10 +64,11 @@ fn capacity_counts_cores_and_a_drain_that_would_leave_too_few_is_refused() {
 }
 
 #[test]
-fn a_storm_of_starts_is_let_in_at_a_pace_that_grows_with_the_cores() {
-    let started_in_a_second = |executors| {
+fn a_storm_of_starts_is_let_in_at_a_pace_that_grows_with_the_spare_cores() {
+    let started_in_a_second = |(executors, load)| {
         let mut world = World::new(executors, executors);
-        pass_with_demand(&mut world, 0, 1);
+        world.nodes.values_mut().for_each(|it| it.set_load(load));
+        world.pass(secs(1));
         for tick in 0..20 {
             (0..60).for_each(|index| _ = world.ask(start(&format!("p{tick}-{index}"))));
             world.pass(ms(50));
@@ -76,7 +77,7 @@ fn a_storm_of_starts_is_let_in_at_a_pace_that_grows_with_the_cores() {
         assert!(refusals.all(|it| it.is_awaiting_executor()));
         world.cluster.fleet.names().len()
     };
-    assert_eq!([1, 3].map(started_in_a_second), [210, 630]);
+    assert_eq!([(1, 50), (3, 50), (1, 100)].map(started_in_a_second), [105, 315, 27]);
 }
 
 impl World {
