@@ -54,7 +54,7 @@ static void put_string(const char *quote) {
 
 // The lab checks that all stamps join into one chain.
 static void put_stamp(void) {
-    put_number(outputs++, 10);
+    put_number(outputs++, 16);
     PUT(":");
     put_number(last_stamp, 16);
     PUT(":");
