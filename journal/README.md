@@ -147,6 +147,6 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Commands are carried out once](commands-are-carried-out-once.md)
 - [Files as on Linux](files-as-on-linux.md)
 - [Proof before a drop](proof-before-a-drop.md)†, and [one list of what to keep](one-list-of-what-to-keep.md)
-- [Rescuing by turns](rescuing-by-turns.md)
+- [Rescuing by turns](rescuing-by-turns.md)†, and [going back to before a turn](going-back.md), which has replaced that
 - [A review of closed requests](review-of-closed-requests.md), and [of the one deleter](review-of-the-one-deleter.md)
 - [Every bug found](bugs/README.md)

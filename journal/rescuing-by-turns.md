@@ -1,5 +1,7 @@
 # Rescuing by turns
 
+*Overturned: the search is deleted, and the operator [chooses a turn](going-back.md).*
+
 2027-01-09
 
 **The problem.** A rescue must have every input before the fatal one. [Six cases](bugs/rescue-took-chunks-for-turns.md) showed that chunks cannot tell which that is.

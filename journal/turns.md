@@ -41,7 +41,7 @@ A sleeper keeps where each WebSocket stands, so it can say of a message or a fir
 
 The handover now asks whether a turn is under way. It keeps its other conditions, which are about what can be carried: an open event stream ends a turn, but cannot pass to new code.
 
-The survey shares the tests for an open effect, for the start of a message and for a write that answers. It uses the marks only to know that a turn was finished. It must work on journals that have none, and it needs a moment before each *input*, not each turn.
+The survey has gone with the rescue's search. [Going back](going-back.md) has added three marks, and two more ways for a wake to be a turn.
 
 ## Cost
 

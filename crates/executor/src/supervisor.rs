@@ -15,6 +15,7 @@ use driftwood_protocol::long_sleep::SleepTime;
 use driftwood_protocol::past::{COPY_TIMEOUT, Copying, Past};
 use driftwood_protocol::trace::Poll;
 use driftwood_protocol::turn_quota::TurnShares;
+use driftwood_protocol::rewind::Review;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec, Tag};
@@ -181,7 +182,7 @@ impl Supervisor {
             Order::Locate(request) => {
                 self.report([Report::Located(request, self.ports.log.durable())]);
             }
-            Order::Rescue(request, parent) => self.rescue(request, parent),
+            Order::Review(question, review) => self.review(question, *review),
             Order::Stop(id) if self.slot(id).is_none() => _ = self.early_stops.insert(id),
             Order::Stop(id) => self.post_to(id, Mail::Stop),
             Order::ForceStop(id) => self.post_to(id, Mail::ForceStop),
@@ -342,6 +343,8 @@ impl Supervisor {
         self.report(usage.map(Report::Usage));
         self.offer_idlers(now, vitals.memory);
         self.admit_extra_heap(now, vitals.memory);
+        let hung = self.active_slots().filter(|slot| slot.counted.is_hung);
+        vitals.hung = hung.map(|slot| slot.id.program).take(LARGEST_MAX).collect();
         vitals.largest =
             if vitals.memory.percent_with(0) > 50 { self.largest() } else { Vec::new() };
     }
@@ -554,10 +557,10 @@ impl Supervisor {
         }
     }
 
-    fn rescue(&mut self, request: u64, parent: Assignment) {
-        let ports = self.ports.clone();
+    fn review(&mut self, question: u64, review: Review) {
+        let (ports, durable) = (self.ports.clone(), self.ports.log.durable());
         self.run_errand(async move {
-            Some(Report::Rescued(request, ports.restorer.rescue(&parent).await))
+            Some(Report::Reviewed(question, ports.restorer.review(review, durable).await))
         });
     }
 

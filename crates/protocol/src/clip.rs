@@ -6,7 +6,8 @@
 
 use crate::console::{Excerpt, TIMES_MAX};
 use crate::control::{Outcome, Report, Status};
-use crate::fork::{EFFECTS_LISTED_MAX, Rescue, SentEffect};
+use crate::fork::{EFFECTS_LISTED_MAX, SentEffect};
+use crate::rewind::{ANCHORS_MAX, CARRIED_MAX, CHOICES_MAX, Carried, NotFound, Sighting};
 use crate::stream::Summary;
 use crate::text::{excerpt, label};
 use crate::upgrade::NotUpgraded;
@@ -53,6 +54,24 @@ impl Clip for Vec<SentEffect> {
         for SentEffect { key, method, url } in self {
             [key, method, url].into_iter().for_each(|text| *text = label(&text));
         }
+    }
+}
+
+impl Clip for Carried {
+    fn clip(&mut self) {
+        self.serials.truncate(ANCHORS_MAX);
+        self.late_names.truncate(CARRIED_MAX);
+        self.fired.truncate(CARRIED_MAX);
+        self.parents_calls.truncate(CARRIED_MAX);
+        self.parents_calls.iter_mut().for_each(|key| *key = label(&key));
+    }
+}
+
+impl Clip for Sighting {
+    fn clip(&mut self) {
+        self.turns.truncate(CHOICES_MAX);
+        self.effects.clip();
+        self.carried.clip();
     }
 }
 
@@ -105,11 +124,14 @@ impl Clip for Report {
         match self {
             Self::Status(_, status) => status.clip(),
             Self::Prepared(_, Err(why))
-            | Self::Rescued(_, Err(why))
+            | Self::Reviewed(_, Err(NotFound::Interrupted(why) | NotFound::Unreadable(why)))
             | Self::Diverged(_, why)
             | Self::RefusedCode(_, why) => why.clip(),
             Self::NotUpgraded(_, _, why) => why.clip(),
-            Self::Rescued(_, Ok((_, Rescue { effects, .. }))) => effects.clip(),
+            Self::Reviewed(_, Ok(found)) => {
+                found.effects.clip();
+                found.carried.clip();
+            }
             Self::Console { excerpt, .. } => excerpt.clip(),
             Self::Copied(_, reply) => {
                 _ = reply.take_if(|it| it.0.len() > crate::copy::ENCODED_BYTES_MAX)
@@ -126,7 +148,7 @@ impl Clip for Report {
 mod tests {
     use super::*;
     use crate::control::Incarnation;
-    use crate::{Checkpoint, Epoch, ModuleHash, Offset, Position, ProgramId};
+    use crate::{Epoch, ModuleHash, Offset, Position, ProgramId};
 
     #[test]
     fn no_report_is_near_the_limit_of_a_message_once_it_is_clipped() {
@@ -138,7 +160,8 @@ mod tests {
             Summary { anchor: None, to, key, is_held, request, received_bytes: 0, sent_bytes: 0 };
         let effect = SentEffect { key: name(), method: name(), url: name() };
         let effects = vec![effect; 2_000];
-        let rescue = Rescue { effects, ..Rescue::default() };
+        let carried = Carried { parents_calls: vec![name(); 2_000], ..Carried::default() };
+        let found = crate::rewind::Found { effects, carried, ..Default::default() };
         let times = vec![(Offset(u64::MAX), u64::MAX); 1 << 20];
         let excerpt = Excerpt { bytes: vec![255; 4 << 20], times, ..Excerpt::default() };
         for report in [
@@ -150,8 +173,8 @@ mod tests {
             Report::Status(id, Status::Ended(at, Outcome::Diverged(text()))),
             Report::Prepared(id, Err(text())),
             Report::NotUpgraded(id, String::new(), NotUpgraded::Refused(text())),
-            Report::Rescued(0, Err(text())),
-            Report::Rescued(0, Ok((Checkpoint::default(), rescue))),
+            Report::Reviewed(0, Err(NotFound::Unreadable(text()))),
+            Report::Reviewed(0, Ok(Box::new(found))),
             Report::Diverged(id, text()),
             Report::RefusedCode(ModuleHash(String::new()), text()),
             Report::Console { request: 0, excerpt },

@@ -18,7 +18,6 @@ use crate::audit::{Check, Findings, Object};
 pub use crate::binding::{Binding, BoundSecret, HostPattern};
 use crate::credentials::{CredentialsVersion, EncryptedCredentials};
 use crate::errand::{Errand, ErrandDone};
-use crate::fork::Rescue;
 use crate::heartbeat::{HeartbeatPath, LogProgress};
 use crate::holding::{Holding, Leftover, Standbys};
 use crate::inquiry::{Fate, Inquiry};
@@ -28,6 +27,7 @@ use crate::naming::{Denial, JwtAuth, LookedUp, Lookup};
 use crate::past::{Copied, Copying, Past};
 use crate::permit::{AccessVersion, EncryptedAccess, Permit};
 use crate::pressure::Pressure;
+use crate::rewind::{Found, NotFound, Review};
 pub use crate::secret::{CodeKey, Secret, UrlId, UrlKey};
 use crate::stream::Summary;
 use crate::ticket::{IssuedTicket, Terms};
@@ -218,8 +218,8 @@ pub enum Order {
     },
     /// Answer with `Located`, and with this number.
     Locate(u64),
-    /// Find where a fork of this failed program could go on. Answer with `Rescued`, and with this number.
-    Rescue(u64, Assignment),
+    /// Answer with `Reviewed`, and with this number.
+    Review(u64, Box<Review>),
     /// End the program and report `Ended`. An incarnation that must not run at all gets this before its assignment,
     /// and again after it, since 0.4.0 ignores the first.
     Stop(Incarnation),
@@ -377,8 +377,7 @@ pub enum Report {
         checkpoint: Checkpoint,
         /// No later record lies before this.
         from: Position,
-        /// How many chunks the guest had when it last waited, or 0 if that was in an earlier incarnation.
-        /// Nothing if it has not run in this one.
+        /// How many chunks the guest had when it last waited outside a turn.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         waited_after: Option<u64>,
     },
@@ -415,8 +414,8 @@ pub enum Report {
     /// The answer to `Locate`: whatever any peer has seen by now was caused by entries of its log
     /// before this durable position.
     Located(u64, Position),
-    /// The answer to `Rescue`, with the checkpoint of the lineage that it is in.
-    Rescued(u64, Result<(Checkpoint, Rescue), String>),
+    /// The answer to `Review`.
+    Reviewed(u64, Result<Box<Found>, NotFound>),
     /// A replay went wrong here and was revoked. Another lineage is tried if there is one.
     Diverged(Incarnation, String),
     /// How far it can restore programs that it owns or is a standby of. After `Sync` it reports on all
@@ -534,6 +533,9 @@ pub struct Vitals {
     pub paused_ms: u64,
     /// The few programs with the most linear memory, largest first, if its own is over half full.
     pub largest: Vec<(ProgramId, u64)>,
+    /// A few of the programs that have computed for a minute while a user waits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hung: Vec<ProgramId>,
     /// The linear memory of its programs that are awake.
     pub memory_bytes: u64,
     /// All that it and its workers take, and may.

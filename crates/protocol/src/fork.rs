@@ -9,6 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::rewind::{Carried, Turns};
 use crate::{Checkpoint, ClockShift, Lineage, ProgramId, Span, Spec};
 
 /// The most effects that a [`Rescue`] lists.
@@ -35,15 +36,15 @@ pub struct Parent {
     /// Likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slept_until_ns: Option<u64>,
-    /// Set if the parent had failed, or was paused.
+    /// Set unless the fork has all of that past, and goes on as its parent would.
     pub rescue: Option<Rescue>,
-    /// Forks of it that have failed in turn, each before it had a checkpoint. The past goes on through
+    /// Forks of it that were forked or rewound in turn, each before it had a checkpoint. The past goes on through
     /// theirs. From level 3 on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forks: Vec<FailedFork>,
 }
 
-/// A fork that was rescued from before its first checkpoint.
+/// A fork that was forked or rewound from before its first checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailedFork {
     /// From its spec.
@@ -85,19 +86,16 @@ impl Parent {
         }
     }
 
-    /// Set if the last program in this past had failed.
+    /// Where the past of the last program in it is cut off.
     pub fn last_rescue(&self) -> Option<&Rescue> {
         self.forks.last().map(|it| &it.rescue).or(self.rescue.as_ref())
     }
 
-    /// Whether that was rescued by a paused fork.
-    pub fn is_paused(&self) -> bool {
-        self.last_rescue().is_some_and(|it| it.is_paused)
-    }
-
-    /// Whether that fork's effects break, though it is paused.
-    pub fn breaks_effects(&self) -> bool {
-        self.last_rescue().is_some_and(|it| it.breaks_effects)
+    /// How the last program in this past becomes the fork.
+    pub fn terms(&self) -> ForkTerms {
+        let Rescue { is_paused, breaks_effects, carried, .. } =
+            self.last_rescue().cloned().unwrap_or_default();
+        ForkTerms { is_paused, breaks_effects, carried }
     }
 
     /// The last rescue, and those of the programs before it.
@@ -137,12 +135,12 @@ impl Parent {
     }
 }
 
-/// The moment of a failed program from which a fork does not fail too.
+/// The moment of its parent's past at which a fork begins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rescue {
     /// How many chunks the parent had journaled by then.
     pub chunks: u64,
-    /// Set if the moment lies within the last of those. From level 3 on.
+    /// Set if the moment lies within the last of those. Only level 3 wrote it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cut: Option<Cut>,
     /// Whether it goes back to the old code, as that handed over. From level 3 on.
@@ -155,18 +153,35 @@ pub struct Rescue {
     /// Whether its effects break all the same, so that the turn which waits for them ends.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub breaks_effects: bool,
-    /// Whether the fork may send what its parent has sent already, or was not allowed to. No record has this set.
+    /// No record has this set.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_hold: bool,
-    /// The fatal input, and the requests and messages that it read afterwards.
+    /// How many turns came afterwards. Earlier levels counted inputs.
     pub inputs_left_out: u64,
     /// The first of the effects that it had under way then or began afterwards.
     pub effects: Vec<SentEffect>,
     /// How many more there are.
     pub unlisted_effects: u64,
+    /// Which turns those are. From level 4 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turns: Option<Turns>,
+    /// Set if the fork is the program itself, after a [rewind](crate::rewind).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried: Option<Box<Carried>>,
 }
 
-/// Takes the fatal input away from a guest that was given it together with others.
+/// The part of a [`Rescue`] that the program's host needs. By default, every connection and effect breaks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ForkTerms {
+    /// As in the rescue.
+    pub is_paused: bool,
+    /// Likewise.
+    pub breaks_effects: bool,
+    /// Likewise.
+    pub carried: Option<Box<Carried>>,
+}
+
+/// How level 3 took the fatal input away from a guest that was given it together with others.
 ///
 /// The chunk is replayed until the guest is about to read that input. It then runs on with no further
 /// record, until it waits.

@@ -28,7 +28,7 @@ pub enum Reason {
     Fallback,
     /// A fork begins with it.
     Forked,
-    /// A rescue may have to begin here: it is the refuge, or the fallback of a program that has ended.
+    /// A rewind may have to begin here: it is the refuge, or the fallback of a program that has ended.
     Rescue,
     /// The saved record names it for later, and no restore needs it. Only the store keeps these, so there may be many.
     Pinned,
@@ -213,7 +213,12 @@ mod tests {
             ..Lineage::default()
         };
         let refuge = Some(Box::new(Refuge { lineage: lineage(1), old_code: None, age: 0 }));
-        let history = History { latest: lineage(3), fallback: Some(lineage(2)), refuge };
+        let history = History {
+            latest: lineage(3),
+            fallback: Some(lineage(2)),
+            refuge,
+            ..History::default()
+        };
         let held = |has_ended| KeepList::of_saved(&history, has_ended).for_holders();
         assert_eq!(held(false), list(&[(Latest, 3), (Fallback, 2), (Rescue, 1)]));
         assert_eq!(held(true), list(&[(Latest, 3), (Rescue, 2), (Rescue, 1)]));

@@ -213,6 +213,9 @@ pub struct History {
     /// From level 3 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refuge: Option<Box<Refuge>>,
+    /// Set if the latest checkpoint is from within the program's last turn: how many chunks came before that turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn_began_after: Option<u64>,
 }
 
 impl History {

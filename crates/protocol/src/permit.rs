@@ -114,15 +114,25 @@ pub enum Hold {
     },
     /// It has come from a backup. It is held, and its alarms wait too.
     Restored,
-    /// It is a rescue that would fail if it went on. It is held, and its clock stands still, until it has new code.
-    /// From level 3 on.
+    /// It is held, its clock stands still, and the connections that it has inherited are silent. From level 3 on.
     Paused,
+    /// It was paused, and has been released. What it had inherited breaks, and is not sent. From level 4 on.
+    Resumed {
+        /// As after any release.
+        refused: Vec<String>,
+    },
 }
 
 impl Hold {
     /// Whether effects must wait.
     pub fn is_held(&self) -> bool {
-        !matches!(self, Self::Released { .. })
+        self.refused().is_none()
+    }
+
+    /// The effects that its release has refused, if it is released.
+    pub fn refused(&self) -> Option<&[String]> {
+        let (Self::Released { refused } | Self::Resumed { refused }) = self else { return None };
+        Some(refused)
     }
 
     /// Whether alarms must.

@@ -1,6 +1,6 @@
-//! An earlier state of a program that is kept only for a rescue.
+//! An earlier state of a program that is kept only so that it can be rewound, or forked from there.
 //!
-//! A history's two lineages lead to the present, so they soon begin after the input that will prove fatal.
+//! A history's two lineages lead to the present, so they soon begin after the start of a long turn.
 //! A refuge leads nowhere, and so does not grow.
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::{History, Lineage, Position};
 /// A refuge keeps a part of a log, and with it a data key. This many checkpoints are about 15 minutes of computing.
 const CHECKPOINTS_MAX: u32 = 256;
 
-/// The last wait of a program that has been computing since, or its old code just after an upgrade.
+/// The start of a long turn that is under way, or its old code just after an upgrade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refuge {
     /// Its spans are all closed.
@@ -34,18 +34,20 @@ pub struct OldCode {
 }
 
 impl History {
-    /// A new checkpoint has `displaced` the fallback, whose log has no record of it before `watermark`.
-    /// The guest last waited after so many chunks.
-    pub fn keep_last_wait(
-        &mut self,
-        mut displaced: Lineage,
-        waited_after: u64,
-        watermark: Position,
-    ) {
+    /// The program has been idle for long, or waits in the middle of a turn. `watermark` is as below.
+    pub fn drop_fallback(&mut self, watermark: Position) {
+        if let Some(fallback) = self.fallback.take() {
+            self.keep_start_of_turn(fallback, watermark);
+        }
+    }
+
+    /// The lineage has been `displaced` as the fallback, and its log has no record of it before `watermark`.
+    pub fn keep_start_of_turn(&mut self, mut displaced: Lineage, watermark: Position) {
+        let waited_after = self.turn_began_after.unwrap_or(u64::MAX);
         let earlier =
             self.refuge.take().filter(|it| it.old_code.is_none() && it.age < CHECKPOINTS_MAX);
-        let fallback = self.fallback.as_ref().filter(|it| waited_after < it.checkpoint.chunks);
-        let Some(&next) = fallback.and_then(|it| it.spans.first()) else { return };
+        let oldest = self.lineages().last().filter(|it| waited_after < it.checkpoint.chunks);
+        let Some(&next) = oldest.and_then(|it| it.spans.first()) else { return };
         if let Some(mut refuge) = earlier.filter(|_| waited_after < displaced.checkpoint.chunks) {
             refuge.age += 1;
             return self.refuge = Some(refuge);
@@ -73,11 +75,24 @@ mod tests {
         let layers = vec![Layer { epoch: Epoch(1), serial, tag: Tag::NONE, bytes: 1 }];
         let displaced = history.fallback.clone();
         assert!(history.advance(Checkpoint { layers, chunks: 10 * serial }, Position(10 * serial)));
-        displaced.into_iter().for_each(|it| history.keep_last_wait(it, waited_after, Position(12)));
+        history.turn_began_after = Some(waited_after);
+        displaced.into_iter().for_each(|it| history.keep_start_of_turn(it, Position(12)));
     }
 
     #[test]
-    fn the_last_wait_is_kept_without_growing_until_the_guest_waits_again_or_for_a_limited_time() {
+    fn a_program_that_sleeps_in_the_middle_of_a_turn_keeps_its_start_without_a_fallback() {
+        for (waited_after, kept) in [(15, vec![3, 1]), (25, vec![3, 2]), (30, vec![3])] {
+            let mut history = History::default();
+            history.open(Epoch(1), Boot(1), Position(0));
+            (1..=3).for_each(|serial| advance(&mut history, serial, waited_after));
+            history.drop_fallback(Position(12));
+            assert_eq!(Vec::from_iter(history.layers().map(|it| it.serial)), kept);
+            assert_eq!(history.spans().filter(|it| it.to.is_none()).count(), 1);
+        }
+    }
+
+    #[test]
+    fn the_start_of_a_turn_is_kept_without_growing_until_that_is_finished_or_for_a_limited_time() {
         let mut history = History::default();
         history.open(Epoch(1), Boot(1), Position(0));
         (1..50).for_each(|serial| advance(&mut history, serial, 15));

@@ -42,6 +42,5 @@ pub use host::{Channel, Demands, FILES_MEMORY, Files};
 pub use module::{attach_files, detach_files, module_hash, prepare};
 pub use program::{Handover, Program, Step, Takeover};
 pub use recorder::notes_in;
-pub use recorder::{Cause, Juncture, Survey, Written};
 pub use sleeper::Sleeper;
 pub use world::{Input, World};

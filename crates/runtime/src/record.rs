@@ -149,6 +149,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             Self::Turn(Mark::Finish { calls, took_ms }) => Stored::FinishTurn { calls, took_ms },
             Self::Turn(Mark::Rest { calls }) => Stored::Rest { calls },
             Self::Note(bytes) => Stored::Note(bytes),
+            Self::Turn(Mark::Join) => Stored::JoinTurn,
+            Self::Turn(Mark::Wake) => Stored::Wake,
+            Self::Turn(Mark::Count { used, last_of_timer }) => {
+                Stored::CountTurns { used, last_of_timer }
+            }
             Self::EmptyStack => Stored::EmptyStack,
             Self::Elapsed { us } => Stored::Elapsed { us },
             Self::Waiting { after_us } => Stored::Waiting { after_us },
@@ -248,6 +253,11 @@ impl<'a> Convert<Stored<'a>> for Record<'a> {
             }
             Stored::Rest { calls } => return Ok(Self::Turn(Mark::Rest { calls })),
             Stored::Note(bytes) => return Ok(Self::Note(bytes)),
+            Stored::JoinTurn => return Ok(Self::Turn(Mark::Join)),
+            Stored::Wake => return Ok(Self::Turn(Mark::Wake)),
+            Stored::CountTurns { used, last_of_timer } => {
+                return Ok(Self::Turn(Mark::Count { used, last_of_timer }));
+            }
             Stored::EmptyStack => return Ok(Self::EmptyStack),
             Stored::Elapsed { us } => return Ok(Self::Elapsed { us }),
             Stored::Waiting { after_us } => return Ok(Self::Waiting { after_us }),

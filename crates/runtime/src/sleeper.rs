@@ -28,6 +28,7 @@ pub struct Sleeper {
     has_closed_requests: bool,
     console: RestingConsole,
     last_turn: Option<Turn>,
+    chunks_since_rest: u64,
 }
 
 impl Sleeper {
@@ -48,6 +49,7 @@ impl Sleeper {
                 .collect(),
             has_closed_requests: host.net.streams.closed_requests() > 0,
             last_turn: host.turns.last,
+            chunks_since_rest: host.turns.chunks_since_rest,
             streams: host.net.streams.into_resting(),
             console: host.console.into_resting(),
         }))
@@ -148,6 +150,11 @@ impl Sleeper {
     /// Its last turn. That may be under way, since a program sleeps while it waits for a slow tool.
     pub fn last_turn(&self) -> Option<Turn> {
         self.last_turn
+    }
+
+    /// See [`Program::chunks_since_rest`](crate::Program::chunks_since_rest).
+    pub fn chunks_since_rest(&self) -> u64 {
+        self.chunks_since_rest
     }
 
     /// Standard output and error from `from` on, as far as they are still kept.

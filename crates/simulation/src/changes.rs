@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use driftwood_controller::view::{Fork, ProgramState, RefusalKind, Release, Upgrade};
+use driftwood_controller::view::{
+    Fork, Inspection, ProgramState, Refusal, RefusalKind, Release, Upgrade,
+};
 use driftwood_controller::{Command, Handle};
 use futures::future::{join, join3};
 
@@ -14,7 +16,7 @@ use crate::scenario::{Scenario, await_health};
 use crate::world::moments::{self, Moment};
 use crate::world::{Host, chance, now, sleep, tally, timeout, violate};
 
-const FAULTS: [Fault; 15] = [
+pub const FAULTS: [Fault; 15] = [
     Kill,
     PowerCut,
     Pause,
@@ -157,30 +159,25 @@ async fn keep_forking(operator: &Operator, end: Duration) -> Vec<String> {
 pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) -> bool {
     let inherited = operator.cluster.history().sound_records(user.program);
     let request = chance::bits();
-    let fork = Fork {
+    let mut fork = Fork {
         name: name.to_owned(),
         release: request.is_multiple_of(2),
         request: Some(request.to_string()),
+        ..Fork::default()
     };
-    tracing::info!("{fork:?} of {parent}");
-    let try_fork = async |leader: Handle| match leader
-        .command(Command::Fork(parent.to_owned(), fork.clone()))
-        .await
-    {
-        Err(refusal) if refusal.error.starts_with("cannot fork") => Ok(Err(refusal)),
-        outcome => Ok(Ok(outcome.and(leader.inspect(name).await)?)),
-    };
-    let child = match operator.retry("fork a program", try_fork).await {
-        Ok(child) => child,
-        Err(refusal) => {
-            let mut history = operator.cluster.history();
-            let subject = history.subject(user.program);
-            if !subject.may_exit && !subject.may_trap {
-                violate(format!("needless refusal: {refusal}"));
-            }
-            return false;
+    let mut forked = try_fork(operator, parent, &fork).await;
+    if let Err(refusal) = &forked {
+        let subject = operator.cluster.history().subject(user.program).clone();
+        if !subject.may_exit && !subject.may_trap {
+            violate(format!("needless refusal: {refusal}"));
         }
-    };
+        let last = refusal.help.as_deref().and_then(|it| it.rsplit_once("--before "));
+        fork.before = last.and_then(|(_, it)| it.split(' ').next()?.parse().ok());
+        if fork.before.is_some() {
+            forked = try_fork(operator, parent, &fork).await;
+        }
+    }
+    let Ok(child) = forked else { return false };
     let is_rescue = child.history.parent().is_some_and(|parent| parent.rescue.is_some());
     tally(if is_rescue { "forks of failed programs" } else { "forks" });
     if is_rescue && child.program.state == ProgramState::Failed {
@@ -195,6 +192,8 @@ pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) ->
         && before_exit < inherited
         && operator.retry("inspect a parent", state).await != Some(ProgramState::Failed);
     let inherited = if has_exited { before_exit } else { inherited };
+    // The operator has chosen to do without a turn that had any number of records.
+    let inherited = if fork.before.is_some() { 0 } else { inherited };
     operator.cluster.history().handle_fork(user.program, child.program.id, inherited);
     if child.program.held {
         tally("releases");
@@ -205,6 +204,18 @@ pub async fn fork(operator: &Operator, parent: &str, user: &User, name: &str) ->
     }
     operator.send_users(name.to_owned(), &format!("/~{:08x}", chance::bits() >> 32)).await;
     true
+}
+
+async fn try_fork(operator: &Operator, parent: &str, fork: &Fork) -> Result<Inspection, Refusal> {
+    tracing::info!("{fork:?} of {parent}");
+    let fork = async |leader: Handle| match leader
+        .command(Command::Fork(parent.to_owned(), fork.clone()))
+        .await
+    {
+        Err(refusal) if refusal.error.starts_with("cannot fork") => Ok(Err(refusal)),
+        outcome => Ok(Ok(outcome.and(leader.inspect(&fork.name).await)?)),
+    };
+    operator.retry("fork a program", fork).await
 }
 
 async fn remove_if_there(operator: &Operator, names: &[String]) {

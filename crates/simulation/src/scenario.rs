@@ -109,6 +109,8 @@ pub enum Scenario {
     Overload,
     /// The same with webhooks, beside a parent that keeps its child busy.
     OverloadOfRequests,
+    /// A program of its own is rewound again and again, with faults of one kind that aim at the steps of that.
+    Rewinds,
     /// One situation in an otherwise calm cluster, to see whom the leader evicts and how soon.
     Trial(Trial),
 }
@@ -249,6 +251,7 @@ impl FromStr for Scenario {
             Self::StopAmidClosedRequests,
             Self::Overload,
             Self::OverloadOfRequests,
+            Self::Rewinds,
         ];
         let mut all = of_faults.chain(plain).chain(Risk::ALL.map(Self::LastCopy));
         all.find(|it| format!("{it:?}") == text).ok_or("there is no such scenario")
@@ -310,6 +313,9 @@ pub async fn play(scenario: Option<Scenario>) {
         let is_stopped = scenario == Scenario::StopAmidClosedRequests;
         return crate::closed_requests::play(&operator, is_stopped).await;
     }
+    if scenario == Scenario::Rewinds {
+        return crate::rewinds::play(&operator).await;
+    }
     server::start(&operator.cluster);
     if lulls != Lulls::None {
         operator.tasks.spawn(long_sleeps::watch(operator.clone()));
@@ -338,7 +344,7 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Overload | Scenario::Histories => {
             unreachable!("another has been drawn in the place of each of these")
         }
-        Scenario::OverloadOfRequests => unreachable!("it has programs of its own"),
+        Scenario::OverloadOfRequests | Scenario::Rewinds => unreachable!("it has programs of its own"),
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,

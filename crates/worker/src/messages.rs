@@ -24,14 +24,15 @@ use driftwood_protocol::clip::Clip;
 use driftwood_protocol::console::Excerpt;
 use driftwood_protocol::control::Outcome;
 use driftwood_protocol::copy::Encoded;
-use driftwood_protocol::fork::{Cut, SentEffect};
+use driftwood_protocol::fork::{Cut, ForkTerms};
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
+use driftwood_protocol::rewind::Sighting;
 use driftwood_protocol::stream::Summary;
-use driftwood_protocol::turn::Turn;
+use driftwood_protocol::turn::{Turn, TurnNumber};
 use driftwood_protocol::upgrade::NotUpgraded;
 use driftwood_protocol::{Boot, Frame, Offset, Position, Serial, Spec, StreamId};
-use driftwood_runtime::{CHUNK_BYTES_MAX, Fault, Survey};
+use driftwood_runtime::{CHUNK_BYTES_MAX, Fault};
 use serde::{Deserialize, Serialize};
 
 use crate::sent;
@@ -124,21 +125,13 @@ pub enum Command {
     /// Give it the pieces of what old code has handed over.
     TakeOver(Vec<Bytes>),
     /// The program that has been replayed so far becomes this fork of it.
-    Fork(Arc<Spec>),
-    /// The same, but its connections and effects only fall silent.
-    PausedFork(Arc<Spec>),
-    /// That fork's effects break after all.
-    BreakEffects,
-    /// Answer with the effects since this was last asked, or else with those that await an answer.
-    ListEffects,
-    /// Watch the replay from here on, where the program has so many chunks behind it.
-    BeginSurvey(u64),
+    Fork(Arc<Spec>, Box<ForkTerms>),
+    /// Watch the replay from here on for this turn, or else its last. The program has so many chunks behind it.
+    LookOut(Option<TurnNumber>, u64),
     /// Answer with what that has shown.
-    EndSurvey,
+    TakeSighting,
     /// The replay that follows is to leave the journal here.
     Cut(Cut),
-    /// Run the program with no anchors and no alarms, for so long by its own clock. Its waits take no time.
-    Rehearse(Duration),
 }
 
 /// Which of the turns that users and alarms begin must wait for leave.
@@ -270,14 +263,8 @@ pub enum Event {
     Listening,
     /// The answer to `TakeOver`, after all the chunks. A refusal comes as `Failed`.
     TookOver,
-    /// The answer to `ListEffects`: the first few, and how many more there are.
-    Effects(Vec<SentEffect>, u64),
-    /// The answer to `EndSurvey`.
-    Surveyed(Survey),
-    /// The program has been spared so much waiting in its rehearsal.
-    Skipped(Duration),
-    /// The answer to `Rehearse`: it waits, and has no timer before the end.
-    Rehearsed,
+    /// The answer to `TakeSighting`.
+    Sighted(Box<Sighting>),
     /// The program cannot go on here. Only its console can still be read.
     Failed(Failure),
     /// It has panicked, with this message, and will exit.
@@ -294,7 +281,7 @@ impl Clip for Event {
             Self::Parting(outcome) => outcome.clip(),
             Self::Console(excerpt) => excerpt.clip(),
             Self::Streams(streams) => streams.clip(),
-            Self::Effects(effects, _) => effects.clip(),
+            Self::Sighted(sighting) => sighting.clip(),
             // The rest go to no controller, and whatever takes them has room for a whole event.
             _ => {}
         }
@@ -312,6 +299,8 @@ pub struct Status {
     pub has_job: bool,
     /// The size of the guest's memory and of its files.
     pub memory_bytes: u64,
+    /// How many of its chunks have followed the last time that it waited outside a turn.
+    pub chunks_since_rest: u64,
     /// The CPU time of the guest's thread since the process began.
     pub cpu: Duration,
 }

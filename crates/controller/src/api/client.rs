@@ -37,7 +37,8 @@ use crate::view::{
     ProgramQuery, ProgramView, SecretView,
 };
 use crate::view::{
-    Fork, Forked, Refusal, Release, Retry, Start, StatusView, StreamView, TurnView, Upgrade,
+    Fork, Forked, Refusal, Release, Retry, Rewind, Rewound, Start, StatusView, StreamView,
+    TurnView, Upgrade,
 };
 use crate::view::{Replaying, TracedTurn, TurnList, TurnQuery};
 use crate::{check_name, check_program_name};
@@ -342,6 +343,12 @@ impl Client {
     pub async fn fork(&self, name: &str, mut fork: Fork) -> Result<Forked, Refusal> {
         fork.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
         self.act_on(name, "/fork", to_json(&fork)).await
+    }
+
+    /// Returns once the program is live at an earlier moment, or has ended.
+    pub async fn rewind(&self, name: &str, mut how: Rewind) -> Result<Rewound, Refusal> {
+        how.request.get_or_insert_with(|| format!("{:032x}", rand::random::<u128>()));
+        self.act_on(name, "/rewind", to_json(&how)).await
     }
 
     /// Lets a held program's effects go.

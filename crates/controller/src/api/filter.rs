@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
-    KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, SecretView,
+    KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, Rewound, SecretView,
     StatusView, StreamView, Token, TokenRole, TracedTurn, TurnList, TurnView,
 };
 
@@ -104,11 +104,12 @@ impl Filter for Inspection {
 /// It is one program's, whose app the caller checks.
 impl Filter for History {
     fn filter(&mut self, grant: &Grant) -> bool {
-        pass!(self => History { latest, fallback, refuge });
+        pass!(self => History { latest, fallback, refuge, turn_began_after });
         if grant.role == TokenRole::Read {
             let parents = self.kept_mut().filter_map(|it| it.parent.as_mut());
             for rescue in parents.flat_map(|it| it.rescues_mut()) {
                 rescue.unlisted_effects += std::mem::take(&mut rescue.effects).len() as u64;
+                rescue.carried = None;
             }
         }
         true
@@ -117,7 +118,14 @@ impl Filter for History {
 
 impl Filter for Forked {
     fn filter(&mut self, grant: &Grant) -> bool {
-        pass!(self => Forked { effects, unlisted_effects, inputs_left_out, before_upgrade; program });
+        pass!(self => Forked { effects, unlisted_effects, inputs_left_out, turns, before_upgrade; program });
+        grant.role >= TokenRole::Start && program.filter(grant)
+    }
+}
+
+impl Filter for Rewound {
+    fn filter(&mut self, grant: &Grant) -> bool {
+        pass!(self => Rewound { turns, effects, unlisted_effects, children, fork, before_upgrade; program });
         grant.role >= TokenRole::Start && program.filter(grant)
     }
 }
@@ -312,7 +320,7 @@ mod tests {
         let latest = Lineage { parent: Some(parent.into()), ..Lineage::default() };
         let inspection = json!({
             "name": "p", "id": 1, "app": "a", "state": "running", "epoch": 1, "urls": {}, "module": "m",
-            "started_at_ms": 0, "past": [], "history": History { fallback: Some(latest.clone()), latest, refuge },
+            "started_at_ms": 0, "past": [], "history": History { fallback: Some(latest.clone()), latest, refuge, ..History::default() },
         });
         for (role, is_shown) in [(TokenRole::Read, false), (TokenRole::Start, true)] {
             let mut inspection: Inspection = serde_json::from_value(inspection.clone()).unwrap();

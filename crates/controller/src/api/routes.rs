@@ -9,6 +9,7 @@ use bytes::Bytes;
 use driftwood_protocol::ProgramId;
 use driftwood_protocol::control::{Binding, Secret};
 use driftwood_protocol::copy::Encoded;
+use driftwood_protocol::fork::Rescue;
 use driftwood_protocol::ticket::{IssuedTicket, TicketRequest};
 use http::StatusCode;
 use serde::Deserialize;
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use super::Api;
 use super::filter::Filtered;
 use crate::view::{AppView, Event, Inspection, KeyState, KeyView, KeysView, NodeView, ProgramView};
-use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, SecretView, Start};
+use crate::view::{Fork, Forked, Refusal, RefusalKind, Release, Rewound, SecretView, Start};
 use crate::view::{StreamView, TokenRole, TurnView};
 use crate::{Answer, Command, Leadership};
 
@@ -183,10 +184,29 @@ pub async fn fork(
     api.handle.command(which.only(Command::Fork(name, fork.clone()))).await?;
     let Inspection { program, history, .. } = api.handle.inspect(&fork.name).await?;
     let rescue = history.parent().and_then(|parent| parent.last_rescue().cloned());
-    let before_upgrade = rescue.as_ref().is_some_and(|it| it.is_before_upgrade);
-    let (effects, unlisted_effects, inputs_left_out) =
-        rescue.map(|it| (it.effects, it.unlisted_effects, it.inputs_left_out)).unwrap_or_default();
-    Ok(Filtered(Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }))
+    let Rescue { effects, unlisted_effects, inputs_left_out, turns, is_before_upgrade, .. } =
+        rescue.unwrap_or_default();
+    let before_upgrade = is_before_upgrade;
+    Ok(Filtered(Forked {
+        program,
+        effects,
+        unlisted_effects,
+        inputs_left_out,
+        turns,
+        before_upgrade,
+    }))
+}
+
+pub async fn rewind(
+    Extension(api): Extension<Api>,
+    Path(name): Path<String>,
+    Query(which): Query<Which>,
+    body: Bytes,
+) -> Reply<Rewound> {
+    match api.handle.command(which.only(Command::Rewind(name, parse(&body)?))).await? {
+        Answer::Rewound(rewound) => Ok(Filtered(*rewound)),
+        _ => Err(RefusalKind::Unavailable.because("the leader answered another question")),
+    }
 }
 
 pub async fn release(

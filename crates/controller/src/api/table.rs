@@ -40,6 +40,7 @@ pub fn others() -> Vec<Route> {
         ("/v1/programs/{name}/stop", bare(post(routes::stop)), Start, Apps, &["id", "force"]),
         ("/v1/programs/{name}/retry", post(routes::retry), Start, Apps, ID),
         ("/v1/programs/{name}/fork", post(routes::fork), Start, Apps, ID),
+        ("/v1/programs/{name}/rewind", post(routes::rewind), Start, Apps, ID),
         ("/v1/programs/{name}/release", post(routes::release), Start, Apps, ID),
         ("/v1/programs/{name}/rotate-url", bare(post(routes::rotate_url)), Start, Apps, ID),
         ("/v1/programs/{name}/tickets", post(routes::ticket), Start, Apps, ID),

@@ -24,7 +24,7 @@ use super::{Census, Cluster, Expected, Output, RequestId, millis};
 use crate::manifest::{check_env, check_env_fits, check_new_program_name};
 use crate::records::{App, Key, ProgramRecord};
 use crate::view::RefusalKind::{Conflict, Invalid, NotFound, Pending};
-use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Start};
+use crate::view::{Drain, Fork, Migrate, NodeRole, NodeState, Refusal, Retry, Rewind, Start};
 use crate::view::{Quota, QuotaChange, Release, StreamView, TokenRequest, Upgrade};
 
 const REQUEST_BYTES_MAX: usize = 100;
@@ -48,6 +48,8 @@ pub enum Command {
     Upgrade(String, Upgrade),
     /// Done once the new program is live or has ended.
     Fork(String, Fork),
+    /// Done once the program is live at an earlier moment, or has ended.
+    Rewind(String, Rewind),
     /// Let a held program's effects go. Done once that is saved.
     Release(String, Release),
     /// Done once the program has ended, which it does when its anchors have all that it wrote.
@@ -137,6 +139,7 @@ impl Command {
             Self::Migrate(name, _)
             | Self::Upgrade(name, _)
             | Self::Fork(name, _)
+            | Self::Rewind(name, _)
             | Self::Release(name, _)
             | Self::Stop(name)
             | Self::ForceStop(name)
@@ -171,6 +174,8 @@ pub enum Answer {
     Streams(Vec<StreamView>, Option<Turn>),
     /// What that executor says of a program's past.
     PastRead(Boot, Polled),
+    /// What a rewind has left behind.
+    Rewound(Box<crate::view::Rewound>),
     /// A ticket.
     Ticket(IssuedTicket),
     /// The reply to a request of `driftwood cp`, unless it must be sent again.
@@ -228,6 +233,7 @@ impl Cluster {
             Command::Migrate(name, migrate) => self.migrate(&name, migrate),
             Command::Upgrade(name, how) => Ok(Goal::Upgraded(self.program_named(&name)?, how)),
             Command::Fork(name, fork) => self.fork(&name, fork),
+            Command::Rewind(name, how) => self.rewind(&name, how),
             Command::Release(name, release) => self.release_hold(&name, release),
             Command::Stop(name) => self.stop(&name).map(Goal::Ended),
             Command::ForceStop(name) => self.force_stop(&name).map(Goal::Ended),
@@ -357,9 +363,7 @@ impl Cluster {
         request: Option<&String>,
     ) -> Result<Option<ProgramId>, Refusal> {
         check_new_program_name(name)?;
-        if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
-            return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
-        }
+        check_request(request)?;
         match self.fleet.named(name) {
             Some(it) if request.is_none() || it.record.request.as_ref() != request => Err(Conflict
                 .because(format!("there is already a program `{name}`"))
@@ -372,15 +376,19 @@ impl Cluster {
     /// Adds a program, whose spec has the next id.
     pub(super) fn launch(&mut self, spec: Spec, record: ProgramRecord, owner: Boot) -> ProgramId {
         let id = spec.id;
-        self.unsaved.urgently(Key::NextId);
-        let reserved = self.door.reservations.tenure(&spec.name);
-        let record = ProgramRecord { started_at_ms: self.now_ms(), reserved, ..record };
-        self.add_program(Program::new(spec, record));
+        self.add_new_program(spec, record);
         self.begin_incarnation(id, owner);
         if let Some(it) = self.fleet.executor_mut(owner) {
             it.starts.handle_start(it.vitals.pressure.load, self.now);
         }
         id
+    }
+
+    pub(super) fn add_new_program(&mut self, spec: Spec, record: ProgramRecord) {
+        self.unsaved.urgently(Key::NextId);
+        let reserved = self.door.reservations.tenure(&spec.name);
+        let record = ProgramRecord { started_at_ms: self.now_ms(), reserved, ..record };
+        self.add_program(Program::new(spec, record));
     }
 
     pub(super) fn remove(&mut self, name: &str) -> Result<ProgramId, Refusal> {
@@ -437,7 +445,7 @@ impl Cluster {
         let deployed =
             self.apps.deployed().get(&program.spec.app).map_or(0, |it| it.manifest.memory_bytes);
         self.check_quota(&program.spec.app, 1, program.spec.memory_bytes.max(deployed))?;
-        self.fleet.change(id, |program| program.record.outcome = None);
+        self.fleet.change(id, |it| (it.record.outcome, it.record.is_left_behind) = (None, false));
         self.raise_memory_limit(id);
         self.unsaved.urgently(Key::Program(id));
         self.reassign(id, None);
@@ -611,6 +619,13 @@ impl Cluster {
         }
         Ok(id)
     }
+}
+
+pub(super) fn check_request(request: Option<&String>) -> Result<(), Refusal> {
+    if request.is_some_and(|request| request.len() > REQUEST_BYTES_MAX) {
+        return Err(Invalid.because(format!("`request` is over {REQUEST_BYTES_MAX} bytes")));
+    }
+    Ok(())
 }
 
 fn check_has_reached(program: &Program, from_epoch: Option<Epoch>) -> Result<(), Refusal> {

@@ -132,7 +132,7 @@ impl Cluster {
             Report::CredentialsPassed(version) => self.handle_credentials_passed(session, version),
             Report::AccessKnown(id, version) => self.handle_access_known(boot, id, version),
             Report::Located(question, durable) => self.handle_located(boot, question, durable),
-            Report::Rescued(question, rescued) => self.handle_rescued(question, rescued),
+            Report::Reviewed(question, answer) => self.handle_reviewed(question, answer),
             Report::Status(..)
             | Report::NotUpgraded(..)
             | Report::Checkpointed { .. }

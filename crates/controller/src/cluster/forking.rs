@@ -1,18 +1,20 @@
 //! Asks the executor that a [`PendingFork`] names, and makes the program once its past is known.
 
+use std::sync::Arc;
+
 use driftwood_protocol::audit::Subject;
-use driftwood_protocol::control::Order;
-use driftwood_protocol::fork::Rescue;
-use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId, Spec};
+use driftwood_protocol::rewind::{Found, NotFound};
+use driftwood_protocol::{Boot, Position, ProgramId, Spec};
 use rand::Rng;
 
 use super::commands::check_namespace;
 use super::fleet::Program;
 use super::goals::Goal;
-use super::pending_fork::{PendingFork, Source, cannot_fork};
+use super::pending_fork::{PendingFork, Source};
+use super::reviews::refusal_of;
 use super::{Answer, Cluster, RequestId};
 use crate::records::ProgramRecord;
-use crate::view::RefusalKind::{Pending, Unavailable};
+use crate::view::RefusalKind::{Invalid, Pending, Unavailable};
 use crate::view::{Fork, Refusal};
 
 impl Cluster {
@@ -20,19 +22,24 @@ impl Cluster {
         if let Some(id) = self.check_new_name(&fork.name, fork.request.as_ref())? {
             return Ok(Goal::Live(id));
         }
+        if fork.paused && fork.release {
+            return Err(Invalid.because("a fork cannot be both paused and released"));
+        }
         let (question, clock) = (self.leader.rng.random(), self.sleep_clock());
         let parent = self.named_program(name)?;
         check_namespace(&fork.name, &parent.spec.app)?;
         self.check_quota(&parent.spec.app, 1, parent.spec.memory_bytes)?;
-        let pending = PendingFork::new(fork, question, parent, &self.fleet, self.now, clock)?;
+        let mut pending = PendingFork::new(fork, question, parent, &self.fleet, clock)?;
         self.home_for(&parent.spec.module, Some(parent.id()))?;
         match pending.source() {
             Source::Record(past) => {
-                return self.make_fork(&pending, past.clone(), None).map(Goal::Live);
+                let record = pending.record(parent, past.clone());
+                return self.make_fork(&pending, parent.spec.clone(), record).map(Goal::Live);
             }
             Source::Owner(_) => self.locate_once_proved(parent.incarnation(), question),
-            &Source::Rescuer(rescuer) => {
-                self.order(rescuer, Order::Rescue(question, self.durable_past(parent)))
+            Source::Review(_) => {
+                pending
+                    .handle_asked(self.ask_for_review(parent.incarnation(), pending.fork.before)?);
             }
             Source::NotYet => {}
         }
@@ -57,65 +64,70 @@ impl Cluster {
         self.answer_fork(question, |this, pending| {
             let past = pending.handle_located(owner, durable, &this.fleet);
             let past = past.ok_or_else(|| this.why_not_forked(pending))?;
-            this.make_fork(pending, past, None)
+            let parent = this.surviving(pending.parent())?;
+            this.make_fork(pending, parent.spec.clone(), pending.record(parent, past))
         });
     }
 
-    pub(super) fn handle_rescued(
+    pub(super) fn handle_review_for_fork(
         &mut self,
         question: u64,
-        rescued: Result<(Checkpoint, Rescue), String>,
+        answer: Result<Box<Found>, NotFound>,
     ) {
         self.answer_fork(question, |this, pending| {
-            let (past, rescue) =
-                pending.handle_rescued(rescued, this.surviving(pending.parent())?)?;
-            this.make_fork(pending, past, Some(rescue))
+            let parent = this.surviving(pending.parent())?;
+            let (name, new) = (&parent.spec.name, &pending.fork.name);
+            let command = format!("fork {name} --name {new}");
+            let found = answer.map_err(|why| refusal_of(why, "fork", name, &command))?;
+            let period = this.period_of(parent, &found).filter(|_| pending.is_about(parent));
+            let period = period.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?;
+            let record = pending.record_at(parent, &period, &found);
+            this.make_fork(pending, period.spec, record)
         });
     }
 
+    /// `parents` is the spec that goes with the past in its first `record`.
     fn make_fork(
         &mut self,
         pending: &PendingFork,
-        past: Lineage,
-        rescue: Option<Rescue>,
+        parents: Arc<Spec>,
+        record: ProgramRecord,
     ) -> Result<ProgramId, Refusal> {
         let Fork { name, request, .. } = &pending.fork;
         if let Some(id) = self.check_new_name(name, request.as_ref())? {
             return Ok(id);
         }
-        let parent = self.surviving(pending.parent())?;
-        let parents = match rescue.as_ref().is_some_and(|it| it.is_before_upgrade) {
-            true => self.spec_before_upgrade(parent)?.into(),
-            false => parent.spec.clone(),
-        };
-        let record = pending.record(parent, &parents, past, rescue);
         self.check_quota(&parents.app, 1, parents.memory_bytes)?;
-        let layers_of = record.history.parent().map_or(parents.id, |it| it.id);
-        let owner = self.home_for(&parents.module, Some(layers_of))?;
+        let owner = self.home_for(&parents.module, record.history.parent().map(|it| it.id))?;
         let spec =
             parents.for_program(self.fleet.next_id(), self.leader.random_uid(), name.clone());
-        self.record_event(name.clone(), format!("was forked from {}", parents.name));
         let child = self.launch(spec, record, owner);
-        self.tell_holders(layers_of);
-        let changed = self.accesses.handle_fork(parents.id, child);
-        self.save_accesses(changed);
-        self.fork_children(parents.id, child, pending.is_rescue());
+        self.adopt_fork(pending.parent(), child, pending.replaces_parent());
         Ok(child)
     }
 
-    fn spec_before_upgrade(&self, parent: &Program) -> Result<Spec, Refusal> {
-        let old_code = parent.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let spec = old_code.and_then(|old| self.apps.before_upgrade(&parent.spec, old));
-        let why = "it has failed since its upgrade, and the revision that it had before is no longer kept";
-        spec.filter(|it| self.may_use_module(&it.module)).ok_or_else(|| cannot_fork(parent, why))
+    /// Gives a new fork what it has of its parent besides the past.
+    pub(super) fn adopt_fork(
+        &mut self,
+        parent: ProgramId,
+        child: ProgramId,
+        replaces_parent: bool,
+    ) {
+        let name = self.fleet.program(parent).map(|it| it.spec.name.clone()).unwrap_or_default();
+        self.record_event_of(child, format!("was forked from {name}"));
+        let layers_of =
+            self.fleet.program(child).and_then(|it| Some(it.record.history.parent()?.id));
+        self.tell_holders(layers_of.unwrap_or(parent));
+        let changed = self.accesses.handle_fork(parent, child);
+        self.save_accesses(changed);
+        self.fork_children(parent, child, replaces_parent);
     }
 
     /// Called whenever a program's record has been saved or deleted. Few programs have such forks at a time.
-    pub(super) fn release_parent(&mut self, id: ProgramId, new: Option<&ProgramRecord>) {
-        if new.is_some_and(|new| new.history.parent().is_some()) {
-            return;
-        }
-        for parent in self.forks.remove(id) {
+    pub(super) fn release_parent(&mut self, id: ProgramId) {
+        let records = self.fleet.program(id).into_iter().flat_map(Program::records);
+        let still_named = Vec::from_iter(records.filter_map(|it| Some(it.history.parent()?.id)));
+        for parent in self.forks.remove(id, &still_named) {
             self.housekeeping.collect_soon(parent, self.now);
             self.audit.reconsider(Subject::Program(parent), self.now);
             self.tell_holders(parent);

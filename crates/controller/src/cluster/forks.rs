@@ -7,7 +7,7 @@ use driftwood_protocol::ProgramId;
 
 use crate::records::ProgramRecord;
 
-/// For each program, the forks whose histories name its layers.
+/// For each program, the forks whose histories name its layers. A program that has been rewound is its own.
 #[derive(Default)]
 pub struct Forks(BTreeMap<ProgramId, BTreeSet<ProgramId>>);
 
@@ -18,11 +18,12 @@ impl Forks {
         }
     }
 
-    /// The fork names no other program's layers any more. Returns whose it did.
-    pub fn remove(&mut self, fork: ProgramId) -> Vec<ProgramId> {
+    /// The fork names no layers any more but those of the programs that it `still_names`. Returns whose else it did.
+    pub fn remove(&mut self, fork: ProgramId, still_names: &[ProgramId]) -> Vec<ProgramId> {
         let mut released = Vec::new();
         self.0.retain(|&parent, forks| {
-            released.extend(forks.remove(&fork).then_some(parent));
+            released
+                .extend((!still_names.contains(&parent) && forks.remove(&fork)).then_some(parent));
             !forks.is_empty()
         });
         released

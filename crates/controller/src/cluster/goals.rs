@@ -17,14 +17,14 @@ use super::policies::{evacuation, requests};
 use super::{Answer, Caller, Cluster, Output, RequestId};
 use crate::records::{Key, NameDigest};
 use crate::view::RefusalKind::{Conflict, NotFound, Pending, Unavailable};
-use crate::view::{Refusal, Upgrade};
+use crate::view::{Refusal, Rewind, Upgrade};
 
 const WAITERS_MAX: usize = 1_024;
 /// How long a command waits before it is answered with `Pending`. Callers then ask again, so one
 /// that has disconnected does not hold its slot for long.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
-/// A rescue would begin again if its caller had to ask again.
-const RESCUE_TIMEOUT: Duration = Duration::from_secs(240);
+/// A fork's review would begin again if its caller had to ask again.
+const REVIEW_TIMEOUT: Duration = Duration::from_secs(240);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Waiter {
@@ -53,6 +53,7 @@ pub enum Goal {
     },
     Upgraded(ProgramId, Upgrade),
     Fork(Box<PendingFork>),
+    Rewound(ProgramId, Rewind),
     Ticket(Box<Ticket>),
     Ended(ProgramId),
     Gone(ProgramId),
@@ -83,7 +84,10 @@ impl Goal {
 
     /// Whether its command still makes changes while it waits.
     fn acts(&self) -> bool {
-        matches!(self, Self::Moved { .. } | Self::Upgraded { .. } | Self::Fork(_))
+        matches!(
+            self,
+            Self::Moved { .. } | Self::Upgraded { .. } | Self::Fork(_) | Self::Rewound(..)
+        )
     }
 
     fn is_reading(&self) -> bool {
@@ -93,7 +97,7 @@ impl Goal {
     fn timeout(&self) -> Duration {
         match self {
             Self::Console(..) | Self::Streams(_) | Self::Located => READ_TIMEOUT,
-            Self::Fork(fork) if fork.is_rescue() => RESCUE_TIMEOUT,
+            Self::Fork(fork) if fork.is_reviewed() => REVIEW_TIMEOUT,
             _ => COMMAND_TIMEOUT,
         }
     }
@@ -217,6 +221,7 @@ impl Cluster {
                 self.advance_move(*id, *from_epoch, to.as_deref(), waiter.since)?;
             }
             Goal::Upgraded(id, how) => self.advance_upgrade(*id, how, waiter.since)?,
+            Goal::Rewound(id, how) => self.advance_rewind(*id, how)?,
             Goal::Fork(pending) => return Err(self.why_not_forked(pending)),
             Goal::Ticket(it) => self.check_saved(&Key::Reservation(NameDigest::of(&it.name)))?,
             &Goal::Copied(asked) => return Err(self.why_not_copied(asked)),
@@ -248,6 +253,7 @@ impl Cluster {
         require(is_confirmed, || "the metadata store has not confirmed it")?;
         Ok(match &waiter.goal {
             Goal::Ticket(ticket) => Answer::Ticket(self.url_builder().issue(ticket)),
+            &Goal::Rewound(id, _) => Answer::Rewound(Box::new(self.rewound(id)?)),
             _ => Answer::Done,
         })
     }

@@ -35,11 +35,9 @@ fn released(hold: &Hold, name: &str, Release { refuse }: Release) -> Result<Opti
         )));
     }
     if *hold == Hold::Paused {
-        return Err(Conflict
-            .because(format!("`{name}` is a paused rescue, and would fail as its parent did"))
-            .help(format!("deploy code that works, and `driftwood upgrade {name}` first")));
+        return Ok(Some(Hold::Resumed { refused: refuse }));
     }
-    let Hold::Released { refused } = hold else {
+    let Some(refused) = hold.refused() else {
         return Ok(Some(Hold::Released { refused: refuse }));
     };
     match refuse.iter().find(|key| !refused.contains(key)) {

@@ -68,6 +68,9 @@ mod repairs;
 mod replicas;
 mod restatements;
 mod restoring;
+mod reviews;
+mod rewinding;
+mod rewinds;
 mod saving;
 mod secrets;
 mod sessions;
@@ -328,6 +331,7 @@ pub struct Cluster {
     accesses: accesses::Accesses,
     families: families::Families,
     forks: forks::Forks,
+    rewinds: rewinds::Rewinds,
     door: door::Door,
 
     housekeeping: Housekeeping,
@@ -377,6 +381,7 @@ impl Cluster {
             controllers: Controllers::default(),
             families: families::Families::default(),
             forks: forks::Forks::default(),
+            rewinds: rewinds::Rewinds::default(),
             door: door::Door::default(),
             waiters: BTreeMap::new(),
             progressed: false,
@@ -474,6 +479,7 @@ impl Cluster {
         self.forget_ephemeral_executors();
         self.release_unused_ports();
         self.forget_silent_backups();
+        self.rewinds.handle_tick(self.now);
         self.run_policies();
         self.share_turns();
         self.withdraw_upgrades_in_an_outage();

@@ -1,29 +1,27 @@
 //! Decides which past a fork gets.
 //!
 //! ```text
-//!   a live parent:    Locate ─▶ Located ─┐
-//!                                        ├─▶ one commit: the child's spec, and a history that names the past
-//!   a failed parent:  Rescue ─▶ Rescued ─┘
+//!   the present moment:  Locate ─▶ Located ──┐
+//!                                            ├─▶ one commit: the child's spec, and a history that names the past
+//!   an earlier one:      Review ─▶ Reviewed ─┘
 //! ```
 //!
 //! The parent takes no part. Its record changes only if it has failed, and hands its children over.
 
 use std::time::Duration;
 
-use driftwood_protocol::control::{Incarnation, Outcome};
+use driftwood_protocol::control::Incarnation;
 use driftwood_protocol::fork::{Parent, Rescue};
 use driftwood_protocol::permit::Hold;
-use driftwood_protocol::{Boot, Checkpoint, Lineage, Position, ProgramId, Spec};
+use driftwood_protocol::rewind::{Found, Period};
+use driftwood_protocol::{Boot, Lineage, Position, ProgramId, Spec};
 
+use super::SessionId;
 use super::fleet::{Fleet, Program};
-use super::policies::recovery;
-use super::{SessionId, placer};
+use super::reviews::{Question, rescue_at};
 use crate::records::ProgramRecord;
-use crate::view::RefusalKind::{Conflict, Unavailable};
+use crate::view::RefusalKind::Conflict;
 use crate::view::{Fork, Refusal};
-
-/// Each makes the next one's record longer.
-const FAILED_FORKS_MAX: usize = 16;
 
 /// A fork that has been asked for, and not made yet.
 #[derive(Clone)]
@@ -44,21 +42,17 @@ pub enum Source {
     Record(Lineage),
     /// Its owner says how far its log is durable.
     Owner(Boot),
-    /// It has failed, and this executor replays it.
-    Rescuer(Boot),
+    /// An executor finds an earlier moment, once it has been asked.
+    Review(Option<Question>),
     /// Nothing, until it has an owner and a checkpoint of its own.
     NotYet,
 }
 
 impl Source {
     fn session(&self, fleet: &Fleet) -> Option<SessionId> {
-        let (Self::Owner(asked) | Self::Rescuer(asked)) = self else { return None };
+        let Self::Owner(asked) = self else { return None };
         fleet.executor(*asked)?.presence.session
     }
-}
-
-pub fn cannot_fork(parent: &Program, why: &str) -> Refusal {
-    Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name))
 }
 
 impl PendingFork {
@@ -68,29 +62,21 @@ impl PendingFork {
         question: u64,
         parent: &Program,
         fleet: &Fleet,
-        now: Duration,
         clock: Duration,
     ) -> Result<Self, Refusal> {
+        if let Some(why) = parent.why_no_past() {
+            return Err(Conflict.because(format!("cannot fork `{}`: {why}", parent.spec.name)));
+        }
         let latest = &parent.record.history.latest;
-        let source = match (parent.long_sleep(), &parent.record.outcome) {
-            (Some(long_sleep), _) => {
+        let source = match parent.long_sleep() {
+            _ if fork.before.is_some() || parent.record.outcome.is_some() => Source::Review(None),
+            Some(long_sleep) => {
                 let slept_until_ns = Some(long_sleep.uptime_ns(clock));
                 Source::Record(Lineage { slept_until_ns, ..latest.clone() })
             }
-            _ if !parent.has_past() => return Err(cannot_fork(parent, "it has ended")),
-            (_, Some(Outcome::Diverged(_))) => {
-                return Err(cannot_fork(parent, "its past cannot be replayed"));
-            }
-            (_, Some(_))
-                if latest.parent.as_ref().is_some_and(|it| it.forks.len() >= FAILED_FORKS_MAX) =>
-            {
-                let why = "too many forks in a row have failed before any had a checkpoint";
-                return Err(cannot_fork(parent, why).help("fork its parent"));
-            }
-            (_, Some(_)) => Source::Rescuer(placer::place(&recovery::rescuer(parent), fleet, now)?),
             // So no history ever names more than one other program.
-            (_, None) if latest.parent.is_some() => Source::NotYet,
-            (_, None) => parent.record.owner().map_or(Source::NotYet, Source::Owner),
+            None if latest.parent.is_some() => Source::NotYet,
+            None => parent.record.owner().map_or(Source::NotYet, Source::Owner),
         };
         Ok(Self {
             fork,
@@ -109,23 +95,36 @@ impl PendingFork {
         &self.source
     }
 
-    pub fn is_rescue(&self) -> bool {
-        matches!(self.source, Source::Rescuer(_))
+    pub fn handle_asked(&mut self, question: Question) {
+        (self.question, self.source) = (question.number, Source::Review(Some(question)));
+    }
+
+    pub fn is_reviewed(&self) -> bool {
+        matches!(self.source, Source::Review(_))
+    }
+
+    /// Whether it is the fork of a failed program, which lacks only the turn of the failure.
+    pub fn replaces_parent(&self) -> bool {
+        self.is_reviewed() && self.fork.before.is_none()
+    }
+
+    /// Whether the parent is as it was when its review began.
+    pub fn is_about(&self, parent: &Program) -> bool {
+        matches!(self.source, Source::Review(Some(question)) if question.is_about(parent))
     }
 
     /// If not, the caller must ask again.
     pub fn is_worth_waiting_for(&self, parent: &Program, fleet: &Fleet) -> bool {
         let may_be_answered = match self.source {
-            Source::Owner(_) | Source::Rescuer(_) => {
+            Source::Review(question) => return question.is_some_and(|it| it.stands(parent, fleet)),
+            Source::Owner(_) => {
                 self.session.is_some() && self.session == self.source.session(fleet)
             }
             Source::Record(_) | Source::NotYet => {
                 parent.record.owner().is_none() || parent.record.history.latest.parent.is_some()
             }
         };
-        may_be_answered
-            && parent.incarnation() == self.parent
-            && parent.record.outcome.is_some() == self.is_rescue()
+        may_be_answered && parent.incarnation() == self.parent && parent.record.outcome.is_none()
     }
 
     /// The parent's past, unless `owner` has lost it since it was asked.
@@ -137,41 +136,35 @@ impl PendingFork {
         Some(history.latest)
     }
 
-    /// The past that the rescuer has replayed, if the parent still has it.
-    pub fn handle_rescued(
-        &self,
-        rescued: Result<(Checkpoint, Rescue), String>,
-        parent: &Program,
-    ) -> Result<(Lineage, Rescue), Refusal> {
-        let (checkpoint, rescue) = rescued.map_err(|why| cannot_fork(parent, &why))?;
-        let is_as_it_was = parent.incarnation() == self.parent
-            && parent.record.outcome.is_some()
-            && parent.has_past();
-        let history = &parent.record.history;
-        let lineage = match rescue.is_before_upgrade {
-            true => history.refuge.as_ref().map(|it| &it.lineage),
-            false => history.kept().find(|it| it.checkpoint == checkpoint),
-        };
-        let lineage = lineage.filter(|_| is_as_it_was).cloned();
-        Ok((lineage.ok_or_else(|| Unavailable.because("it has changed meanwhile"))?, rescue))
+    /// The first record of a fork that has all of its parent's `past`, and so may repeat whatever that does next.
+    pub fn record(&self, parent: &Program, past: Lineage) -> ProgramRecord {
+        let was_paused = parent.record.hold == Hold::Paused;
+        let (is_paused, breaks_effects) = (self.fork.paused || was_paused, !was_paused);
+        let rescue = Rescue { chunks: u64::MAX, is_paused, breaks_effects, ..Rescue::default() };
+        let rescue = is_paused.then_some(rescue);
+        self.first_record(parent, (&parent.spec, past, rescue), true)
     }
 
-    /// The fork's first record. `spec` is that of its `past`.
-    pub fn record(
+    /// That of one which begins at an earlier moment.
+    pub fn record_at(&self, parent: &Program, period: &Period, found: &Found) -> ProgramRecord {
+        let is_paused = self.fork.paused
+            || parent.record.hold == Hold::Paused
+            || parent.was_paused_in(period)
+            || self.replaces_parent() && found.has_timers_turn;
+        // A parent that has failed does nothing more, and its last turn comes again only if somebody sends it.
+        let needs_hold = !self.replaces_parent() || found.may_recur && !found.effects.is_empty();
+        let rescue = Some(rescue_at(found, period, is_paused));
+        self.first_record(parent, (&period.spec, period.lineage.clone(), rescue), needs_hold)
+    }
+
+    fn first_record(
         &self,
         parent: &Program,
-        spec: &Spec,
-        past: Lineage,
-        mut rescue: Option<Rescue>,
+        (spec, past, rescue): (&Spec, Lineage, Option<Rescue>),
+        needs_hold: bool,
     ) -> ProgramRecord {
         let (request, labels) = (self.fork.request.clone(), parent.record.labels.clone());
         let mut record = ProgramRecord { request, labels, ..ProgramRecord::default() };
-        if parent.record.hold == Hold::Paused {
-            // A fork with all its past is kept from failing in the same way.
-            rescue.get_or_insert(Rescue { chunks: u64::MAX, is_paused: true, ..Rescue::default() });
-        }
-        // It may repeat whatever its parent does next. One that has failed does nothing more.
-        let needs_hold = rescue.as_mut().is_none_or(|it| std::mem::take(&mut it.needs_hold));
         if rescue.as_ref().is_some_and(|it| it.is_paused) {
             record.hold = Hold::Paused;
         } else if !self.fork.release && (needs_hold || parent.record.hold.is_held()) {

@@ -114,7 +114,7 @@ impl Cluster {
             return self.end_program(id, Outcome::Stopped);
         }
         let wait = program.next_try_at(&self.fleet.wall, self.now).saturating_sub(self.now);
-        let is_due = wait.is_zero() && !self.awaits_arrivals();
+        let is_due = wait.is_zero() && !self.awaits_arrivals() && !self.rewinds.is_halted(id);
         match is_due.then(|| self.place(&recovery::owner(program, avoid))) {
             Some(Ok(owner)) => self.begin_incarnation(id, owner),
             _ => self.reassign_after(id, wait),

@@ -186,7 +186,7 @@ impl Cluster {
     }
 
     fn program_problems(&self) -> Vec<Problem> {
-        let unwell = self.fleet.states().into_iter().filter_map(|(state, count)| {
+        let unwell = self.fleet.states_that_matter().into_iter().filter_map(|(state, count)| {
             let (kind, advice) = advice(state)?;
             let names = self.fleet.some_in_state(state, count);
             Some(kind.of(names.programs_are(&format!("{state}: {advice}"))))
@@ -200,6 +200,7 @@ impl Cluster {
             Kind::Program.of(self.fleet.long_history_problem(self.now)),
             Kind::Recovering.of(self.slow_replays()),
             Kind::Program.of(self.full_programs()),
+            Kind::Program.of(self.hung_programs()),
             Kind::StoreCopies.of(self.sleepers_without_cache()),
             Kind::StoreCopies.of(self.sleepers_without_room()),
             Kind::Standby.of(self.sleeper_copies.problem(&self.fleet)),
@@ -299,6 +300,17 @@ impl Cluster {
         )
     }
 
+    fn hung_programs(&self) -> Option<String> {
+        let executors = self.fleet.executors().values();
+        let hung =
+            executors.flat_map(|it| it.vitals.hung.iter().filter(|id| it.owned().contains(id)));
+        Names::from_iter(hung.filter_map(|id| self.fleet.program(*id)).map(|it| &it.spec.name))
+            .programs_are(
+                "still computing after a minute, while a user waits: `driftwood rewind NAME` takes \
+             a program back to before that turn",
+            )
+    }
+
     fn slow_replays(&self) -> Option<String> {
         let programs = self.fleet.troubled();
         let mut slow = programs.filter_map(|it| Some((&it.spec.name, it.slow_replay.as_ref()?)));
@@ -330,7 +342,10 @@ fn advice(state: ProgramState) -> Option<(Kind, &'static str)> {
         ProgramState::Running | ProgramState::Sleeping | ProgramState::Exited => None,
         ProgramState::Starting | ProgramState::Moving => Some((Kind::Changing, wait)),
         ProgramState::Recovering => Some((Kind::Recovering, wait)),
-        ProgramState::Failed => Some((Kind::Program, act)),
+        ProgramState::Failed => Some((
+            Kind::Program,
+            "see `driftwood inspect NAME`, and then `rewind`, `retry` or `rm`",
+        )),
         ProgramState::Diverged => Some((Kind::Diverged, act)),
     }
 }

@@ -51,7 +51,7 @@ impl Cluster {
             self.apps.remove_user(&program.spec.module);
         }
         if program.record.history.parent().is_some() {
-            self.forks.remove(id);
+            self.forks.remove(id, &[]);
         }
         self.unload_archive(&program);
         self.families.forget_record(id);
@@ -312,16 +312,17 @@ impl Cluster {
         let archived = from.map(|from| (history.latest.clone(), from));
         let advanced = checkpoint.map(|(it, from)| Ok(history.advance(history.admit(it)?, from)));
         let is_new = advanced == Some(Ok(true));
-        if let Some(displaced) = displaced.filter(|_| is_new) {
-            history.keep_last_wait(
-                displaced,
-                waited_after.unwrap_or(u64::MAX),
-                watermarks.fallback,
-            );
+        if is_new {
+            history.turn_began_after =
+                waited_after.filter(|it| *it < history.latest.checkpoint.chunks);
+            displaced
+                .into_iter()
+                .for_each(|it| history.keep_start_of_turn(it, watermarks.fallback));
         }
-        history.refuge.take_if(|_| may_drop_fallback);
-        if may_drop_fallback || spared.is_some() {
+        if spared.is_some() {
             history.fallback = spared;
+        } else if may_drop_fallback {
+            history.drop_fallback(watermarks.fallback);
         }
         if is_new {
             program.forget_give_ups();

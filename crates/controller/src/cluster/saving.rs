@@ -89,11 +89,19 @@ impl Cluster {
             for &slot in &receipts {
                 self.write(&Key::Receipt(slot), &mut writes);
             }
-            if !self.unsaved.add(&mut batch, key.clone(), writes, copy) {
-                if let Key::Program(id) = key {
+            let program = if let Key::Program(id) = key { Some(id) } else { None };
+            // What a rewind leaves behind is kept by the very commit that drops it from the program.
+            let fork = program.and_then(|id| self.rewinds.unsaved_fork(id));
+            let fork = fork.map(|id| (id, self.write(&Key::Program(id), &mut writes)));
+            if !self.unsaved.add(&mut batch, key, writes, copy) {
+                for id in program.into_iter().chain(fork.map(|(id, _)| id)) {
                     self.fleet.change(id, |program| program.is_spec_dirty = has_spec);
                 }
                 break;
+            }
+            if let Some((id, (fork, copy))) = program.zip(fork) {
+                self.unsaved.add_along(&mut batch, Key::Program(fork), copy);
+                self.rewinds.handle_saving(id);
             }
             self.teams.receipts.stop_waiting(&receipts);
         }
@@ -273,7 +281,7 @@ impl Cluster {
         self.housekeeping.collect_layers_soon(id, &old, &new, self.now);
         self.review_witnesses(id);
         self.review_console(id);
-        self.release_parent(id, Some(&new));
+        self.release_parent(id);
         self.audit.reconsider(Subject::Program(id), self.now);
         let has_just_ended =
             new.outcome.is_some() && (old.outcome.is_none() || !is_same_incarnation);
@@ -292,7 +300,7 @@ impl Cluster {
         self.forget_child(id);
         self.families.handle_removal(id).into_iter().for_each(|it| self.pass_secrets_down(it));
         self.review_witnesses(id);
-        self.release_parent(id, None);
+        self.release_parent(id);
         self.audit.reconsider(Subject::Program(id), self.now);
         self.record_event(program.spec.name.clone(), "was removed");
         Some(id)

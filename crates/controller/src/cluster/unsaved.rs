@@ -251,6 +251,13 @@ impl Unsaved {
         fits
     }
 
+    /// The writes of this record have been added with those of another.
+    pub fn add_along(&mut self, batch: &mut Batch, key: Key, copy: Copy) {
+        self.urgent.remove(&key);
+        self.routine.remove(&key);
+        batch.copies.insert(key, copy);
+    }
+
     pub fn begin(&mut self, batch: Batch, now: Duration) -> Vec<Write> {
         self.in_flight = Some(batch.copies);
         (self.last_begun_at, self.lease_is_due) = (now, false);

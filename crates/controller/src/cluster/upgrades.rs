@@ -119,7 +119,7 @@ impl Program {
             None if is_in_place => Way::Adopt,
             None if has_failed => {
                 return Err(cannot("it has failed, so it cannot give its state")
-                    .help(format!("upgrade a fork of it: `driftwood fork {name} --name NEW`")));
+                    .help(format!("bring it back first, with `driftwood rewind {name}`")));
             }
             None => Way::Wake,
         };

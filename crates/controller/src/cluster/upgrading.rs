@@ -165,15 +165,21 @@ impl Cluster {
         }
     }
 
-    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
+    /// Returns the spec that the program had.
+    pub(super) fn replace_spec(&mut self, id: ProgramId, spec: Arc<Spec>) -> Option<Arc<Spec>> {
         self.use_module(&spec.module);
-        let Some(mut program) = self.fleet.program_mut(id) else { return };
-        let old = std::mem::replace(&mut program.spec, spec.clone());
+        let mut program = self.fleet.program_mut(id)?;
+        let old = std::mem::replace(&mut program.spec, spec);
         (program.is_spec_dirty, program.upgrade) = (true, None);
         drop(program);
         self.release_module(&old.module, Key::Program(id));
         self.review_archive_soon(id);
         self.unsaved.urgently(Key::Program(id));
+        Some(old)
+    }
+
+    fn adopt_spec(&mut self, id: ProgramId, spec: Arc<Spec>) {
+        let Some(old) = self.replace_spec(id, spec.clone()) else { return };
         let text = match spec.uid == old.uid {
             true => "has its app's latest limits and egress rules".to_owned(),
             false => format!("was upgraded to module {:.12}", spec.module.0),

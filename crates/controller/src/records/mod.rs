@@ -355,6 +355,22 @@ pub struct ProgramRecord {
     /// What is kept of its past beyond its history, because of `[history]`.
     #[serde(default, skip_serializing_if = "Archive::is_default")]
     pub archive: Archive,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewound: Option<Box<LastRewind>>,
+    /// It is the fork that keeps what a rewind has left behind, so a failure that it began with is no problem.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_left_behind: bool,
+}
+
+/// What a repeat of a program's last rewind is answered with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastRewind {
+    /// The caller's id for it.
+    pub request: String,
+    /// The name of the fork that keeps these turns.
+    pub fork: String,
+    pub turns: Option<driftwood_protocol::rewind::Turns>,
+    pub at_ms: u64,
 }
 
 impl ProgramRecord {

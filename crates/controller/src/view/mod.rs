@@ -26,12 +26,12 @@ pub use self::labels::{Labels, check_labels, parse_selectors};
 pub use self::nodes::{Cause, NodeRole, NodeState, NodeView, StoreNodeState, StoreNodeView};
 pub use self::problems::{Problem, ProblemKind, Severity};
 pub use self::programs::{
-    Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, StreamKind, StreamView,
-    TurnView,
+    Ending, Forked, Inspection, PastIncarnation, ProgramState, ProgramView, Rewound, StreamKind,
+    StreamView, TurnView,
 };
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::requests::{
-    Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Start, Upgrade,
+    Drain, Fork, Migrate, PAGE_MAX, ProgramQuery, Release, Retry, Rewind, Start, Upgrade,
 };
 pub use self::teams::{
     AuditEntry, Grant, IssuedToken, Quota, QuotaChange, Token, TokenRequest, TokenRole,

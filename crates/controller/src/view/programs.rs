@@ -5,6 +5,7 @@ use std::fmt;
 
 use driftwood_protocol::control::{Outcome, Recovery};
 use driftwood_protocol::fork::SentEffect;
+use driftwood_protocol::rewind::Turns;
 use driftwood_protocol::turn::{self, Turn, TurnNumber};
 use driftwood_protocol::{Epoch, History, ModuleHash, ProgramId};
 use serde::{Deserialize, Serialize};
@@ -62,15 +63,37 @@ pub struct Forked {
     /// The new program.
     #[serde(flatten)]
     pub program: ProgramView,
-    /// If its parent had failed: the effects that the parent may have sent, and whose answers the new
-    /// program does not have.
+    /// If it begins at an earlier moment: the effects that its parent has made since.
     pub effects: Vec<SentEffect>,
     /// How many more of those there are.
     pub unlisted_effects: u64,
-    /// If its parent had failed: how many of the parent's last inputs the new program has not had.
+    /// How many of its parent's last turns it has not had.
     pub inputs_left_out: u64,
-    /// Whether it runs its parent's old code, since the new code only fails.
+    /// Which those are.
     #[serde(default)]
+    pub turns: Option<Turns>,
+    /// Whether it runs the code that its parent had before an upgrade.
+    #[serde(default)]
+    pub before_upgrade: bool,
+}
+
+/// The answer to `rewind`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewound {
+    /// The program.
+    #[serde(flatten)]
+    pub program: ProgramView,
+    /// The turns that it has left behind.
+    pub turns: Option<Turns>,
+    /// The first of their effects, which may have been carried out.
+    pub effects: Vec<SentEffect>,
+    /// How many more of those there are.
+    pub unlisted_effects: u64,
+    /// Its children, which are as they were.
+    pub children: Vec<String>,
+    /// The paused fork that keeps those turns.
+    pub fork: String,
+    /// Whether it runs the code that it had before an upgrade.
     pub before_upgrade: bool,
 }
 
@@ -225,6 +248,8 @@ pub enum Ending {
     Stalled,
     /// It had slept for long, and was left to the checkpoint store.
     PutAway,
+    /// It was stopped for a rewind.
+    Rewound,
 }
 
 impl fmt::Display for Ending {
@@ -237,6 +262,7 @@ impl fmt::Display for Ending {
             Self::Stalled => "moved off an executor where its restore made no progress",
             Self::Upgraded => "upgraded",
             Self::PutAway => "put away in the store, after a long sleep",
+            Self::Rewound => "stopped for a rewind",
             Self::GivenUp => "given up by its executor",
             Self::Lost(cause) => return write!(f, "lost its executor: {cause}"),
             Self::Exited => "exited",

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_protocol::Epoch;
+use driftwood_protocol::rewind::Before;
 use serde::{Deserialize, Serialize};
 
 use super::{Labels, ProgramState, ProgramView};
@@ -62,7 +63,26 @@ pub struct Fork {
     /// Whether its effects may leave at once.
     #[serde(default)]
     pub release: bool,
+    /// An earlier moment to begin at.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<Before>,
+    /// Whether its clock stands still too, until it is released or upgraded.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub paused: bool,
     /// Any unique text. A repeat that carries the same is not taken for a clash of names.
+    pub request: Option<String>,
+}
+
+/// The body of `POST /v1/programs/NAME/rewind`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rewind {
+    /// With none, only a last, unfinished turn that had one input is left behind.
+    pub before: Option<Before>,
+    /// Whether to pause the program even if it leaves no timer's turn behind.
+    #[serde(default)]
+    pub paused: bool,
+    /// Any unique text. A repeat that carries the same does not rewind the program again.
     pub request: Option<String>,
 }
 

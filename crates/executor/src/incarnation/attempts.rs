@@ -50,7 +50,7 @@ impl Attempts {
     pub fn adopt(&mut self, shift: ClockShift) {
         let mut lineages = std::mem::take(&mut self.lineages).into_iter();
         let latest = lineages.next().expect("one is being tried");
-        let mut history = History { latest, fallback: lineages.next(), refuge: None };
+        let mut history = History { latest, fallback: lineages.next(), ..History::default() };
         history.adopt(shift);
         self.lineages = Self::new(history).lineages;
     }

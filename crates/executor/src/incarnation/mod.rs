@@ -7,6 +7,7 @@ mod action;
 mod asleep;
 mod attempts;
 mod checkpointer;
+mod computation;
 mod core_wait;
 mod driver;
 mod eviction;

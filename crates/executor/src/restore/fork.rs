@@ -31,11 +31,7 @@ impl Restorer {
             }
             None => self.rebuild_parent(&parents, &lineage).await?,
         };
-        let fork = if parent.is_paused() { Command::PausedFork } else { Command::Fork };
-        past.send(fork(spec.clone()));
-        if parent.breaks_effects() {
-            past.send(Command::BreakEffects);
-        }
+        past.send(Command::Fork(spec.clone(), Box::new(parent.terms())));
         let mut child = Replica::new(spec, Checkpoint::default(), None);
         child.worker = past.worker;
         child.restored.stopped_at = past.restored.stopped_at;

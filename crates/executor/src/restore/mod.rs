@@ -9,9 +9,8 @@ mod error;
 mod fork;
 mod past;
 mod preparation;
-mod rehearsal;
 mod replica;
-mod rescue;
+mod review;
 mod trial;
 
 use std::convert::Infallible;

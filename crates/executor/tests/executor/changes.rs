@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use driftwood_protocol::Spec;
 use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::rewind::{NotFound, Review};
 use driftwood_protocol::upgrade::NotUpgraded;
 
 use crate::audit::{corrupt, layers};
@@ -63,9 +64,14 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
     rig.during(user.until_closed()).await;
     rig.release().await;
     rig.workers.fails_to_start.store(true, Ordering::Relaxed);
-    rig.order(Order::Rescue(1, rig.program.clone()));
-    let report = rig.until(|it| matches!(it, Report::Rescued(..))).await;
-    assert!(matches!(report, Report::Rescued(1, Ok(_))), "{report:?}");
+    let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
+    let review = Review { spec, old_code: None, history, past: None, before: None, has_failed: true };
+    for is_interrupted in [true, false] {
+        rig.order(Order::Review(1, Box::new(review.clone())));
+        let report = rig.until(|it| matches!(it, Report::Reviewed(..))).await;
+        let was_interrupted = matches!(report, Report::Reviewed(1, Err(NotFound::Interrupted(_))));
+        assert_eq!(was_interrupted, is_interrupted, "{report:?}");
+    }
     assert!(!rig.workers.fails_to_start.load(Ordering::Relaxed));
 }
 

@@ -21,6 +21,12 @@ pub(crate) struct Appendix {
 pub(crate) struct Turns {
     pub last: Option<Turn>,
     pub rested_at: Option<u64>,
+    pub used: u64,
+    pub last_of_timer: u64,
+    pub is_joined: bool,
+    pub is_waking: bool,
+    pub chunks_since_rest: u64,
+    pub chunks_since_turn: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

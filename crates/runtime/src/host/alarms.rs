@@ -4,6 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use driftwood_protocol::rewind::Carried;
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Host;
 use crate::format::{Malformed, convert, stored};
 
@@ -21,6 +24,11 @@ impl Alarm {
     pub fn bytes(&self, id: &str) -> usize {
         32 + id.len() + self.path.len() + self.cron.as_ref().map_or(0, String::len)
     }
+}
+
+/// An id is the program's own words, which do not belong in the metadata store.
+pub(crate) fn hash_of_alarm(id: &str) -> u64 {
+    xxh3_64(id.as_bytes())
 }
 
 #[derive(Default)]
@@ -55,6 +63,23 @@ impl Alarms {
         if let Some((id, alarm)) = self.all.remove_entry(id) {
             self.bytes -= alarm.bytes(&id);
             self.by_time.remove(&(alarm.due_ms, id));
+        }
+    }
+
+    /// Takes out the firings that have happened. `next_time` says when a cron pattern is due after a date.
+    pub(super) fn skip_fired(
+        &mut self,
+        Carried { fired, fired_until_ms, .. }: &Carried,
+        next_time: impl Fn(&str, u64) -> Option<u64>,
+    ) {
+        for (id, alarm) in self.all.clone() {
+            let last = fired.iter().find(|(hash, _)| *hash == hash_of_alarm(&id));
+            let fired_ms = last.map_or(0, |it| it.1).max(*fired_until_ms);
+            match alarm.cron.as_ref().and_then(|cron| next_time(cron, fired_ms)) {
+                _ if alarm.due_ms > fired_ms => {}
+                Some(due_ms) => self.set(&id, Alarm { due_ms, ..alarm }),
+                None => self.remove(&id),
+            }
         }
     }
 

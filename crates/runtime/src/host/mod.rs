@@ -24,8 +24,8 @@ use driftwood_protocol::stream::{Ending, Failure};
 use driftwood_protocol::{EgressRule, FormatLevel, Spec};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::alarms::Alarm;
 use self::alarms::Alarms;
+pub(crate) use self::alarms::{Alarm, hash_of_alarm};
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 pub use self::console::Channel;

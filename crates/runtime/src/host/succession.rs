@@ -1,6 +1,7 @@
-//! How the host changes when its program gets new egress rules or new code, or becomes a fork.
+//! How the host changes when its program gets new egress rules or new code, becomes a fork, or is rewound.
 
 use driftwood_protocol::console::Excerpt;
+use driftwood_protocol::rewind::Carried;
 use driftwood_protocol::{Boot, EgressRule, Offset, Spec, Target};
 use serde::de::DeserializeOwned;
 
@@ -81,6 +82,24 @@ impl Host {
     pub fn fork(&mut self, child: &Spec, is_paused: bool) {
         (self.spec, self.alarms) = (child.clone(), Default::default());
         self.net.fork(&child.uid, is_paused);
+        self.turns.inherit();
+    }
+
+    /// The same for the program itself, which keeps its alarms unless this moment is from before it was forked.
+    /// No replay depends on when those are due, since only records tell the guest.
+    pub fn rewind(
+        &mut self,
+        spec: &Spec,
+        is_paused: bool,
+        carried: &Carried,
+        next_time: impl Fn(&str, u64) -> Option<u64>,
+    ) {
+        let alarms = (self.spec.id == spec.id).then(|| std::mem::take(&mut self.alarms));
+        self.fork(spec, is_paused);
+        self.alarms = alarms.unwrap_or_default();
+        self.alarms.skip_fired(carried, next_time);
+        self.net.streams.take_up(carried, self.clock.now());
+        self.turns.used = carried.last_turn;
     }
 }
 

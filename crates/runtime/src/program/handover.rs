@@ -42,6 +42,8 @@ pub(super) struct Legacy {
     pub alarms: Bytes,
     pub predecessor: Bytes,
     pub last_turn: Option<Turn>,
+    /// See [`Mark::Count`](crate::host::Mark::Count).
+    pub turn_counts: (u64, u64),
 }
 
 /// Gets a live program's state from it, at a moment when it is between turns. Times are uptimes.
@@ -201,9 +203,11 @@ impl Handover {
             return Ok(self.ask_later(recorder, "an absent user's buffer is all but full", now));
         }
         let parents_calls = host.net.streams.carry_parents_calls().into();
-        let last_turn = host.turns.last;
+        let (last_turn, turn_counts) =
+            (host.turns.last, (host.turns.used, host.turns.last_of_timer));
         let (state, alarms) = (state.into(), recorder.carry_alarms().into());
-        let legacy = Legacy { state, streams, parents_calls, alarms, predecessor, last_turn };
+        let legacy =
+            Legacy { state, streams, parents_calls, alarms, predecessor, last_turn, turn_counts };
         let legacy = format::encode_within(&legacy, LEGACY_BYTES_MAX).ok_or_else(|| {
             let most = LEGACY_BYTES_MAX >> 20;
             NotUpgraded::Refused(format!("its state, alarms and connections hold over {most} MiB"))

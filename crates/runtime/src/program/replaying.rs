@@ -3,10 +3,12 @@
 use std::task::Poll;
 
 use driftwood_protocol::fork::Cut;
+use driftwood_protocol::rewind::Sighting;
+use driftwood_protocol::turn::TurnNumber;
 
 use super::Program;
-use crate::recorder::Surveyor;
-use crate::{Fault, Survey};
+use crate::Fault;
+use crate::recorder::Lookout;
 
 /// About how much more native stack a replay may take than its recording did, if that is of level 3 or earlier.
 const DEEP_STACK_BYTES: usize = 1 << 20;
@@ -37,16 +39,16 @@ impl Program {
         self.recorder.lock().cut = Some((cut, false));
     }
 
-    /// Watches the replay from here on, where the program has so many `chunks` behind it.
-    pub fn begin_survey(&mut self, chunks: u64) {
-        let mut recorder = self.recorder.lock();
-        recorder.surveyor = Some(Box::new(Surveyor::new(chunks, &recorder.state)));
+    /// Watches the replay from here on, where the program has so many `chunks` behind it, for a turn or else its last.
+    pub fn look_out_for(&mut self, turn: Option<TurnNumber>, chunks: u64) {
+        let recorder = &mut *self.recorder.lock();
+        recorder.lookout = Some(Box::new(Lookout::new(turn, chunks, &mut recorder.state.host)));
     }
 
     /// What that has shown.
-    pub fn end_survey(&mut self) -> Survey {
+    pub fn take_sighting(&mut self) -> Sighting {
         let mut recorder = self.recorder.lock();
-        recorder.surveyor.take().map(|it| it.finish(&recorder.state)).unwrap_or_default()
+        recorder.lookout.take().map(|it| it.finish(&recorder.state.host)).unwrap_or_default()
     }
 
     /// Verifies the next chunk, and makes it the one that [`Self::replay_slice`] works through.

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use driftwood_protocol::fork::SentEffect;
+use driftwood_protocol::fork::ForkTerms;
 use driftwood_protocol::stream::Failure;
 use driftwood_protocol::{FormatLevel, Spec};
 
 use super::Program;
 use crate::host::{Arrival, Inode};
 use crate::record::Record;
-use crate::recorder::Pause;
+use crate::recorder::{Pause, next_time};
 
 /// How much of `/tmp` goes into one chunk.
 const FILES_PIECE_BYTES: usize = 512 << 10;
@@ -62,18 +62,22 @@ impl Program {
         recorder.state.host.net.streams.discard_output();
     }
 
-    /// Turns a program that is being replayed into its fork, `child`. Every connection and effect fails,
-    /// and the next checkpoint is a whole one.
+    /// Turns a program that is being replayed into its fork, `child`. It loses every connection and effect,
+    /// and its next checkpoint is a whole one.
     ///
     /// This makes no record. It must be repeated after the same chunk whenever the fork is replayed.
-    pub fn fork(&mut self, child: &Spec) {
-        self.fork_as(child, false);
-    }
-
-    /// The same, but if the fork `is_paused`, its connections and effects only fall silent.
-    pub fn fork_as(&mut self, child: &Spec, is_paused: bool) {
-        let mut recorder = self.recorder.lock();
-        recorder.state.host.fork(child, is_paused);
+    pub fn fork(&mut self, child: &Spec, terms: &ForkTerms) {
+        let (mut recorder, is_paused) = (self.recorder.lock(), terms.is_paused);
+        let host = &mut recorder.state.host;
+        match &terms.carried {
+            Some(carried) => {
+                host.rewind(child, is_paused, carried, |cron, ms| next_time(cron, ms).ok())
+            }
+            None => host.fork(child, is_paused),
+        }
+        if terms.breaks_effects {
+            host.net.break_effects();
+        }
         (recorder.cut, recorder.pause) = (None, recorder.pause.and(Some(Pause::Yielded)));
         drop(recorder);
         (self.id, self.owner.uid) = (child.id, child.uid.clone());
@@ -94,23 +98,8 @@ impl Program {
         recorder.state.host.net.streams.discard_output();
     }
 
-    /// Breaks the effects of a paused fork that has just been made. This must be repeated as the fork is.
-    pub fn break_effects(&mut self) {
-        self.recorder.lock().state.host.net.break_effects();
-    }
-
     /// While it is paused, its clock stands still, so no timer is ever due.
     pub fn set_paused(&mut self, is_paused: bool) {
         self.recorder.lock().is_paused = is_paused;
-    }
-
-    /// Has it fire no alarm, as its fork would have none.
-    pub fn hold_alarms(&mut self) {
-        self.recorder.lock().holds_alarms = true;
-    }
-
-    /// The effects that have begun since the last call. At the first, those that have no answer yet.
-    pub fn watch_effects(&mut self) -> Vec<SentEffect> {
-        self.recorder.lock().state.host.net.watch_effects()
     }
 }

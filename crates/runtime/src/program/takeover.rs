@@ -41,7 +41,7 @@ impl Takeover {
 
     /// Begins by sending the guest the state.
     pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
-        let Legacy { state, streams, parents_calls, alarms, predecessor, last_turn } =
+        let Legacy { state, streams, parents_calls, alarms, predecessor, last_turn, turn_counts } =
             format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
         program.recorder.lock().inherit_alarms(&alarms).map_err(|_| UNUSABLE)?;
         admit(
@@ -51,6 +51,8 @@ impl Takeover {
         if let Some(turn) = last_turn {
             admit(&mut program.recorder.lock(), Record::Turn(Mark::Turn(turn)))?;
         }
+        let (used, last_of_timer) = turn_counts;
+        admit(&mut program.recorder.lock(), Record::Turn(Mark::Count { used, last_of_timer }))?;
         Ok(Self {
             put: Some(Call::about_state(&mut program.recorder.lock(), "PUT", Some(&state))),
             waiting: streams.into(),

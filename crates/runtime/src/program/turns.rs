@@ -18,6 +18,11 @@ impl Program {
         self.recorder.lock().state.host.turns.under_way().is_none()
     }
 
+    /// How many of its chunks have followed the last time that it waited outside a turn.
+    pub fn chunks_since_rest(&self) -> u64 {
+        self.recorder.lock().state.host.turns.chunks_since_rest
+    }
+
     /// What kind of turn `input` would begin, were it the next to be admitted. Nothing, if it would join
     /// one, is a repeat, or is no request or message. It changes nothing.
     ///

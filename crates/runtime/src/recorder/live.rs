@@ -52,7 +52,6 @@ impl Recorder {
         self.admit_own(Record::Incarnation { elapsed_ns, uptime_ns, wall_ns, seed });
         self.admit_own(Record::KeyTag(u64::from_le_bytes(tag)));
         self.begin_turns();
-        self.count_chunk(0);
         self.state.host.net.streams.set_noting(true);
         self.limit_memory(self.state.host.spec().memory_bytes);
         let file_limits = self.state.host.spec().file_limits;
@@ -272,7 +271,12 @@ impl Recorder {
         if self.state.host.net.streams.is_held() == hold.is_held() {
             return;
         }
-        if let Hold::Released { refused } = hold {
+        if let Hold::Resumed { .. } = hold {
+            for stream in self.state.host.net.streams.silenced(&self.state.host.spec().uid) {
+                self.admit_own(Record::Network(Arrival::Reset(stream, Failure::Aborted)));
+            }
+        }
+        if let Some(refused) = hold.refused() {
             for key in refused {
                 if let Some(content) = self.state.host.net.content_of_held(key) {
                     self.admit_own(Record::Network(Arrival::RefuseContent(content)));
@@ -380,11 +384,11 @@ impl Recorder {
     pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
         let Mode::Live(live) = &mut self.mode else { return None };
         let State { host, calls, steps, boundary, .. } = &mut self.state;
-        let chunk = (live.writer.len() > 0 || *calls != boundary.calls).then(|| {
-            live.writer
-                .finish(boundary, Summary { calls: *calls, steps: *steps, digest: host.digest() })
-        });
-        chunk.inspect(|_| self.count_chunk(1))
+        (live.writer.len() > 0 || *calls != boundary.calls).then_some(())?;
+        let summary = Summary { calls: *calls, steps: *steps, digest: host.digest() };
+        let chunk = live.writer.finish(boundary, summary);
+        self.state.handle_chunk_end();
+        Some(chunk)
     }
 
     /// Whether all that has happened is in chunks that the embedder holds.

@@ -7,11 +7,11 @@
 
 mod burst;
 mod live;
+mod lookout;
 mod notes;
 mod own_host;
 mod question;
 mod replay;
-mod survey;
 mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,10 +23,9 @@ use driftwood_protocol::fork::Cut;
 use driftwood_protocol::{FormatLevel, JournalMode, Spec, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::lookout::Lookout;
+pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing, next_time};
 pub use self::notes::notes_in;
-pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing};
-pub(crate) use self::survey::Surveyor;
-pub use self::survey::{Cause, Juncture, Survey, Written};
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};
@@ -61,6 +60,11 @@ impl State {
 
     pub fn steps(&self) -> u64 {
         self.steps
+    }
+
+    fn handle_chunk_end(&mut self) {
+        let has_exited = self.host.exit_code().is_some();
+        self.host.turns.handle_chunk_end(self.calls, has_exited);
     }
 }
 
@@ -126,16 +130,13 @@ pub(crate) struct Recorder {
     pub steps_so_far: u64,
     /// Whether replay compares steps. Only the very module that was recorded takes the same.
     pub compares_steps: bool,
-    /// Watches the replay, for a rescue.
-    pub surveyor: Option<Box<Surveyor>>,
+    pub lookout: Option<Box<Lookout>>,
     /// Where the replay is to leave the journal, and whether it has.
     pub cut: Option<(Cut, bool)>,
     /// The highest address on the native stack of a host call since that was last emptied, and the latest.
     pub native_stack: (usize, usize),
     /// Whether a replay must empty that before the guest goes on.
     pub must_empty_stack: bool,
-    /// How many chunks have ended since the guest last waited outside a turn, unless it was restored since.
-    chunks_since_rest: Option<u32>,
     strict: bool,
     last_import: &'static str,
     mode: Mode,
@@ -180,11 +181,10 @@ impl Recorder {
             wanted_bytes: 0,
             steps_so_far: 0,
             compares_steps: false,
-            surveyor: None,
+            lookout: None,
             cut: None,
             native_stack: (0, 0),
             must_empty_stack: false,
-            chunks_since_rest: None,
             strict: spec.journal == JournalMode::Strict,
             last_import: "start",
             mode: Mode::Replay { reader: Reader::default(), has_invalid_record: false },
@@ -238,9 +238,6 @@ impl Recorder {
         state.host.add_to_digest(import.id);
         state.host.finish_call();
         (state.calls, state.steps) = (state.calls + 1, steps);
-        if let Some(surveyor) = &mut self.surveyor {
-            surveyor.handle_call(state);
-        }
         self.apply_due();
         Attempt::Finished(result)
     }

@@ -22,22 +22,15 @@ impl Recorder {
         }
     }
 
-    /// A chunk has ended, or the program has gone live.
-    pub(super) fn count_chunk(&mut self, count: u32) {
-        self.chunks_since_rest = match self.state.host.turns.rested_at == Some(self.state.calls) {
-            true => Some(0),
-            false => self.chunks_since_rest.map(|it| it.saturating_add(count)),
-        };
-    }
-
     /// A slice has ended. Until its marks were made, this was the `last` turn.
     pub fn journal_notes(&mut self, last: Option<Turn>) {
         if !self.is_live() {
             return;
         }
         let number = |turn: Option<Turn>| turn.map(|it| it.number);
-        if number(last) != number(self.state.host.turns.last) && self.chunks_since_rest != Some(0) {
-            self.journal_note(&Note::Woke(self.chunks_since_rest));
+        let turns = &self.state.host.turns;
+        if number(last) != number(turns.last) && turns.chunks_since_rest > 0 {
+            self.journal_note(&Note::Woke(turns.chunks_since_rest.try_into().ok()));
         }
         while self.has_room()
             && let Some(mut note) = self.state.host.net.streams.poll_note()

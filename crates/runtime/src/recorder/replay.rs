@@ -14,7 +14,6 @@ impl Recorder {
             panic!("a live program cannot replay")
         };
         reader.load(&mut self.state.boundary, chunk)?;
-        self.surveyor.iter_mut().for_each(|it| it.begin_chunk(&self.state));
         self.apply_due();
         Ok(())
     }
@@ -69,7 +68,8 @@ impl Recorder {
     /// Checks that the chunk led where it did the first time.
     pub fn finish_chunk(&mut self) -> Result<(), Fault> {
         self.state.host.net.streams.discard_output();
-        self.count_chunk(1);
+        self.state.handle_chunk_end();
+        self.lookout.iter_mut().for_each(|it| it.handle_chunk_end(&mut self.state.host));
         self.state.host.pass_logs_to_tap();
         if self.is_cut() {
             self.state.boundary.move_to(self.state.calls, self.state.steps);
@@ -99,11 +99,8 @@ impl Recorder {
         while let Some(record) = reader.poll_due(self.state.calls) {
             // Another module has other frames, and may be one that cannot be unwound.
             self.must_empty_stack |= self.compares_steps && matches!(record, Record::EmptyStack);
-            let applied = match &mut self.surveyor {
-                Some(surveyor) => surveyor.apply(record, &mut self.state),
-                None => self.state.host.apply(record),
-            };
-            *has_invalid_record |= applied.is_err();
+            self.lookout.iter_mut().for_each(|it| it.handle_record(record, &self.state.host));
+            *has_invalid_record |= self.state.host.apply(record).is_err();
         }
     }
 

@@ -3,9 +3,9 @@
 //! ```text
 //!              a request, a message, a parent's call or an alarm
 //!        ┌────────────────────────────────────────────────────────────┐
-//!        │   a timer, or other news            it calls, answers      ▼
+//!        │   a timer, or other news            it calls, answers,     ▼
 //!     waiting ───────────────────────▶ awake ───────────────────▶ under way ◀─┐ any input
-//!      ▲   ▲         it waits            │       or fails           │   └─────┘ joins it
+//!      ▲   ▲         it waits            │   fails or computes long │   └─────┘ joins it
 //!      │   └─────────────────────────────┘                          │
 //!      └────────────────────────────────────────────────────────────┘
 //!              it waits with no effect open and no request unanswered
@@ -20,14 +20,19 @@
 use driftwood_protocol::turn::{Cause, Turn};
 
 use super::{Mode, Recorder};
-use crate::host::{Arrival, Mark};
+use crate::host::{Arrival, Host, Mark};
 use crate::record::Record;
 use crate::{Fault, Input, Step};
+
+/// A wake in which the guest takes this many steps, which is a second or more, is a turn whatever else it does.
+const LONG_WAKE_STEPS: u64 = 1 << 29;
 
 /// What one incarnation has seen since its guest last waited.
 pub(super) struct Watch {
     /// When an idle guest began to run.
     woke_at_ms: Option<u64>,
+    /// How many steps it had taken by then.
+    woke_at_steps: u64,
     /// Whether something other than a timer may have woken it.
     has_news: bool,
     /// How often it had written to users by then.
@@ -38,7 +43,7 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn new(writes_to_users: u64) -> Self {
-        Self { woke_at_ms: None, has_news: false, writes_to_users, told: None }
+        Self { woke_at_ms: None, woke_at_steps: 0, has_news: false, writes_to_users, told: None }
     }
 }
 
@@ -67,24 +72,36 @@ impl Recorder {
 
     /// This record is about to be admitted.
     pub(super) fn mark_input(&mut self, record: Record<'_>) {
-        let cause = match record {
-            _ if !self.may_begin_turn() => return,
+        let Host { net, turns, .. } = &self.state.host;
+        let (cause, count) = match record {
             Record::Network(Arrival::Route(_) | Arrival::Hold(_)) => return,
-            Record::Network(arrival) => self.state.host.net.streams.cause_of(arrival),
-            Record::Stdin { .. } => None,
+            Record::Network(_) if turns.is_joined && turns.under_way().is_some() => return,
+            Record::Network(arrival) => {
+                (net.streams.cause_of(arrival), net.streams.inputs_in(arrival))
+            }
+            Record::Stdin { .. } => (None, 0),
             _ => return,
         };
-        match cause {
+        let may_begin = self.may_begin_turn();
+        match cause.filter(|_| may_begin) {
             Some(cause) => self.begin_turn(cause, self.wall_ms(), self.state.calls),
-            None => self.watch().into_iter().for_each(|it| it.has_news = true),
+            None => self.watch().into_iter().for_each(|it| it.has_news |= may_begin),
+        }
+        let host = &self.state.host;
+        let is_open = host.turns.under_way().is_some() && host.exit_code().is_none();
+        if is_open && count > usize::from(may_begin) {
+            self.mark(Mark::Join);
         }
     }
 
     /// The guest is about to run.
     pub fn handle_wake(&mut self) {
         if self.may_begin_turn() && self.watch().is_some_and(|it| it.woke_at_ms.is_none()) {
-            let now_ms = self.wall_ms();
-            self.watch().into_iter().for_each(|it| it.woke_at_ms = Some(now_ms));
+            let woke = (Some(self.wall_ms()), self.state.steps);
+            self.watch().into_iter().for_each(|it| (it.woke_at_ms, it.woke_at_steps) = woke);
+            if matches!(&self.mode, Mode::Live(live) if live.unsynced) {
+                self.mark(Mark::Wake);
+            }
         }
     }
 
@@ -113,11 +130,17 @@ impl Recorder {
 
     fn begin_turn_if_it_acted(&mut self, has_failed: bool) {
         let Mode::Live(live) = &self.mode else { return };
-        let (Watch { woke_at_ms, has_news, writes_to_users, .. }, host) =
+        let (Watch { woke_at_ms, woke_at_steps, has_news, writes_to_users, .. }, host) =
             (&live.turns, &self.state.host);
         let (Some(at_ms), Some(calls)) = (*woke_at_ms, host.turns.rested_at) else { return };
         let streams = &host.net.streams;
-        if has_failed || streams.writes_to_users() != *writes_to_users || streams.has_open_effect()
+        // A start may take long. New code that exits can be forked as if it had failed.
+        let is_long = self.state.steps.wrapping_sub(*woke_at_steps) >= LONG_WAKE_STEPS;
+        if has_failed
+            || calls > 0
+                && (is_long || host.exit_code().is_some() && host.spec().predecessor.is_some())
+            || streams.writes_to_users() != *writes_to_users
+            || streams.has_open_effect()
         {
             let cause = match has_news {
                 _ if calls == 0 => Cause::Start,
@@ -144,7 +167,7 @@ impl Recorder {
         let (turns, calls) = (&self.state.host.turns, self.state.calls);
         if let Some(turn) = turns.under_way() {
             self.mark(Mark::Finish { calls, took_ms: self.wall_ms().saturating_sub(turn.at_ms) });
-        } else if turns.rested_at != Some(calls) {
+        } else if turns.rested_at != Some(calls) || turns.is_waking {
             self.mark(Mark::Rest { calls });
         }
         let writes_to_users = self.state.host.net.streams.writes_to_users();

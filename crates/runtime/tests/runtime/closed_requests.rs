@@ -262,7 +262,7 @@ fn a_fork_sends_none_of_its_parents_closed_requests() {
     notify(guest, MODEL, "POST /b");
     guest.program = guest.replay_on(&guest.code).unwrap();
     let (spec, world) = (guest.spec.clone(), guest.world.clone());
-    guest.program.fork(&spec);
+    guest.program.fork(&spec, &Default::default());
     guest.program.go_live(world, None);
     guest.peers.clear();
     guest.program.deliver(Input::Route(Some(OTHER_ANCHOR)));

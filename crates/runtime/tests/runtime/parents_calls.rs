@@ -115,7 +115,7 @@ fn a_parked_call_holds_up_new_code_and_breaks_in_a_fork() {
 
     guest.program = guest.replay_on(&guest.code).unwrap();
     let (spec, world) = (guest.spec.clone(), guest.world.clone());
-    guest.program.fork(&spec);
+    guest.program.fork(&spec, &Default::default());
     guest.program.tap_console();
     guest.program.go_live(world, None);
     assert_eq!(guest.read(fd), Err(RESET));

@@ -163,7 +163,7 @@ fn a_fork_neither_takes_up_nor_cancels_its_parents_answer() {
 
         guest.program = guest.replay_on(&guest.code).unwrap();
         let (spec, world) = (guest.spec.clone(), guest.world.clone());
-        guest.program.fork(&spec);
+        guest.program.fork(&spec, &Default::default());
         guest.program.tap_console();
         guest.program.go_live(world, None);
         if reads {

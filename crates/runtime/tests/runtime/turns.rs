@@ -26,7 +26,7 @@ fn assert_turn(guest: &mut Rig, number: u64, cause: Cause, is_under_way: bool) {
     assert_eq!(guest.replay_on(&guest.code).unwrap().last_turn(), Some(turn));
 }
 
-fn open_websocket(guest: &mut ScriptedGuest) -> (StreamId, u64) {
+pub fn open_websocket(guest: &mut ScriptedGuest) -> (StreamId, u64) {
     let (user, fd) = accept(guest);
     guest.peer(user).sender.write(b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n");
     guest.read(fd).unwrap();
@@ -40,7 +40,7 @@ fn accept_next(guest: &mut ScriptedGuest) -> u64 {
 }
 
 /// The guest sleeps for a second, and then makes this write with no other input.
-fn write_after_a_timer(guest: &mut ScriptedGuest, fd: u64, text: &str) {
+pub fn write_after_a_timer(guest: &mut ScriptedGuest, fd: u64, text: &str) {
     poll(guest, &[timer(MONOTONIC, SECOND, false)]);
     guest.queue_call("fd_write", &[fd, IOVEC, 1, OUT], (DATA, text.len() as u64), text.as_bytes());
     guest.run_until_idle();

@@ -85,9 +85,7 @@ impl Template for Harmable<Arc<dyn Template>> {
 impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
     fn push(&mut self, command: Command) {
         match &command {
-            Command::Start(spec) | Command::Fork(spec) | Command::PausedFork(spec) => {
-                self.1.lock().program = Some(spec.id)
-            }
+            Command::Start(spec) | Command::Fork(spec, _) => self.1.lock().program = Some(spec.id),
             Command::GoLive { .. } => self.1.lock().is_live = true,
             _ => {}
         }
@@ -95,7 +93,8 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
             Command::Try(_) => announce(Moment::StartsSuccessor, current().host),
             Command::HandOver(_) => announce(Moment::AsksForState, current().host),
             Command::TakeOver(_) => announce(Moment::GetsState, current().host),
-            Command::Fork(_) => announce(Moment::Forks, current().host),
+            Command::Fork(..) => announce(Moment::Forks, current().host),
+            Command::LookOut(..) => announce(Moment::Reviews, current().host),
             _ => {}
         }
         self.0.push(command);

@@ -1,6 +1,6 @@
 //! Users and servers, to whom the promises are made. None of them has any code to resume a stream.
 
-mod bad_network;
+pub mod bad_network;
 mod resuming_model;
 pub mod server;
 mod transcript;

@@ -23,6 +23,7 @@ pub enum Moment {
     GetsState,
     JournalsSuccessor,
     Forks,
+    Reviews,
     /// It has ended a worker, or deleted a file.
     DropsCopy,
 }
@@ -37,6 +38,9 @@ impl Moment {
         Self::FencesLedger,
         Self::ReadsLog,
     ];
+    /// Each step of a rewind.
+    pub const OF_REWINDS: [Self; 4] =
+        [Self::Reviews, Self::SavesProgram, Self::Forks, Self::StoresLayer];
     /// Each step of an upgrade and of a fork.
     pub const OF_CHANGES: [Self; 7] = [
         Self::StartsSuccessor,

@@ -1,12 +1,8 @@
-//! A program that runs with no anchors, so that nothing which it says leaves: new code that may yet
-//! refuse an upgrade, or a fork that may fail as its parent did.
-
-use std::time::Duration;
+//! New code that runs with no anchors, so that nothing which it says leaves while it may yet refuse an upgrade.
 
 use bytes::Bytes;
 use driftwood_protocol::Offset;
-use driftwood_protocol::upgrade::NotUpgraded;
-use driftwood_runtime::{Fault, Handover, Program, Step, Takeover};
+use driftwood_runtime::{Fault, Program, Step, Takeover};
 
 use super::Outbox;
 use crate::{Activity, Event, Failure, FailureKind};
@@ -20,7 +16,6 @@ pub struct Trial {
     resting: Option<Activity>,
     is_listening: bool,
     takeover: Option<Takeover>,
-    handover: Option<Handover>,
 }
 
 impl Trial {
@@ -37,26 +32,6 @@ impl Trial {
         self.takeover = Some(takeover.map_err(|why| refusal(program, &why))?);
         self.wake();
         Ok(())
-    }
-
-    /// Finds out whether a paused guest would give its state. One that gives no answer at all is `Interrupted`.
-    pub fn hand_over(&mut self) {
-        self.handover = Some(Handover::new(Duration::MAX));
-        self.wake();
-    }
-
-    fn advance_handover(&mut self, program: &mut Program, outbox: &mut Outbox) {
-        let Some(handover) = &mut self.handover else { return };
-        let outcome = match handover.advance(program, self.resting.is_some(), Duration::ZERO) {
-            Ok(None) if program.has_records() || self.resting.is_none() => return self.wake(),
-            Ok(None) if handover.is_asking() => {
-                Err(NotUpgraded::Interrupted("it is silent".into()))
-            }
-            Ok(None) => Err(NotUpgraded::Busy("nothing will wake it".into())),
-            outcome => outcome.map(drop),
-        };
-        self.handover = None;
-        outbox.events.push_back(Event::HandedOver(outcome));
     }
 
     /// Runs a slice. Returns whether the guest has taken over, and waits for its users.
@@ -85,7 +60,6 @@ impl Trial {
                 }
             }
         }
-        self.advance_handover(program, outbox);
         let Some(takeover) = &mut self.takeover else { return Ok(false) };
         if takeover.is_done() {
             return Ok(self.resting.is_some());

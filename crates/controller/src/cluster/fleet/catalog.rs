@@ -17,6 +17,8 @@ pub enum Standing {
     Known(ProgramState),
     /// Its owner has told this leader nothing of it. It is taken to be running while that one is healthy.
     Unreported,
+    /// It shows as failed, and only keeps what a rewind has left behind.
+    LeftBehind,
 }
 
 /// What a program adds to its app's sums.
@@ -87,6 +89,7 @@ impl Program {
             || self.replica.as_ref().is_some_and(|it| matches!(it.purpose, Purpose::Move(_)));
         Standing::Known(match self.saved.as_ref().and_then(|saved| saved.outcome.as_ref()) {
             Some(Outcome::Exited(_) | Outcome::Stopped) => ProgramState::Exited,
+            Some(Outcome::Failed(_)) if self.record.is_left_behind => return Standing::LeftBehind,
             Some(Outcome::Failed(_)) => ProgramState::Failed,
             Some(Outcome::Diverged(_)) => ProgramState::Diverged,
             None if self.record.outcome.is_some() => ProgramState::Running,
@@ -109,7 +112,8 @@ impl Program {
                         | Ending::Evacuated
                         | Ending::Rebalanced
                         | Ending::Shed
-                        | Ending::Upgraded,
+                        | Ending::Upgraded
+                        | Ending::Rewound,
                     ),
                 ) => ProgramState::Moving,
                 (Activity::NotLive, Some(_)) => ProgramState::Recovering,
@@ -181,6 +185,7 @@ impl Fleet {
     pub fn state(&self, program: &Program) -> ProgramState {
         match program.standing() {
             Standing::Known(state) => state,
+            Standing::LeftBehind => ProgramState::Failed,
             Standing::Unreported => {
                 self.owner_of(program).map_or(ProgramState::Recovering, presumed_state)
             }
@@ -189,9 +194,18 @@ impl Fleet {
 
     /// How many programs are in each state that any is in.
     pub fn states(&self) -> BTreeMap<ProgramState, usize> {
+        let mut states = self.states_that_matter();
+        if let count @ 1.. = self.catalog.count(Standing::LeftBehind) {
+            *states.entry(ProgramState::Failed).or_default() += count;
+        }
+        states
+    }
+
+    /// The same, without what rewinds have left behind.
+    pub fn states_that_matter(&self) -> BTreeMap<ProgramState, usize> {
         let known = self.catalog.0.keys().filter_map(|&standing| match standing {
             Standing::Known(state) => Some((state, self.catalog.count(standing))),
-            Standing::Unreported => None,
+            Standing::Unreported | Standing::LeftBehind => None,
         });
         let mut states = BTreeMap::from_iter(known);
         for owner in self.executors.values().filter(|it| !it.unreported().is_empty()) {
@@ -204,8 +218,11 @@ impl Fleet {
     pub fn states_of(&self, app: &str) -> BTreeMap<ProgramState, usize> {
         let mut states = BTreeMap::new();
         for (standing, apps) in &self.catalog.0 {
-            let state =
-                if let Standing::Known(it) = standing { *it } else { ProgramState::Running };
+            let state = match *standing {
+                Standing::Known(it) => it,
+                Standing::Unreported => ProgramState::Running,
+                Standing::LeftBehind => ProgramState::Failed,
+            };
             apps.get(app).inspect(|names| *states.entry(state).or_default() += names.len());
         }
         states
@@ -237,6 +254,7 @@ impl Fleet {
         state: Option<ProgramState>,
     ) -> impl Iterator<Item = &'a str> + use<'a> {
         let is_wanted = |standing| match standing {
+            Standing::LeftBehind => matches!(state, None | Some(ProgramState::Failed)),
             Standing::Known(known) => state.is_none_or(|it| it == known),
             Standing::Unreported => {
                 matches!(state, None | Some(ProgramState::Running | ProgramState::Recovering))

@@ -46,7 +46,7 @@ pub fn owner(program: &Program, avoid: Option<Boot>) -> Wish {
     Wish::new(program, Duty::Own, Needs { avoid, room, ..Needs::at_worst(Fitness::Draining) })
 }
 
-/// Somebody to replay a failed program, in order to find where a fork of it could go on.
+/// Somebody to replay a program that has no owner, in order to find a moment of its past.
 pub fn rescuer(program: &Program) -> Wish {
     Wish::new(program, Duty::Own, Needs::at_worst(Fitness::CutOff))
 }

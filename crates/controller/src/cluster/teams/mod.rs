@@ -20,7 +20,7 @@ use super::goals::Goal;
 use super::{BackupStep, Cluster, Command, RequestId, RestoreStep};
 use crate::api::without_tokens;
 use crate::records::Receipt;
-use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Start, Token};
+use crate::view::{AuditEntry, Fork, Grant, Refusal, RefusalKind, Rewind, Start, Token};
 
 /// Enough for any route with the longest name, each byte of which may be encoded as three.
 const CALL_BYTES_MAX: usize = 1_000;
@@ -92,7 +92,9 @@ impl Command {
     fn name_request(&mut self, id: u64) {
         match self {
             Self::On(_, command) => command.name_request(id),
-            Self::Start(Start { request, .. }) | Self::Fork(_, Fork { request, .. }) => {
+            Self::Start(Start { request, .. })
+            | Self::Fork(_, Fork { request, .. })
+            | Self::Rewind(_, Rewind { request, .. }) => {
                 request.get_or_insert_with(|| format!("{id:016x}"));
             }
             _ => {}

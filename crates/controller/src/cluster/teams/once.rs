@@ -38,6 +38,7 @@ impl Command {
             | Self::Stop(name)
             | Self::ForceStop(name)
             | Self::Retry(name, _)
+            | Self::Rewind(name, _)
             | Self::Remove(name) => digest(&["program", name]),
             Self::Migrate(name, _) => digest(&["executor of", name]),
             Self::Upgrade(name, _) => digest(&["code of", name]),
@@ -135,6 +136,11 @@ impl Cluster {
                         .because(format!("`{name}` is gone again, and may have run meanwhile"))
                         .help("run the command again to make another")),
                 };
+            }
+            Command::Rewind(name, how) if is_superseded && !self.knows_rewind(name, how) => {
+                return Err(Conflict
+                    .because(format!("a later command has acted on `{name}`"))
+                    .help("`driftwood events` shows whether it was rewound before that"));
             }
             Command::Remove(_) if made > 0 => {
                 let id = ProgramId(made);

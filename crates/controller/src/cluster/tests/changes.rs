@@ -1,10 +1,9 @@
 //! Upgrades and forks.
 
+use driftwood_protocol::Epoch;
 use driftwood_protocol::audit::Object;
 use driftwood_protocol::control::{Order, Outcome, Report, Status};
-use driftwood_protocol::fork::Rescue;
 use driftwood_protocol::upgrade::NotUpgraded;
-use driftwood_protocol::{Checkpoint, Epoch};
 
 use super::world::*;
 use crate::cluster::{Command, Input, Job, Layers};
@@ -122,13 +121,7 @@ fn a_fork_that_fails_before_its_first_checkpoint_is_rescued_through_its_parents_
     };
     world.command(fork("p0", "child")).unwrap();
     world.end("child", Outcome::Failed("trap".into()));
-    let request = world.ask(fork("child", "rescue"));
-    let question = world.nodes["e0"].received.iter().find_map(|order| match order {
-        Order::Rescue(question, _) => Some(*question),
-        _ => None,
-    });
-    world.report("e0", Report::Rescued(question.unwrap(), Ok(Default::default())));
-    world.wait(request).unwrap();
+    world.command(fork("child", "rescue")).unwrap();
 
     let (failed, rescue) = (world.inspect("child").history, world.inspect("rescue").history);
     assert_eq!(rescue.parent().unwrap().lineage(), failed.latest);
@@ -189,15 +182,16 @@ fn a_fork_reaches_as_far_as_its_parents_owner_says_when_it_is_asked() {
 fn a_failed_program_that_is_removed_while_it_is_being_forked_leaves_no_fork_without_a_past() {
     let mut world = World::with_programs(1, 1, 1);
     world.end("p0", Outcome::Failed("trap".into()));
+    world.node("e0").ignores_reviews = true;
     world.ask(Command::Fork("p0".into(), Fork { name: "child".into(), ..Fork::default() }));
-    let question = world.nodes["e0"].received.iter().find_map(|order| match order {
-        Order::Rescue(question, _) => Some(*question),
+    let node = &world.nodes["e0"];
+    let answer = node.received.iter().find_map(|order| match order {
+        Order::Review(question, it) => Some(node.review(*question, it)),
         _ => None,
     });
     world.is_metadata_down = true;
     world.ask(Command::Remove("p0".into()));
-    let rescue = Rescue { chunks: 5, inputs_left_out: 1, ..Rescue::default() };
-    world.report("e0", Report::Rescued(question.unwrap(), Ok((Checkpoint::default(), rescue))));
+    world.report("e0", answer.unwrap());
     world.is_metadata_down = false;
     world.pass(secs(1));
     assert_eq!(world.cluster.inspect("child").ok().map(|child| child.history), None);
@@ -228,6 +222,7 @@ fn a_fresh_forks_files_stay_and_it_is_tried_where_they_are_once_its_parents_laye
 fn a_rescue_whose_order_may_be_lost_with_a_connection_is_asked_for_again_at_once() {
     let mut world = World::with_programs(1, 1, 1);
     world.end("p0", Outcome::Failed("trap".into()));
+    world.node("e0").ignores_reviews = true;
     let fork = Fork { name: "rescue".into(), ..Fork::default() };
     let request = world.ask(Command::Fork("p0".into(), fork));
     world.pass(secs(5));
@@ -255,9 +250,10 @@ fn a_program_that_exits_just_after_its_upgrade_can_be_rescued_for_a_day() {
         world.pass(secs(130));
         assert!(!world.has_problem("p0"));
         assert_eq!(world.jobs.contains(&Job::Collect(id, Layers::All)), !is_kept);
+        world.node("e0").ignores_reviews = true;
         world.ask(Command::Fork("p0".into(), Fork { name: "f".into(), ..Fork::default() }));
         let is_rescue =
-            |it: &Order| matches!(it, Order::Rescue(_, past) if past.history.refuge.is_some());
+            |it: &Order| matches!(it, Order::Review(_, past) if past.history.refuge.is_some());
         assert_eq!(world.nodes["e0"].received.iter().any(is_rescue), is_kept);
 
         let tomorrow = world.cluster.settings.clock(world.cluster.now) + secs(24 * 3_600);

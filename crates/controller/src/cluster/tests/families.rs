@@ -1,9 +1,8 @@
 //! Who owns a child, and whose secrets it has.
 
 use driftwood_protocol::control::{
-    AnchorReport, Binding, ChildAction, ChildAnswer, ChildRequest, Order, Outcome, Report, Secret,
+    AnchorReport, Binding, ChildAction, ChildAnswer, ChildRequest, Order, Outcome, Secret,
 };
-use driftwood_protocol::fork::Rescue;
 use driftwood_protocol::{FormatLevel, ModuleHash, ProgramId};
 use serde_json::{Value, json};
 
@@ -93,17 +92,7 @@ impl Family {
 
     fn fork(&mut self, parent: &str, name: &str) {
         let fork = Fork { name: name.into(), ..Fork::default() };
-        let request = self.world.ask(Command::Fork(parent.into(), fork));
-        for node in ["e0", "e1"] {
-            if let Some(Order::Rescue(question, past)) =
-                self.world.node(node).received.last().cloned()
-            {
-                let rescue = Rescue { chunks: 1, ..Default::default() };
-                let rescued = Ok((past.history.latest.checkpoint, rescue));
-                self.world.report(node, Report::Rescued(question, rescued));
-            }
-        }
-        self.world.wait(request).unwrap();
+        self.world.command(Command::Fork(parent.into(), fork)).unwrap();
     }
 
     fn set_secret(&mut self, program: &str, value: &str) {

@@ -34,6 +34,7 @@ mod pressure;
 mod receipts;
 mod releases;
 mod revisions;
+mod rewinds;
 mod secrets;
 mod shares;
 mod shedding;

@@ -72,7 +72,7 @@ pub struct World {
     last_saved: BTreeMap<String, Bytes>,
     inputs: VecDeque<Input>,
     session_names: BTreeMap<SessionId, String>,
-    held_commit: Option<Vec<Write>>,
+    pub held_commit: Option<Vec<Write>>,
     held_seals: Vec<Boot>,
     log_ends: BTreeMap<Boot, Position>,
     pub sealed: BTreeSet<Boot>,

@@ -7,6 +7,7 @@ mod cp;
 mod deploy;
 mod dev;
 mod events;
+mod going_back;
 mod inspect;
 mod key;
 mod logs;
@@ -61,7 +62,8 @@ pub enum Command {
     Cp(cp::Args),
     Migrate(programs::Migrate),
     Upgrade(upgrade::Args),
-    Fork(programs::Fork),
+    Fork(going_back::Fork),
+    Rewind(going_back::Rewind),
     Release(release::Args),
     /// End a program for good, once its anchors have what it wrote. One that has failed stays as it is, with its state
     Stop(bulk::Stop),
@@ -137,6 +139,7 @@ impl Command {
             Self::Migrate(args) => args.run(client).await,
             Self::Upgrade(args) => args.run(client).await,
             Self::Fork(args) => args.run(client).await,
+            Self::Rewind(args) => args.run(client).await,
             Self::Release(args) => args.run(client).await,
             Self::Ticket(args) => args.run(client).await,
             Self::Stop(it) => it.run(client).await,

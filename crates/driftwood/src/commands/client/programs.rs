@@ -1,9 +1,8 @@
-//! `driftwood start`, `migrate` and `fork`.
+//! `driftwood start` and `migrate`.
 
 use driftwood_controller::api::Client;
-use driftwood_controller::view::{self, Forked, ProgramState, ProgramView};
+use driftwood_controller::view::{self, ProgramState, ProgramView};
 use driftwood_protocol::control::Outcome;
-use driftwood_protocol::fork::SentEffect;
 
 use crate::commands::assignment;
 use crate::commands::print::{self, Format, spinner};
@@ -70,66 +69,6 @@ impl Migrate {
     }
 }
 
-/// Start a new program from a copy of another's memory. A failed one is copied from before it failed
-#[derive(Debug, clap::Args)]
-pub struct Fork {
-    /// The program to copy
-    #[arg(value_name = "NAME")]
-    parent: String,
-    /// What to call the new one
-    #[arg(long, value_name = "NEW")]
-    name: String,
-    /// Let its effects go at once. Otherwise they wait for `release`, unless it replaces a failed program
-    #[arg(long)]
-    release: bool,
-    #[command(flatten)]
-    format: Format,
-}
-
-impl Fork {
-    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let progress = spinner(format!("forking {}", self.parent));
-        let fork = view::Fork { name: self.name, release: self.release, request: None };
-        let forked = client.fork(&self.parent, fork).await;
-        drop(progress);
-        self.format.print(
-            &forked?,
-            |Forked { program, effects, unlisted_effects, inputs_left_out, before_upgrade }| {
-                let mut text = sentence_and_urls(program);
-                if *before_upgrade {
-                    text +=
-                        &format!("It runs the code that {} had before its upgrade.\n", self.parent);
-                }
-                if *inputs_left_out > 0 {
-                    text += &format!(
-                        "It is a copy of {} from before the last {inputs_left_out} of its inputs. \
-                     Check it before you remove that.\n",
-                        self.parent
-                    );
-                }
-                if !effects.is_empty() {
-                    text += &format!(
-                        "It has no answer to these, which {} may have sent:\n",
-                        self.parent
-                    );
-                    let row = |it: &SentEffect| {
-                        [
-                            format!("  {}", it.method),
-                            it.url.clone(),
-                            it.key.escape_debug().to_string(),
-                        ]
-                    };
-                    text += &print::columns(effects.iter().map(row));
-                }
-                text.extend(
-                    (*unlisted_effects > 0).then(|| format!("  and {unlisted_effects} more\n")),
-                );
-                text
-            },
-        )
-    }
-}
-
 pub fn sentence(program: &ProgramView) -> String {
     let ProgramView { name, state, epoch, .. } = program;
     let mut text = match (&program.outcome, &program.executor) {
@@ -157,8 +96,8 @@ pub fn sentence(program: &ProgramView) -> String {
     }
     if program.paused && program.outcome.is_none() {
         text += &format!(
-            "It is paused, since its code would fail: it answers users, but no timer fires.\n\
-             Deploy code that works, and `driftwood upgrade {name}` before you release it.\n"
+            "It is paused: it answers users, but no timer fires and nothing is sent.\n\
+             `driftwood upgrade {name}` gives it new code, and `driftwood release {name}` lets it go on.\n"
         );
     }
     text

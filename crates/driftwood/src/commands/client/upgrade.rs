@@ -73,7 +73,7 @@ struct Roll {
     left_alone: Vec<String>,
     /// Those that had failed before, and have got only the limits and rules.
     had_failed: Vec<String>,
-    /// Paused rescues that are up to date, and so have got no new code.
+    /// Paused programs that are up to date, and so have got no new code.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     still_paused: Vec<String>,
     failed: Vec<Failure>,

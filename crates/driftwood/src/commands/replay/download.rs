@@ -64,10 +64,7 @@ async fn fetch(
         for (_, (place, chunk)) in (past.checkpoint.chunks..end).zip(chunks) {
             program.replay(&chunk).with_context(|| format!("in its parent's past, {place}"))?;
         }
-        program.fork_as(spec, parent.is_paused());
-        if parent.breaks_effects() {
-            program.break_effects();
-        }
+        program.fork(spec, &parent.terms());
         return Ok((program, tail(client, spec.id, lineage).await?));
     }
     let (layers, tail) =

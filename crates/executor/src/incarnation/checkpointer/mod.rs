@@ -152,9 +152,9 @@ impl Checkpointer {
         self.captured_bytes.get_or_insert(memory_bytes);
     }
 
-    /// What a guest that has so many `chunks` is doing.
-    pub fn handle_activity(&mut self, is_waiting: bool, chunks: u64) {
-        self.waited_after = Some(if is_waiting { chunks } else { self.waited_after.unwrap_or(0) });
+    /// The guest last waited outside a turn after so many `chunks`.
+    pub fn handle_rest(&mut self, chunks: u64) {
+        self.waited_after = Some(chunks);
     }
 
     pub fn handle_chunk(&mut self, now: Duration, bytes: usize) {

@@ -39,6 +39,7 @@ use super::action::{Action, Awaiting, End, Input};
 use super::asleep::Asleep;
 use super::attempts::Attempts;
 use super::checkpointer::Checkpointer;
+use super::computation::Computation;
 use super::core_wait::{CoreWait, Waits};
 use super::limits::CheckpointLimits;
 use super::policy::{Conditions, Guest};
@@ -86,6 +87,7 @@ struct Live {
     core_wait: CoreWait,
     /// As its worker has told it. Its chunk may not be durable yet.
     last_turn: Option<Turn>,
+    computation: Computation,
 }
 
 /// What an incarnation adds to its executor's figures.
@@ -96,6 +98,8 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// Whether its guest computes, and gets hardly any CPU time for that.
     pub is_stuck: bool,
+    /// Whether it has computed for long while a user waits.
+    pub is_hung: bool,
     /// The rest count up from the start.
     pub busy: Duration,
     pub events: u64,
@@ -314,7 +318,8 @@ impl Incarnation {
 
     pub fn usage(&self) -> Usage {
         let is_stuck = matches!(&self.state, State::Live(live) if live.core_wait.is_stuck());
-        Usage { is_stuck, ..self.usage }
+        let is_hung = matches!(&self.state, State::Live(live) if live.computation.is_hung());
+        Usage { is_stuck, is_hung, ..self.usage }
     }
 
     fn handle_mail(&mut self, now: Duration, mail: Mail) {
@@ -362,6 +367,9 @@ impl Incarnation {
             State::Agreeing(_) | State::Live(_) => {
                 self.handle_sought(stream.anchor);
                 self.usage.events += u64::from(matches!(frame, Frame::Data { .. }));
+                if let State::Live(live) = &mut self.state {
+                    live.computation.handle_frame(stream, &frame);
+                }
                 self.usage.opened += u64::from(matches!(frame, Frame::Open(_)));
                 self.asked = self.asked.max(Some(urgency));
                 self.handle_work(now);

@@ -63,6 +63,9 @@ impl Incarnation {
             let mut checkpointer =
                 Checkpointer::new(self.id.program, self.span, policy, checkpoint, draft);
             self.lost_layer.into_iter().for_each(|layer| checkpointer.handle_loss(layer));
+            if let Some(sleeper) = &sleeper {
+                checkpointer.handle_rest(chunks.saturating_sub(sleeper.chunks_since_rest()));
+            }
             self.checkpointer = Some(Box::new(checkpointer));
         }
         let origin = match (origin, sleeper) {
@@ -144,6 +147,7 @@ impl Incarnation {
             parting: None,
             core_wait: CoreWait::default(),
             last_turn: None,
+            computation: Default::default(),
         });
         self.first_seen.clear();
         self.command(Command::Hold(self.permit.hold.clone()));

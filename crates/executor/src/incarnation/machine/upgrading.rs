@@ -303,13 +303,14 @@ mod tests {
         let (holders, witnesses, spec, history, permit) = Default::default();
         let assignment = Assignment { holders, witnesses, spec, epoch: Epoch(1), history, permit };
         let mut it = Incarnation::new(assignment, Default::default(), Default::default());
-        let (cpu, recovery, parting, core_wait, last_turn) = Default::default();
+        let (cpu, recovery, parting, core_wait, last_turn, computation) = Default::default();
         it.state = State::Live(Live {
             activity: Activity::Busy,
             cpu,
             recovery,
             parting,
             core_wait,
+            computation,
             last_turn,
         });
         it.handle_mail(NOW, order("new"));

@@ -194,4 +194,13 @@ pub(crate) enum Record<'a> {
     },
     /// From level 4 on. Holds a `Note`.
     Note(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From level 4 on.
+    JoinTurn,
+    /// From level 4 on.
+    Wake,
+    /// From level 4 on.
+    CountTurns {
+        used: u64,
+        last_of_timer: u64,
+    },
 }

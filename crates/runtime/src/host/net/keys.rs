@@ -19,7 +19,7 @@ pub(super) struct EffectKeys {
     uid: String,
     /// Nothing, while a journal of level 1 is replayed.
     pub tag: Option<u64>,
-    issued: u64,
+    pub issued: u64,
     /// Tells which requests must not get a new key.
     pub repeats: Repeats,
     /// That of the program's module.

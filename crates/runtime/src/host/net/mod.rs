@@ -333,6 +333,10 @@ impl Net {
         })
     }
 
+    pub fn issued_effects(&self) -> u64 {
+        self.keys.issued
+    }
+
     /// What a repeat of the effect with this key is known by, if that waits or has lately been given up.
     pub fn content_of_held(&self, key: &str) -> Option<u64> {
         let awaited = self.sockets.values().find_map(|socket| match socket {

@@ -34,7 +34,7 @@ pub(super) fn as_given(stored: &str) -> String {
 }
 
 /// The first time after `now_ms` that a stored pattern names.
-pub(super) fn next_time(cron: &str, now_ms: u64) -> Result<u64, String> {
+pub(crate) fn next_time(cron: &str, now_ms: u64) -> Result<u64, String> {
     let pattern = CronParser::builder().sloppy_ranges(true).build().parse(cron);
     let pattern = pattern.map_err(|why| format!("`cron` is not like `0 9 * * MON-FRI`: {why}"))?;
     let now = DateTime::from_timestamp((now_ms / 1000).cast_signed(), 0).unwrap_or_default();

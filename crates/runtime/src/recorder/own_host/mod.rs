@@ -11,6 +11,7 @@ use driftwood_http::{Headers, Notice, Request, Response, StatusCode};
 use serde_json::{Value, json};
 
 pub(crate) use self::alarm_routes::ALARMS_BYTES_MAX;
+pub(crate) use self::cron::next_time;
 pub(crate) use self::ringing::Ringing;
 pub(super) use self::ringing::Trial;
 use super::Recorder;

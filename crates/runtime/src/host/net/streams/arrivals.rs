@@ -114,6 +114,14 @@ impl Streams {
         Some(Arrival::Reset(key, Failure::AnchorLost))
     }
 
+    /// The stream has no anchor, but may have had one in a past that the program does not know.
+    fn doubt(&mut self, key: Key) {
+        let stream = self.touch(key);
+        stream.place = Place::Dead { anchor: Boot::default(), failure: Failure::Unknown };
+        stream.sender.handle_stop();
+        self.collect(key);
+    }
+
     pub fn has_route_around(&self, anchor: Boot) -> bool {
         self.outgoing.route.is_some_and(|route| route != anchor)
     }
@@ -164,12 +172,8 @@ impl Streams {
                 self.touch_existing(key)?.sender.handle_stop();
                 self.collect(key);
             }
-            Arrival::Reset(key, _) if self.is_unrouted(key) => {
-                let stream = self.touch(key);
-                stream.place = Place::Dead { anchor: Boot::default(), failure: Failure::Unknown };
-                stream.sender.handle_stop();
-                self.collect(key);
-            }
+            Arrival::Reset(key, Failure::Aborted) if self.is_unrouted(key) => self.sever(key),
+            Arrival::Reset(key, _) if self.is_unrouted(key) => self.doubt(key),
             Arrival::Reset(key, failure) => self.mark_dead(key, failure)?,
             Arrival::Connection { anchor, serial } => {
                 let id = self.count_connection(anchor, serial);

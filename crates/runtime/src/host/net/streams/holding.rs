@@ -20,6 +20,13 @@ impl Streams {
         self.all.keys().copied().filter(|key| self.is_unrouted(*key)).collect()
     }
 
+    /// Those of them that a paused program may have inherited: all but the effects that it has made under its `uid`.
+    pub fn silenced(&self, uid: &str) -> Vec<Key> {
+        let is_own =
+            |stream: &Key| self.get(*stream).summary().key.is_some_and(|it| it.starts_with(uid));
+        self.unrouted().into_iter().filter(|it| !is_own(it)).collect()
+    }
+
     pub(super) fn is_unrouted(&self, key: Key) -> bool {
         self.all.get(&key).is_some_and(|it| matches!(it.place, Place::Unrouted { .. }))
     }

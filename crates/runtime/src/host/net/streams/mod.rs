@@ -20,10 +20,10 @@ mod parents_calls;
 mod pings;
 mod resting;
 mod resumables;
+mod rewinding;
 mod severing;
 mod tap;
 mod turns;
-mod unread;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -269,7 +269,7 @@ impl Streams {
         }
         self.writes_to_users +=
             u64::from(has_content && !is_local && self.get(key).opening.is_none());
-        self.raw_bytes_written += if self.is_raw(key) { bytes.len() as u64 } else { 0 };
+        self.raw_bytes_written += if self.get(key).is_raw() { bytes.len() as u64 } else { 0 };
         if !is_local {
             self.outdate_answer();
         } else if is_first {

@@ -130,6 +130,23 @@ impl ParentsCalls {
         self.ended.iter().chain(self.open.values().map(|it| &it.key)).chain(&self.forgotten)
     }
 
+    /// The keys of up to `count` calls, of which the last is the latest.
+    pub fn last_keys(&self, count: usize) -> Vec<String> {
+        let all =
+            self.forgotten.iter().chain(&self.ended).chain(self.open.values().map(|it| &it.key));
+        let mut keys = Vec::from_iter(all.cloned());
+        if let Some(newest) = keys.last().cloned() {
+            keys.sort_by_key(|it| if is_earlier_key(&newest, it) { number_of(it) } else { 0 });
+        }
+        keys.split_off(keys.len().saturating_sub(count))
+    }
+
+    /// The guest has had these calls and all before them, in a past that it has left behind.
+    pub fn doubt(&mut self, last_keys: &[String]) {
+        (self.ended, self.forgotten) =
+            (last_keys.iter().cloned().collect(), last_keys.last().cloned());
+    }
+
     /// Nothing says which attempts brought the calls so far.
     fn assume_repeats(&mut self) {
         self.repeated_up_to = self.keys().map(|key| number_of(key)).max().unwrap_or(0);

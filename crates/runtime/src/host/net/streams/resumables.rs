@@ -124,6 +124,18 @@ impl Resumables {
         self.limit_ended();
     }
 
+    /// Up to `count` of the names that were kept last.
+    pub fn last_kept(&self, count: usize) -> Vec<Name> {
+        let kept = self.kept_count();
+        self.ended.range(kept.saturating_sub(count)..kept).map(|it| it.name).collect()
+    }
+
+    /// The guest has had connections that it knows nothing of, so no repeated request is new for a window.
+    pub fn doubt(&mut self, kept: &[Name], now: Instant, window_ms: u64) {
+        kept.iter().for_each(|name| self.keep(*name));
+        self.condensed.add_unknown(after(now, window_ms));
+    }
+
     /// Makes room among the names, so that none is forgotten within its window.
     pub fn condense(&mut self) -> Option<()> {
         let (until, kept) = (self.end_of_surplus()?, self.kept_count());

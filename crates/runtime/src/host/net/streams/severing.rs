@@ -1,6 +1,6 @@
 //! Streams that the program loses by its operator's doing: their rule has gone, or it is a fork.
 
-use driftwood_protocol::stream::{Failure, Opening, Receiver};
+use driftwood_protocol::stream::{Failure, Opening, Receiver, ReceiverState};
 use driftwood_protocol::{Boot, EgressRule, Frame};
 
 use super::{Key, Streams};
@@ -34,7 +34,7 @@ impl Streams {
     }
 
     /// Breaks every stream, and forgets all that anchors know, which is of the parent. In a fork that `is_paused`
-    /// they wait instead, for a release that never comes.
+    /// they are silent instead, until it is upgraded or released.
     pub(in crate::host::net) fn fork(&mut self, is_paused: bool) {
         self.is_held |= is_paused;
         // They are the parent's to deliver.
@@ -61,6 +61,19 @@ impl Streams {
         self.discard_output();
         (self.serials, self.resumables) = Default::default();
         self.outgoing.forget_anchors(|_| true);
+    }
+
+    /// Leaves only so many `bytes` to read on the stream `key`. Only rescues of level 3 replay this.
+    pub fn cut_input(&mut self, key: Key, bytes: usize, spares_others: bool) {
+        for (other, stream) in
+            self.all.iter_mut().filter(|(other, it)| **other == key || it.opening.is_none())
+        {
+            if *other == key || !spares_others && !stream.receiver.unread().is_empty() {
+                let mut state = ReceiverState { ending: None, ..stream.receiver.state() };
+                state.unread.truncate(if *other == key { bytes } else { 0 });
+                stream.receiver = Receiver::restore(state);
+            }
+        }
     }
 
     pub(in crate::host::net) fn sever_effects(&mut self) {

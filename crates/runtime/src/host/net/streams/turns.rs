@@ -37,6 +37,10 @@ impl Streams {
         }
     }
 
+    pub fn writes_to_users(&self) -> u64 {
+        self.writes_to_users
+    }
+
     pub fn has_open_effect(&self) -> bool {
         self.all.values().any(Stream::is_open_effect)
     }
@@ -48,8 +52,8 @@ impl Streams {
     }
 
     pub fn raw_traffic(&self) -> u64 {
-        let raw = self.all.iter().filter(|(key, _)| self.is_raw(**key));
-        raw.map(|(_, it)| it.receiver.progress().offset.0)
+        let raw = self.all.values().filter(|it| it.is_raw());
+        raw.map(|it| it.receiver.progress().offset.0)
             .fold(self.raw_bytes_written, u64::wrapping_add)
     }
 
@@ -104,6 +108,10 @@ impl Streams {
 }
 
 impl Stream {
+    pub(super) fn is_raw(&self) -> bool {
+        matches!(self.opening.as_deref(), Some(Opening::Raw(_)))
+    }
+
     /// An effect is over once its answer has ended, since a guest may never read that or close it. One
     /// that the guest has closed is open for as long as its stream is kept. A subscription awaits nothing.
     fn is_open_effect(&self) -> bool {

@@ -1,0 +1,163 @@
+//! Has an executor find a moment of a program's past, for a fork or a rewind.
+
+use std::sync::Arc;
+
+use driftwood_protocol::control::{Incarnation, Order, Outcome};
+use driftwood_protocol::fork::Rescue;
+use driftwood_protocol::rewind::{Before, Found, NotFound, Period, Review};
+use driftwood_protocol::{Boot, History, Position};
+use rand::Rng;
+
+use super::fleet::{Fleet, Program};
+use super::policies::recovery;
+use super::{Cluster, SessionId};
+use crate::view::Refusal;
+use crate::view::RefusalKind::{Conflict, Unavailable};
+
+/// Each makes the next one's record longer.
+const GENERATIONS_MAX: usize = 16;
+
+/// A [`Review`] that has been asked for.
+#[derive(Clone, Copy)]
+pub struct Question {
+    /// Random, as the answer may reach a later leader.
+    pub number: u64,
+    of: Incarnation,
+    /// If the program had an owner, it is that one.
+    executor: Boot,
+    had_owner: bool,
+    /// The question, or its answer, may be lost with this connection.
+    session: Option<SessionId>,
+}
+
+impl Question {
+    /// Whether an answer may still come, and would be about the program as it is.
+    pub fn stands(&self, program: &Program, fleet: &Fleet) -> bool {
+        let session = fleet.executor(self.executor).and_then(|it| it.presence.session);
+        session.is_some() && session == self.session && self.is_about(program)
+    }
+
+    pub fn is_about(&self, program: &Program) -> bool {
+        program.incarnation() == self.of
+            && program.record.owner().is_some() == self.had_owner
+            && program.has_past()
+    }
+
+    /// Whether the program had stopped, so that the answer covers all that it has ever done.
+    pub fn is_final(&self) -> bool {
+        !self.had_owner
+    }
+}
+
+/// `verb` is what was asked for, and `command` how to ask again, less the moment.
+pub fn refusal_of(why: NotFound, verb: &str, name: &str, command: &str) -> Refusal {
+    let cannot = |why| format!("cannot {verb} `{name}`: {why}");
+    match why {
+        NotFound::Interrupted(why) => {
+            Unavailable.because(format!("the replay of `{name}` was interrupted: {why}"))
+        }
+        NotFound::Unreadable(why) => Conflict.because(cannot(why)),
+        NotFound::Refused { why, choices } if choices.is_empty() => Conflict
+            .because(cannot(why))
+            .help(format!("`driftwood trace {name}` lists what is kept, which is little without `[history]`")),
+        NotFound::Refused { why, choices } => {
+            let lines = choices.iter().map(|(turn, what)| format!("\n  --before {turn}  {what}"));
+            let help = format!("give `driftwood {command}` one of:{}", String::from_iter(lines));
+            Conflict.because(cannot(why)).help(help)
+        }
+    }
+}
+
+/// How much of the past counts, and what is left behind.
+pub fn rescue_at(found: &Found, period: &Period, is_paused: bool) -> Rescue {
+    Rescue {
+        chunks: found.chunks,
+        is_before_upgrade: period.is_old_code,
+        is_paused,
+        inputs_left_out: found.turns.map_or(u64::from(found.is_unfinished), |it| it.count()),
+        effects: found.effects.clone(),
+        unlisted_effects: found.unlisted_effects,
+        turns: found.turns,
+        ..Rescue::default()
+    }
+}
+
+impl Program {
+    /// Why nothing can be made of its past, if that is so.
+    pub fn why_no_past(&self) -> Option<&'static str> {
+        let inherited = self.record.history.parent().map_or(0, |it| it.forks.len());
+        match self.record.outcome {
+            _ if !self.has_past() => Some("it has ended"),
+            Some(Outcome::Diverged(_)) => Some("its past cannot be replayed"),
+            _ if inherited >= GENERATIONS_MAX => Some(
+                "it comes from too many forks and rewinds in a row, of which none had a checkpoint",
+            ),
+            _ => None,
+        }
+    }
+
+    /// Whether only a pause kept the code of this period from failing.
+    pub fn was_paused_in(&self, period: &Period) -> bool {
+        let old_code = self.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        period.is_old_code && old_code.is_some_and(|it| it.was_paused)
+    }
+}
+
+impl Cluster {
+    /// An owner is asked itself, since only that knows how far its log is durable.
+    pub(super) fn ask_for_review(
+        &mut self,
+        of: Incarnation,
+        before: Option<Before>,
+    ) -> Result<Question, Refusal> {
+        let number = self.leader.rng.random();
+        let program = self.surviving(of.program)?;
+        let mut history = program.record.history.clone();
+        let executor = match self.fleet.owner_of(program) {
+            Some(owner) => {
+                history.narrow(owner.vitals.watermarks);
+                owner.boot
+            }
+            None => self.place(&recovery::rescuer(program))?,
+        };
+        let session = self.fleet.executor(executor).and_then(|it| it.presence.session);
+        let had_owner = program.record.owner().is_some();
+        self.order(
+            executor,
+            Order::Review(number, Box::new(self.review(program, history, before))),
+        );
+        Ok(Question { number, of, executor, had_owner, session })
+    }
+
+    pub(super) fn handle_reviewed(&mut self, number: u64, answer: Result<Box<Found>, NotFound>) {
+        self.progressed = true;
+        if let Some(answer) = self.rewinds.handle_answer(number, answer) {
+            self.handle_review_for_fork(number, answer);
+        }
+    }
+
+    /// The part of the program's present history that has the moment. A checkpoint may have displaced it.
+    pub(super) fn period_of(&self, program: &Program, found: &Found) -> Option<Period> {
+        if let Some(then) = &found.archived {
+            let period = Period::archived(&self.past_of(program), &program.spec, then, found.chunks);
+            return period.filter(|it| self.may_use_module(&it.spec.module));
+        }
+        let mut history = program.record.history.clone();
+        if let Some(owner) = self.fleet.owner_of(program) {
+            let durable = found.durable.max(owner.vitals.durable);
+            history.close(Position(0)..durable, owner.vitals.watermarks);
+        }
+        let mut periods = self.review(program, history, None).periods().into_iter();
+        periods.find(|it| it.has(found) && it.reaches_end == found.reaches_end)
+    }
+
+    fn review(&self, program: &Program, history: History, before: Option<Before>) -> Review {
+        let old_code = history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let old_code = old_code.and_then(|old| self.apps.before_upgrade(&program.spec, old));
+        let old_code = old_code.filter(|it| self.may_use_module(&it.module)).map(Arc::new);
+        let has_failed = program.record.outcome.is_some();
+        let has_archive = program.record.archive.points().next().is_some();
+        let past = (has_archive && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
+        Review { spec: program.spec.clone(), old_code, history, past, before, has_failed }
+    }
+}

@@ -1,0 +1,200 @@
+//! Carries out the steps of [rewinds](super::rewinds).
+
+use std::sync::Arc;
+
+use driftwood_protocol::control::Outcome;
+use driftwood_protocol::fork::{Parent, Rescue};
+use driftwood_protocol::permit::Hold;
+use driftwood_protocol::rewind::{Found, Period};
+use driftwood_protocol::{History, Lineage, ProgramId, Spec};
+
+use super::Cluster;
+use super::commands::check_request;
+use super::fleet::Program;
+use super::goals::{Goal, require};
+use super::reviews::rescue_at;
+use super::rewinds::Step;
+use crate::records::{Key, LastRewind, ProgramRecord};
+use crate::view::RefusalKind::Pending;
+use crate::view::{Ending, Refusal, Rewind, Rewound};
+
+impl Cluster {
+    pub(super) fn rewind(&mut self, name: &str, mut how: Rewind) -> Result<Goal, Refusal> {
+        check_request(how.request.as_ref())?;
+        how.request.get_or_insert_with(|| self.leader.random_uid());
+        Ok(Goal::Rewound(self.program_named(name)?, how))
+    }
+
+    /// Whether this very request has been carried out, or is being.
+    pub(super) fn knows_rewind(&self, name: &str, how: &Rewind) -> bool {
+        let known = self.fleet.named(name).zip(how.request.as_deref());
+        known.is_some_and(|(it, request)| {
+            it.was_rewound_by(request) || self.rewinds.is_pending(it.id(), request)
+        })
+    }
+
+    /// Call it until it says anything but `Pending`. The rewind is called off if that stops for a few seconds.
+    pub(super) fn advance_rewind(&mut self, id: ProgramId, how: &Rewind) -> Result<(), Refusal> {
+        let request = how.request.as_deref().unwrap_or_default();
+        self.surviving(id)?;
+        let program = self.fleet.program(id).expect("it survives");
+        if program.was_rewound_by(request) {
+            let is_saved =
+                program.saved.as_ref().is_some_and(|it| it.rewound == program.record.rewound);
+            let is_done = is_saved && (program.is_settled() || program.has_ended());
+            return require(is_done, || self.describe(program));
+        }
+        let why = match self.rewinds.poll(program, request, &self.fleet, self.now)? {
+            Step::Wait(why) => why,
+            Step::Review => {
+                let asked = self.ask_for_review(program.incarnation(), how.before);
+                self.rewinds.handle_asked(id, asked.map_err(|it| Pending.because(it.error))?);
+                "its past is being replayed"
+            }
+            Step::Release => {
+                self.abandon_replica(id);
+                self.order_release(id, Ending::Rewound);
+                "it is being stopped"
+            }
+            Step::Commit(found) => {
+                self.rewinds.end(id);
+                self.commit_rewind(id, how, &found)?;
+                "the metadata store has not confirmed it"
+            }
+        };
+        Err(Pending.because(why))
+    }
+
+    /// The calls are known for as long as its history names the moment.
+    pub(super) fn rewound(&self, id: ProgramId) -> Result<Rewound, Refusal> {
+        let Program { spec, record, .. } = self.surviving(id)?;
+        let (fork, turns) =
+            record.rewound.as_ref().map(|it| (it.fork.clone(), it.turns)).unwrap_or_default();
+        let Rescue { effects, unlisted_effects, is_before_upgrade: before_upgrade, .. } =
+            record.history.parent().and_then(Parent::last_rescue).cloned().unwrap_or_default();
+        let children =
+            self.families.children(id).filter_map(|(_, child)| self.fleet.program(child));
+        let children = children.map(|it| it.spec.name.clone()).collect();
+        let program = self.inspect(&spec.name)?.program;
+        Ok(Rewound { program, turns, effects, unlisted_effects, children, fork, before_upgrade })
+    }
+
+    /// The program has no owner, and has done nothing since `found` was.
+    fn commit_rewind(&mut self, id: ProgramId, how: &Rewind, found: &Found) -> Result<(), Refusal> {
+        let program = self.surviving(id)?;
+        let period = self.period_of(program, found);
+        let period = period.ok_or_else(|| Pending.because("its history has changed meanwhile"))?;
+        if program.record.outcome.is_some() {
+            self.check_quota(&program.spec.app, 1, program.spec.memory_bytes)?;
+        }
+        let is_paused = how.paused
+            || found.has_timers_turn
+            || program.record.hold == Hold::Paused
+            || program.was_paused_in(&period);
+        let carried = Some(Box::new(found.carried.clone()));
+        let rescue = Rescue { carried, ..rescue_at(found, &period, is_paused) };
+        let history = history_from(&program.record.history, &period, rescue);
+        let name = program.spec.name.clone();
+        let spec = period.spec.for_program(id, self.leader.random_uid(), name.clone());
+
+        let (kept, fork) = self.keep_what_is_left(id, &period, found)?;
+        let (request, clock) = (how.request.clone().unwrap_or_default(), self.sleep_clock());
+        let rewound = LastRewind { request, fork, turns: found.turns, at_ms: self.now_ms() };
+        self.close_history(id, found.turns.map(|it| it.first));
+        self.abandon_replica(id);
+        self.sleeper_copies.handle_wake(id);
+        self.fleet.change(id, |program| {
+            program.end_long_sleep(clock);
+            program.forget_give_ups();
+            let record = &mut program.record;
+            (record.history, record.rewound) = (history, Some(Box::new(rewound)));
+            (record.outcome, record.has_console, record.unused_since_ms) = (None, false, None);
+            record.is_left_behind = false;
+            if is_paused {
+                record.hold = Hold::Paused;
+            }
+        });
+        self.forks.add(id, &self.fleet.program(id).expect("it survives").record);
+        self.replace_spec(id, Arc::new(spec));
+        self.rewinds.handle_decided(id, kept);
+        let left = found.turns.map(|it| format!(", and left {it} behind")).unwrap_or_default();
+        self.record_event(name, format!("was rewound{left}"));
+        self.reassign(id, None);
+        Ok(())
+    }
+
+    /// Makes a paused fork with all of the program's past. It does not run if it would go on failing or computing, or
+    /// if there is no room for it.
+    fn keep_what_is_left(
+        &mut self,
+        id: ProgramId,
+        period: &Period,
+        found: &Found,
+    ) -> Result<(ProgramId, String), Refusal> {
+        let uid = self.leader.random_uid();
+        let Program { spec, record: old, .. } = self.surviving(id)?;
+        let past = if period.reaches_end { &period.lineage } else { &old.history.latest };
+        let rescue = Rescue { chunks: u64::MAX, is_paused: true, ..Rescue::default() };
+        let parent = Parent::new(spec, past.clone(), Some(rescue));
+        let (labels, hold) = (old.labels.clone(), Hold::Paused);
+        let mut record =
+            ProgramRecord { labels, hold, is_left_behind: true, ..ProgramRecord::default() };
+        let room = self.check_quota(&spec.app, 1, spec.memory_bytes);
+        let owner = match (
+            &old.outcome,
+            room.and_then(|()| self.home_for(&spec.module, Some(parent.id))),
+        ) {
+            (Some(Outcome::Failed(why)), _) => Err(why.clone()),
+            _ if found.is_unfinished => {
+                Err("a rewind has stopped it in the middle of a turn".into())
+            }
+            (_, home) => {
+                home.map_err(|why| format!("a rewind has left it stopped, since {}", why.error))
+            }
+        };
+        record.history.latest.parent = Some(Box::new(parent));
+        let spec = spec.for_program(self.fleet.next_id(), uid, self.name_for_what_is_left(spec));
+        let (kept, name) = (spec.id, spec.name.clone());
+        match owner {
+            Ok(owner) => _ = self.launch(spec, record, owner),
+            Err(why) => {
+                self.add_new_program(
+                    spec,
+                    ProgramRecord { outcome: Some(Outcome::Failed(why)), ..record },
+                );
+                self.unsaved.urgently(Key::Program(kept));
+                self.review_standbys(kept);
+            }
+        }
+        self.adopt_fork(id, kept, false);
+        Ok((kept, name))
+    }
+
+    /// It is never of the form `APP/NAME`, nor one for which a ticket exists, since a user could open those.
+    fn name_for_what_is_left(&self, spec: &Spec) -> String {
+        let plain =
+            spec.name.replace(|it: char| !it.is_ascii_alphanumeric() && !"-_".contains(it), ".");
+        let names = (self.fleet.next_id().0..).map(|number| format!("{plain:.70}-left-{number}"));
+        let is_free = |name: &String| {
+            !self.fleet.names().contains_key(name) && self.door.reservations.tenure(name).is_none()
+        };
+        names.into_iter().find(is_free).expect("there are more numbers than names")
+    }
+}
+
+impl Program {
+    fn was_rewound_by(&self, request: &str) -> bool {
+        self.record.rewound.as_ref().is_some_and(|it| it.request == request)
+    }
+}
+
+/// The way back to the old code stays open, unless that would name a second program's layers.
+fn history_from(old: &History, period: &Period, rescue: Rescue) -> History {
+    let parent = Parent::new(&period.spec, period.lineage.clone(), Some(rescue));
+    let refuge = old
+        .refuge
+        .clone()
+        .filter(|it| it.old_code.is_some() && it.lineage.parent.is_none() && !period.is_old_code);
+    let latest = Lineage { parent: Some(Box::new(parent)), ..Lineage::default() };
+    History { latest, refuge, ..History::default() }
+}
