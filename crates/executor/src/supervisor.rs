@@ -13,9 +13,9 @@ use driftwood_protocol::control::{
 use driftwood_protocol::link::ToAnchor;
 use driftwood_protocol::long_sleep::SleepTime;
 use driftwood_protocol::past::{COPY_TIMEOUT, Copying, Past};
+use driftwood_protocol::rewind::Review;
 use driftwood_protocol::trace::Poll;
 use driftwood_protocol::turn_quota::TurnShares;
-use driftwood_protocol::rewind::Review;
 use driftwood_protocol::upgrade::Terms;
 use driftwood_protocol::wall_clock::WallClock;
 use driftwood_protocol::{Boot, History, Page, Pages, ProgramId, Spec, Tag};

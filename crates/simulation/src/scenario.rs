@@ -344,7 +344,9 @@ async fn inject(operator: &Operator, scenario: Scenario) -> bool {
         Scenario::Overload | Scenario::Histories => {
             unreachable!("another has been drawn in the place of each of these")
         }
-        Scenario::OverloadOfRequests | Scenario::Rewinds => unreachable!("it has programs of its own"),
+        Scenario::OverloadOfRequests | Scenario::Rewinds => {
+            unreachable!("it has programs of its own")
+        }
         Scenario::ClosedRequests | Scenario::StopAmidClosedRequests => unreachable!("likewise"),
         Scenario::Random => random_faults(operator, None).await,
         Scenario::Replacements => replace_amid_faults(operator).await,

@@ -17,8 +17,8 @@ use serde::Serialize;
 use crate::backup::{Catalog, Page};
 use crate::view::{
     AppView, AuditEntry, Capacity, Event, Forked, Grant, Inspection, IssuedToken, KeyView,
-    KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, Rewound, SecretView,
-    StatusView, StreamView, Token, TokenRole, TracedTurn, TurnList, TurnView,
+    KeysView, NodeView, ProgramView, Quota, RefusalKind, Replaying, RevisionView, Rewound,
+    SecretView, StatusView, StreamView, Token, TokenRole, TracedTurn, TurnList, TurnView,
 };
 
 tokio::task_local! {

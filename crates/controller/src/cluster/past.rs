@@ -50,7 +50,7 @@ impl Cluster {
         if !program.keeps_history() {
             return Vec::new();
         }
-        let History { latest, fallback, refuge } = self.fleet.durable_history(program);
+        let History { latest, fallback, refuge, .. } = self.fleet.durable_history(program);
         let point = |spec: &Spec, lineage, end| Point { lineage, end, ..self.point_of(spec) };
         let refuge = refuge.and_then(|it| match &it.old_code {
             Some(old) => {

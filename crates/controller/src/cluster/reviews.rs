@@ -57,9 +57,11 @@ pub fn refusal_of(why: NotFound, verb: &str, name: &str, command: &str) -> Refus
             Unavailable.because(format!("the replay of `{name}` was interrupted: {why}"))
         }
         NotFound::Unreadable(why) => Conflict.because(cannot(why)),
-        NotFound::Refused { why, choices } if choices.is_empty() => Conflict
-            .because(cannot(why))
-            .help(format!("`driftwood trace {name}` lists what is kept, which is little without `[history]`")),
+        NotFound::Refused { why, choices } if choices.is_empty() => {
+            Conflict.because(cannot(why)).help(format!(
+                "`driftwood trace {name}` lists what is kept, which is little without `[history]`"
+            ))
+        }
         NotFound::Refused { why, choices } => {
             let lines = choices.iter().map(|(turn, what)| format!("\n  --before {turn}  {what}"));
             let help = format!("give `driftwood {command}` one of:{}", String::from_iter(lines));
@@ -139,7 +141,8 @@ impl Cluster {
     /// The part of the program's present history that has the moment. A checkpoint may have displaced it.
     pub(super) fn period_of(&self, program: &Program, found: &Found) -> Option<Period> {
         if let Some(then) = &found.archived {
-            let period = Period::archived(&self.past_of(program), &program.spec, then, found.chunks);
+            let period =
+                Period::archived(&self.past_of(program), &program.spec, then, found.chunks);
             return period.filter(|it| self.may_use_module(&it.spec.module));
         }
         let mut history = program.record.history.clone();
@@ -157,7 +160,8 @@ impl Cluster {
         let old_code = old_code.filter(|it| self.may_use_module(&it.module)).map(Arc::new);
         let has_failed = program.record.outcome.is_some();
         let has_archive = program.record.archive.points().next().is_some();
-        let past = (has_archive && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
+        let past =
+            (has_archive && matches!(before, Some(Before::Turn(_)))).then(|| self.past_of(program));
         Review { spec: program.spec.clone(), old_code, history, past, before, has_failed }
     }
 }

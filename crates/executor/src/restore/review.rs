@@ -92,7 +92,8 @@ impl Restorer {
         let listing = self.list_turns(past, &Selection::from_turn(number)).await;
         let Some(entry) = listing.turns.first().filter(|it| it.number == number) else {
             let gap = listing.gaps.first().filter(|it| it.first <= number);
-            let why = gap.map(|it| format!("the moment before turn {number} is not kept: {}", it.why));
+            let why =
+                gap.map(|it| format!("the moment before turn {number} is not kept: {}", it.why));
             return why.map_or(Ok(None), |why| Err(NotFound::Refused { why, choices: Vec::new() }));
         };
         if entry.is_left_behind {

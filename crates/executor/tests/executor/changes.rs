@@ -65,7 +65,8 @@ async fn a_worker_that_once_cannot_be_started_refuses_neither_an_upgrade_nor_a_r
     rig.release().await;
     rig.workers.fails_to_start.store(true, Ordering::Relaxed);
     let (spec, history) = (rig.program.spec.clone(), rig.program.history.clone());
-    let review = Review { spec, old_code: None, history, past: None, before: None, has_failed: true };
+    let review =
+        Review { spec, old_code: None, history, past: None, before: None, has_failed: true };
     for is_interrupted in [true, false] {
         rig.order(Order::Review(1, Box::new(review.clone())));
         let report = rig.until(|it| matches!(it, Report::Reviewed(..))).await;

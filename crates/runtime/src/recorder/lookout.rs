@@ -105,7 +105,7 @@ impl Lookout {
         }
     }
 
-    fn note_unmarked_inputs(&mut self, count: usize) {
+    fn note_unmarked_inputs(&mut self, count: u32) {
         let before_input = Some(self.seen.chunks);
         if count > 0 && self.unmarked.before_input == before_input {
             self.unmarked.has_several = true;

@@ -24,8 +24,8 @@ use driftwood_protocol::{FormatLevel, JournalMode, Spec, StreamId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::lookout::Lookout;
-pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing, next_time};
 pub use self::notes::notes_in;
+pub(crate) use self::own_host::{ALARMS_BYTES_MAX, Ringing, next_time};
 use crate::chunk::{Boundary, Reader, Writer};
 use crate::format::{Malformed, convert, require, stored};
 use crate::host::{Bundle, Host, InvalidArrival};

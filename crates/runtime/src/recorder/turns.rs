@@ -89,7 +89,7 @@ impl Recorder {
         }
         let host = &self.state.host;
         let is_open = host.turns.under_way().is_some() && host.exit_code().is_none();
-        if is_open && count > usize::from(may_begin) {
+        if is_open && count > u32::from(may_begin) {
             self.mark(Mark::Join);
         }
     }
