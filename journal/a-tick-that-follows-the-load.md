@@ -39,6 +39,7 @@ So with room to spare there is no tick. Output from the middle of an answer goes
 
 The band is wider than a step usually costs. For a load where it is not, each step down that has to be taken back doubles the patience, up to 64 s. The upper edge is below the 0.8 at which an executor stops taking shed programs.
 Tests play it against a model with that lag, at 149 loads. Simulated guests use no CPU, so the simulation's executors pretend to a load that takes them through every step in 15 s.
+On a real cluster it has been seen only to step up, on a machine that tests had filled. The figures above are of fixed steps, and 4 and 8 ms have no undisturbed ones.
 
 ## The other steps, each by itself
 

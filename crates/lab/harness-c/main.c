@@ -220,7 +220,8 @@ static int read_frames(void) {
         if (length == LONG_LENGTH) length = frame[2] << 8 | frame[3], head = 8;
         if (user.length < head + length) break;
         char message[MESSAGE_BYTES];
-        for (int i = 0; i < length; i++) message[i] = frame[head + i] ^ frame[head - 4 + i % 4];
+        const unsigned char *mask = frame + head - 4;
+        for (int i = 0; i < length; i++) message[i] = frame[head + i] ^ mask[i & 3];
         message[length] = 0;
         memmove(frame, frame + head + length, user.length -= head + length);
         if (kind == CLOSE) return 0;
