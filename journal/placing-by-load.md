@@ -13,6 +13,8 @@ In another run, one of two survivors inherited all 200 programs of a lost execut
 
 ## The rules
 
+These were the first rules. [Later ones](#near-the-limit-newcomers-and-starts) changed the thresholds.
+
 **Sharing.** The leader keeps each executor's mean [load](one-measure-of-pressure.md) over 5 s. One that has been over 1 for 5 s gives programs to the executor with the least load, while that stays under 0.9 and 0.1 below its own.
 A move counts at both ends once it is granted, so the next begins as soon as one of the four places is free. The giver goes on until it has had no move to make for 10 s. As before, a program is moved for CPU once in ten minutes at most.
 
@@ -41,6 +43,30 @@ When it returned, it took 70 programs in 20 s and 112 in 60 s. But one survivor 
 
 With [59 guests computing on one executor's core](bugs/busy-executor-beside-an-idle-one.md), 23 programs moved, and a neighbour's request of 0.9 s took 19 s. It had taken 14 s for one of 0.7 s under the old rule, on another day.
 
+## Near the limit, newcomers, and starts
+
+With turns admitted, an executor's load stays near 1 however much it is offered, and a rule that waits for a lasting load over 1 comes late. The overload benchmark also showed how slow the moves were.
+An overloaded executor of two cores with 1,600 Go agents gave a new one 93, 167, 219 and 263 of them, in steps of 10 s. That is four at a time, and over half a second for each, most of it spent waiting for the giver.
+
+- An executor gives once it has been over 0.8 for 5 s and another has under nine tenths of its load. For a minute after one has joined, all that are over 0.25 give to it. They stop within a twentieth.
+- A taker with cores to spare has 16 moves under way, and any other four.
+- New programs avoid executors over 0.8.
+- The scrub slows to a tenth of its pace between a load of 0.8 and 1.
+
+| What failed | |
+|---|---|
+| Filling a taker only to 0.9, and then to 1 | The load is far from proportional to traffic: 0.9 is about 60% of the Go harness's capacity. With 1 as the bound, moves stopped with the giver at 1.69 and the taker at 1.02. It is now 1.1. |
+| Adding a move to the mean load once | The mean decayed towards a measurement that lacked the move, so with 16 at once a third executor took 76 of 200 programs in the state machine. A move now also counts in the measurements, fading over 1.5 s. |
+| Every executor is new for a minute | So all were, in a new cluster or under a new leader, and a burst of 4 s moved 15 of 30 programs. Those that came together are not new. |
+
+One run had two executors of four cores, 400 Python agents and 35 turns a second, with an early build of the admission and the bound at 1. The newcomer's cores were 92% busy in its first 10 s, and the giver's 98%.
+Good turns went from 8 a second to 18, 27, 28 and 27, in steps of 10 s.
+
+**Starts.** The review's 1,500 starts took another app's p99 from 26 ms to 1.9 s. A limit on starts under way would not help, since a program is live before its start-up code has run, and the load shows a storm only a second later. So the leader paces them.
+At 20 ms of a core for each, 900 starts took 6.7 s on three cores, and the other app's p99 was still 1.3 s. Other processes took 42% of those cores, and a worker that starts outranks one that streams.
+The pace is now 40 ms of the cores that the executor can get, and four times that when it is full. **That has not been measured.** In the same run 197 tries got a 503 with `Retry-After`.
+
 ## What it cannot do
 
-One program that needs far more than the others is found only by moving programs until it has gone. An executor under a load of 1 gives nothing away, however idle the others are, beyond the slow evening out of their numbers.
+One program that needs far more than the others is found only by moving programs until it has gone. An executor under a load of 0.8 gives only to a newcomer, beyond the slow evening out of their numbers.
+Only programs that are awake move for load, so sleepers that wake later make the loads uneven again.

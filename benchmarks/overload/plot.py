@@ -28,7 +28,7 @@ def main() -> None:
         columns.setdefault(title, []).append((name, sweep["rows"]))
 
     pyplot.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 9})
-    size = (1 + 2.6 * len(columns), 4.6)
+    size = (max(6, 1 + 2.6 * len(columns)), 4.6)
     figure, axes = pyplot.subplots(
         2, len(columns), sharex="col", squeeze=False, figsize=size, layout="constrained"
     )
