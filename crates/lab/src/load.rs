@@ -45,6 +45,9 @@ pub struct Options {
     /// Deploy with `journal = "strict"`
     #[arg(long)]
     pub strict: bool,
+    /// Deploy with a `[history]`
+    #[arg(long)]
+    pub history: bool,
     /// Deploy with this `max_delay`, such as `0ms`
     #[arg(long, value_name = "TIME")]
     pub max_delay: Option<String>,

@@ -1,6 +1,7 @@
 //! The state machine against scripted nodes and stores, in virtual time.
 
 mod anchors;
+mod archiving;
 mod audit;
 mod backups;
 mod changes;

@@ -1,0 +1,171 @@
+use driftwood_protocol::audit::Object;
+use driftwood_protocol::control::{Order, Report};
+use driftwood_protocol::past::{Copied, Copying, Segment};
+use driftwood_protocol::trace::Unread;
+use driftwood_protocol::{Checkpoint, KeyId, Layer, ModuleHash, Tag};
+
+use super::world::*;
+use crate::cluster::{Command, Job, Layers};
+use crate::records::App;
+use crate::view::Upgrade;
+
+fn deploy(world: &mut World, module: &str, keep: &str) {
+    let manifest =
+        format!("name = 'chat'\nmodule = 'chat.wasm'\nhistory.keep = '{keep}'").parse().unwrap();
+    let (module, edition) = (ModuleHash(module.into()), world.cluster.edition().0);
+    world.command(Command::Reserve(module.clone(), edition)).unwrap();
+    world.command(Command::Deploy(App { manifest, module })).unwrap();
+}
+
+fn world(keep: &str) -> World {
+    let mut world = World::new(2, 2);
+    deploy(&mut world, "old", keep);
+    world.start("p").unwrap();
+    world
+}
+
+/// Checkpoint `serial` is one layer, after ten times as many chunks.
+fn checkpoint(world: &mut World, serial: u64) -> Layer {
+    world.pass(secs(1));
+    let (incarnation, owner) = (world.incarnation("p"), world.owner("p"));
+    let layer = Layer { epoch: incarnation.epoch, serial, tag: Tag::NONE, bytes: 1 };
+    let checkpoint = Checkpoint { layers: vec![layer], chunks: 10 * serial };
+    let from = world.nodes[&owner].vitals.durable;
+    world
+        .report(&owner, Report::Checkpointed { waited_after: None, incarnation, checkpoint, from });
+    world.pass(secs(1));
+    layer
+}
+
+/// Answers the orders to copy that have come, and returns them.
+fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
+    let mut orders = Vec::new();
+    for (name, node) in &mut world.nodes {
+        for order in node.received.extract_if(.., |it| matches!(it, Order::CopyRecords(_))) {
+            orders.extend(if let Order::CopyRecords(it) = order {
+                Some((name.clone(), *it))
+            } else {
+                None
+            });
+        }
+    }
+    for (name, order) in &orders {
+        let segment = Segment {
+            serial: order.serial,
+            tag: Tag(0),
+            chunks: order.merged.first().map_or(order.from, |it| it.chunks.start)
+                ..order.end.unwrap_or(999),
+            turns: 0..0,
+            last_turn_ms: 0,
+            bytes: 1,
+            index_bytes: 1,
+            key_id: KeyId(1),
+        };
+        let copied = Copied { segment: Some(segment), ran_ms: 20_000, is_partial: false };
+        let outcome = failure.clone().map_or(Ok(copied), Err);
+        world.report(name, Report::RecordsCopied(order.program, order.ticket, outcome));
+    }
+    orders.into_iter().map(|it| it.1).collect()
+}
+
+fn last_collection(world: &World) -> Layers {
+    let all = world
+        .jobs
+        .iter()
+        .filter_map(|it| if let Job::Collect(_, which) = it { Some(which) } else { None });
+    all.last().unwrap().clone()
+}
+
+#[test]
+fn a_lost_log_stays_until_it_is_copied_by_any_leader_or_the_copy_is_given_up() {
+    for is_copied in [true, false] {
+        let mut world = world("7d");
+        let owner = world.owner("p");
+        let deletion = Job::DeleteLog(world.node(&owner).hello.boot);
+        world.kill(&[&owner]);
+        (1..=2).for_each(|serial| _ = checkpoint(&mut world, serial));
+        world.elect();
+        for _ in 0..60 {
+            answer(&mut world, Some(Unread::Unavailable("the store is full".into())));
+            world.pass(secs(1));
+        }
+        assert!(world.has_problem(
+            "the history of p is not being kept, and may get a gap: the store is full"
+        ));
+        assert!(!world.jobs.contains(&deletion));
+
+        for _ in 0..if is_copied { 6 } else { 90 } {
+            answer(&mut world, (!is_copied).then(|| Unread::Unavailable("still full".into())));
+            world.pass(secs(10));
+        }
+        assert!(world.jobs.contains(&deletion) && !world.has_problem("is not being kept"));
+        let events = world.cluster.events_after(0);
+        assert_eq!(events.iter().any(|it| it.text.contains("has a gap")), !is_copied);
+    }
+}
+
+#[test]
+fn a_point_keeps_its_layer_its_segment_and_its_spec_until_it_is_too_old() {
+    let mut world = world("10m");
+    let layers = Vec::from_iter((1..=4).map(|serial| {
+        let layer = checkpoint(&mut world, serial);
+        answer(&mut world, None);
+        layer
+    }));
+    world.pass(secs(10));
+    let Layers::AndSegments { layers: spared, segments, below } = last_collection(&world) else {
+        panic!()
+    };
+    assert_eq!((Vec::from_iter(spared), segments.len(), below), (layers, 4, 4));
+
+    deploy(&mut world, "new", "10m");
+    world.command(Command::Upgrade("p".into(), Upgrade::default())).unwrap();
+    world.pass(secs(1));
+    let [order] = &answer(&mut world, None)[..] else {
+        panic!("the old code's last records are not copied")
+    };
+    assert_eq!((order.from, order.end, &*order.spec.as_ref().unwrap().module.0), (40, None, "old"));
+    // The app forgets that revision.
+    (0..10).for_each(|it| deploy(&mut world, &format!("later{it}"), "10m"));
+    world.elect();
+    let deletion = Job::DeleteModule(ModuleHash("old".into()));
+    world.pass(secs(500));
+    assert!(!world.jobs.contains(&deletion));
+
+    world.pass(secs(200));
+    assert!(world.jobs.contains(&deletion));
+    assert!(
+        matches!(last_collection(&world), Layers::AndSegments { segments, .. } if segments.is_empty())
+    );
+}
+
+#[test]
+fn a_layer_that_only_a_point_names_holds_no_fallback_up_and_is_no_problem_once_it_is_lost() {
+    let mut world = world("10m");
+    let pinned = Object::Layer(world.incarnation("p").program, checkpoint(&mut world, 1));
+    for serial in 2..=4 {
+        answer(&mut world, None);
+        checkpoint(&mut world, serial);
+    }
+    answer(&mut world, None);
+    world.nodes.values_mut().for_each(|it| it.received.clear());
+    let owner = world.owner("p");
+    world.report(&owner, Report::DropFallback(world.incarnation("p")));
+    world.pass(ms(200));
+    let checks = world.nodes.values().flat_map(|it| &it.received);
+    let checks =
+        checks.filter_map(|it| if let Order::Check(check) = it { Some(check) } else { None });
+    assert_eq!(checks.map(|it| it.objects.contains(&pinned)).next(), Some(false));
+
+    world.damaged.insert(pinned.clone());
+    world.report(&owner, Report::Damaged(pinned));
+    world.pass(secs(10));
+    assert_eq!(world.cluster.status().problems, Vec::<String>::new());
+    assert!(
+        world
+            .cluster
+            .events_after(0)
+            .iter()
+            .any(|it| it.text.contains("lost a checkpoint of its history"))
+    );
+}
