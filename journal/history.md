@@ -24,6 +24,9 @@ The last four checkpoints that are half a second of replay apart are kept as wel
 Two things were nearly missed. The audit reads every named layer before a former holder's files or a fallback may go, which would have read a gigabyte at every move and every sleep. So only the scrub reads kept points now.
 And a damaged layer blocks those same waits until it is mended, which no holder can do for an old one. So a point that has lost its checkpoint stops naming it. Its turns are still listed, and are replayed from the point before.
 
+The simulation found two more in its first 80 seeds. Ages went by the leader's date, so a new leader whose clock was two hours ahead deleted a history. They now go by the cluster's clock, as lifetimes do.
+And the old code's spec was only in the leader's memory until its last segment was written, so a leader's death just after an upgrade made those turns unreadable. The point now says from which revision to make it again.
+
 ## The index
 
 | Option | Verdict |

@@ -90,6 +90,7 @@ impl Default for Options {
             lang: None,
             module: None,
             strict: false,
+            history: false,
             max_delay: None,
             never_retry_tools: false,
             anchors_may_die: false,

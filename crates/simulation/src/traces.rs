@@ -1,6 +1,5 @@
 //! Programs keep a history amid any faults. Their traces must agree with what peers saw, and hide no gap.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_controller::view::RefusalKind::Pending;
@@ -93,7 +92,7 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
     while turns.len() > TURNS_READ_MAX {
         turns.swap_remove(usize::try_from(chance::within(0..turns.len() as u64)).unwrap_or(0));
     }
-    let mut shown = BTreeSet::new();
+    let (mut identity, mut sent) = (None, Vec::<u8>::new());
     for turn in turns {
         let transcript = match ask(operator, name, Question::Turn(turn.number)).await {
             Ok(Findings::Turn(_, transcript)) => transcript,
@@ -108,7 +107,7 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
             violate(format!("false trace: {name} lists {turn:?}, and shows {transcript:?}"));
         }
         let output = transcript.messages.iter().filter(|it| !it.is_input).map(|it| &it.content);
-        let said = output.chain(transcript.exchanges.iter().map(|it| &it.request));
+        let said = output.clone().chain(transcript.exchanges.iter().map(|it| &it.request));
         for (record, _) in said.filter_map(|it| Record::parse(&it.body)) {
             match operator.cluster.history().record(record.identity, record.serial) {
                 Some(seen) if seen != record => {
@@ -117,15 +116,18 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
                 Some(_) => tally("records traced"),
                 None => {}
             }
-            shown.insert((record.identity, record.serial));
+            identity = Some(record.identity);
         }
+        sent.extend(output.flat_map(|it| &it.body));
     }
-    if let Some(&(identity, _)) = shown.first().filter(|_| must_be_whole && reads_all) {
-        // A long echo may be written over several turns, and so be no whole message of any.
+    if let Some(identity) = identity.filter(|_| must_be_whole && reads_all) {
+        // A guest may accept before it has the handshake, and its frames then count as one long body.
+        let is_sent = |it: &Record| sent.windows(8).any(|bytes| bytes == it.entropy.to_le_bytes());
+        // A long echo may be written over several turns, and between them.
         let is_short =
             |it: &Record| matches!(it.kind, Kind::Asked | Kind::TimerFired | Kind::Closing);
         let seen = operator.cluster.history().records_of(identity).into_iter().filter(is_short);
-        for record in seen.filter(|it| !shown.contains(&(identity, it.serial))) {
+        for record in seen.filter(|it| !is_sent(it)) {
             violate(format!("false trace: no turn of {name} has {record:x?}"));
         }
         tally("traces found whole");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::audit::{Object, Subject};
-use driftwood_protocol::control::Order;
+use driftwood_protocol::control::{Order, millis};
 use driftwood_protocol::past::{COPY_TIMEOUT, Copied, Copying, Point};
 use driftwood_protocol::trace::Unread;
 use driftwood_protocol::turn::TurnNumber;
@@ -31,8 +31,6 @@ const LOST_LOG_WAITS: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 5;
 const FAILURES_TO_REPORT: u32 = 3;
-/// The wall clock may be set meanwhile.
-const REVIEW_WITHIN: Duration = Duration::from_hours(1);
 /// The sweep goes on only while fewer segments than this are being written.
 const RENEWALS_AT_ONCE: usize = 64;
 
@@ -75,7 +73,7 @@ impl Archiving {
 
 /// What the rest of the leader tells it.
 impl Cluster {
-    /// A record has been found, perhaps by a follower, which does not know the date.
+    /// A record has been found, perhaps by a follower. A leader comes to it in its sweep.
     pub(super) fn add_archive(&mut self, program: &Program) {
         let (id, archive) = (program.id(), &program.record.archive);
         archive.modules().iter().for_each(|it| self.apps.keep_module(it));
@@ -119,6 +117,9 @@ impl Cluster {
         };
         let (spec, latest) = (program.spec.clone(), program.record.history.latest.clone());
         self.archive(id, latest, None);
+        // The next leader will not have that in memory.
+        let code = self.apps.old_code(&spec, false);
+        self.change_archive(id, |it, _| it.note_old_code(&spec.uid, code.as_ref()));
         self.change_archive(id, |it, _| {
             left_behind_from.into_iter().for_each(|n| it.leave_behind(n))
         });
@@ -145,7 +146,7 @@ impl Cluster {
         };
         match outcome {
             Ok(copied) => {
-                let (key, now_ms) = (self.archiving.key, self.fleet.wall.date_ms(self.now));
+                let (key, now_ms) = (self.archiving.key, millis(self.settings.clock(self.now)));
                 let is_key_old = copied.segment.as_ref().is_some_and(|it| it.key_id < key);
                 (work.failures, work.failure) = (0, None);
                 work.rests_until = if is_key_old { self.now + PAUSE } else { self.now };
@@ -174,6 +175,7 @@ impl Cluster {
             return;
         }
         let (before, after) = (old.modules(), new.modules());
+        tracing::debug!(program = %id, archive = ?new);
         self.fleet.change(id, |it| it.record.archive = new);
         self.unsaved.routinely(Key::Program(id));
         self.archiving.review_at(id, Some(self.now));
@@ -209,10 +211,17 @@ impl Cluster {
         {
             (self.archiving.key, self.archiving.sweep) = (key, Some(ProgramId::default()));
         }
+        if !self.archiving.due_at.is_empty() {
+            self.settings.save_clock(self.now, &mut self.unsaved);
+        }
         for _ in 0..REVIEWS_PER_TICK {
             let Some(id) = self.next_to_review() else { return };
             self.review_archive(id);
         }
+    }
+
+    fn clock_ms(&self) -> u64 {
+        millis(self.settings.clock(self.now))
     }
 
     fn next_to_review(&mut self) -> Option<ProgramId> {
@@ -227,7 +236,7 @@ impl Cluster {
     }
 
     fn archive(&mut self, id: ProgramId, lineage: Lineage, end: Option<u64>) {
-        let now_ms = self.now_ms();
+        let now_ms = self.clock_ms();
         let Some(Program { spec, .. }) = self.fleet.program(id) else { return };
         let Lineage { checkpoint, mut spans, parent, .. } = lineage;
         spans.retain(|it| it.to.is_some() && !it.range().is_empty());
@@ -245,7 +254,7 @@ impl Cluster {
     }
 
     fn review_archive(&mut self, id: ProgramId) {
-        let (now_ms, has_damage) = (self.now_ms(), self.forget_lost_points(id));
+        let (now_ms, has_damage) = (self.clock_ms(), self.forget_lost_points(id));
         self.change_archive(id, |it, of| it.trim(of.spec.history, &of.record.history, now_ms));
         let since_ms = self.fleet.program(id).and_then(|it| it.record.archive.uncopied_since_ms());
         let waited = since_ms.map(|it| Duration::from_millis(now_ms.saturating_sub(it)));
@@ -258,7 +267,7 @@ impl Cluster {
         let program = self.fleet.program(id);
         let expires_ms = program.and_then(|it| it.record.archive.expires_ms(it.spec.history));
         let mut wait = expires_ms.map(|it| Duration::from_millis(it.saturating_sub(now_ms)));
-        wait = wait.min(Some(if has_damage { PAUSE } else { REVIEW_WITHIN }));
+        wait = wait.min(Some(if has_damage { PAUSE } else { Duration::MAX }));
         match program.and_then(|it| it.record.archive.next_copy(self.archiving.key)) {
             Some(order) => {
                 self.advance_copy(Copying { program: id, ..order }, waited);

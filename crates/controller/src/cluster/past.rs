@@ -63,6 +63,16 @@ impl Cluster {
         refuge.into_iter().chain(fallback).chain([point(&program.spec, latest, None)]).collect()
     }
 
+    /// A fork that keeps what a rewind has left behind may never have run, and then has only its parent's turns.
+    fn inherited_past(&self, Program { spec, record, .. }: &Program) -> Option<Past> {
+        let latest = &record.history.latest;
+        let parent =
+            latest.parent.as_ref().filter(|_| record.is_left_behind && latest.spans.is_empty())?;
+        let spec = Arc::new(parent.spec(spec));
+        let points = vec![Point { lineage: parent.lineage(), ..self.point_of(&spec) }];
+        Some(Past { program: spec.id, points, specs: vec![spec] })
+    }
+
     /// One with no records yet.
     pub(super) fn point_of(&self, spec: &Spec) -> Point {
         let (uid, module, revision) =
@@ -72,10 +82,15 @@ impl Cluster {
 
     /// Those of its past that the leader knows.
     pub(super) fn specs_of(&self, program: &Program) -> Vec<Arc<Spec>> {
-        let old_code = program.record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
-        let before = old_code.and_then(|it| self.apps.before_upgrade(&program.spec, it));
+        let Program { spec, record, .. } = program;
+        let refuge = record.history.refuge.as_ref().and_then(|it| it.old_code.as_ref());
+        let codes = spec.predecessor.iter().zip(refuge).chain(record.archive.old_codes());
+        let remade = codes.filter_map(|(uid, code)| {
+            let successor = Spec { predecessor: Some(uid.clone()), ..Spec::clone(spec) };
+            self.apps.before_upgrade(&successor, code).map(Arc::new)
+        });
         let remembered = self.archiving.old_specs(program.id()).iter().cloned();
-        [program.spec.clone()].into_iter().chain(remembered).chain(before.map(Arc::new)).collect()
+        [spec.clone()].into_iter().chain(remembered).chain(remade).collect()
     }
 
     pub(super) fn is_responsive(&self, executor: Boot) -> bool {
@@ -98,7 +113,7 @@ impl Cluster {
                 Unavailable.because(format!("no executor can read the past of `{name}`: {why}"))
             })?,
         };
-        let past = self.past_of(program);
+        let past = self.inherited_past(program).unwrap_or_else(|| self.past_of(program));
         self.order(reader, Order::ReadPast(request.0, poll, past.into()));
         Ok(Goal::Located)
     }

@@ -6,7 +6,7 @@ use driftwood_protocol::past::Point;
 use driftwood_protocol::trace::{CALLS_MAX, Call, Entry, Gap, Listing, Note, Selection, TURNS_MAX};
 use driftwood_protocol::turn::{Cause, TurnNumber};
 
-const NOT_KEPT: &str = "their records are no longer kept";
+const NOT_KEPT: &str = "the records are no longer kept";
 
 pub struct Lister {
     selection: Selection,

@@ -69,11 +69,11 @@ fn answer(world: &mut World, failure: Option<Unread>) -> Vec<Copying> {
 }
 
 fn last_collection(world: &World) -> Layers {
-    let all = world
+    let mut all = world
         .jobs
         .iter()
         .filter_map(|it| if let Job::Collect(_, which) = it { Some(which) } else { None });
-    all.last().unwrap().clone()
+    all.next_back().unwrap().clone()
 }
 
 #[test]

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use driftwood_protocol::past::{Copied, Copying, Point, Retention, Segment, join_spans};
+use driftwood_protocol::refuge::OldCode;
 use driftwood_protocol::turn::TurnNumber;
 use driftwood_protocol::{Checkpoint, History, KeyId, Layer, ModuleHash, Position, Span};
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,7 @@ pub struct Archive {
     next_serial: u64,
 }
 
-/// Dates are milliseconds since 1970.
+/// Times are by the [cluster's clock](super::Settings::clock_ms), so that no wrong date deletes a history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct KeptPoint {
     point: Point,
@@ -52,6 +53,9 @@ struct KeptPoint {
     /// For how many checkpoints it has only spans, and since when no copy of those has succeeded.
     uncopied: u64,
     uncopied_since_ms: u64,
+    /// Set if the program has had another spec since, and no segment may have this one yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    old_code: Option<OldCode>,
 }
 
 impl KeptPoint {
@@ -119,6 +123,12 @@ impl Archive {
         self.points.iter().map(|it| it.point.module.clone()).collect()
     }
 
+    /// The `uid` of each point that has yet to be copied, and how to make its spec again.
+    pub fn old_codes(&self) -> impl Iterator<Item = (&String, &OldCode)> {
+        let waiting = self.points.iter().filter(|it| it.uncopied > 0);
+        waiting.filter_map(|it| Some((&it.point.uid, it.old_code.as_ref()?)))
+    }
+
     /// What the store has for it alone, beside `history`.
     pub fn bytes(&self, history: &History) -> u64 {
         let mut layers = BTreeSet::from_iter(self.checkpoints().flat_map(|it| &it.layers));
@@ -155,6 +165,7 @@ impl Archive {
                 ran_ms: 0,
                 uncopied: 1,
                 uncopied_since_ms: now_ms,
+                old_code: None,
             });
         };
         if last.ran_ms >= last.shortcuts.last().map_or(0, |it| it.1) + SHORTCUT_RAN_MS {
@@ -164,6 +175,12 @@ impl Archive {
         last.uncopied_since_ms = if last.uncopied == 0 { now_ms } else { last.uncopied_since_ms };
         (last.point.end, last.ended_ms, last.uncopied) = (next.end, now_ms, last.uncopied + 1);
         self.keep_shortcuts(SHORTCUTS_MAX);
+    }
+
+    /// The spec with this `uid` is being replaced, and can be made again from `code`.
+    pub fn note_old_code(&mut self, uid: &str, code: Option<&OldCode>) {
+        let waiting = self.points.iter_mut().filter(|it| it.uncopied > 0 && it.point.uid == uid);
+        waiting.for_each(|it| it.old_code = code.cloned());
     }
 
     /// A rewind has gone back to just before this turn.

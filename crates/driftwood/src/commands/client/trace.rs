@@ -54,6 +54,9 @@ impl Args {
         drop(spinner);
         self.format.print(&turns, |turns| listing(turns))?;
         missing.iter().for_each(|it| eprintln!("note: {}", gap(it)));
+        if turns.is_empty() && !missing.is_empty() {
+            eprintln!("  help: `[history]` in its manifest says how much is kept");
+        }
         Ok(())
     }
 }
