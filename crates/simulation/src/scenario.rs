@@ -606,7 +606,14 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     long_sleeps::await_alarms(operator).await;
     visit_all(operator).await;
     await_health(operator).await;
-    if chance::one_in(if has_lost_disk { 2 } else { 20 }) {
+    let keeps_history = operator.cluster.history().keeping != Keeping::Nothing;
+    if chance::one_in(if has_lost_disk {
+        2
+    } else if keeps_history {
+        4
+    } else {
+        20
+    }) {
         // In a long lull, programs give up their fallbacks and logs are trimmed behind them.
         sleep(REPAIRED_WITHIN + chance::millis(0..if has_lost_disk { 1 } else { 35_000 })).await;
         await_health(operator).await;
@@ -622,7 +629,7 @@ async fn recover(operator: &Operator, has_lost_disk: bool) {
     let programs = operator.programs();
     join_all(programs.iter().map(|(name, user)| operator.remove(name, user.program))).await;
     // Waiting for the slowest housekeeping costs more than all the rest of a seed.
-    if chance::one_in(10) {
+    if chance::one_in(if keeps_history { 4 } else { 10 }) {
         await_reclamation(operator).await;
     }
 }
