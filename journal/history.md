@@ -44,8 +44,25 @@ The tap is in the host's streams, and runs only in a replica. For input it looks
 A WebSocket that its server compresses with a shared window cannot be read from the middle, and Python's `websockets` does that by default. Keeping an inflater in every checkpoint would cost 43 KB for each connection, and time for each token.
 So the anchor adds `server_no_context_takeover` to a user's offer, as it already did for the other direction.
 
+## What was measured
+
+A debug build, on a machine with a load of about 100. The three templates took 360 turns each, through 12 kills, 6 moves, 6 upgrades and 6 long sleeps.
+
+| Question | Answer |
+|---|---|
+| Turns listed with their call | 1,080 of 1,080, with no gap |
+| Sampled turns that agreed byte for byte with the user and the provider | 51 of 51 |
+| Listing 363 turns | 0.06 to 0.1 s |
+| Reading the last turn, and the slowest | 0.2 to 0.7 s, and 4.8 s |
+| A program's segments | 3, of 20 to 67 KB each |
+
+Not measured: the CPU of an event (the aim is under 5%), stalls, and listing 10,000 turns. For the first, run `benchmarks.cost` with and without `--history`.
+
 ## What is left
 
+- A spec cannot be made again from a revision that the app has forgotten. If such a program is upgraded, and the leader dies before any segment has the old spec, the old code's turns are listed and cannot be read. Writing the spec to the store before the upgrade would close that.
+- A reading that diverges is not tried again on another executor.
+- The simulation once could not retire a key beside a long sleeper with a history. It did not recur, and was not explained.
 - After a failover or a move, each program reads its last minutes from the old log by itself, in the background. Programs of one heir share that only if they happen to checkpoint together.
 - A checkpoint costs two commits of the program's record instead of one, and a record with 64 points is about 60 KB before compression.
 - A fork's first point begins at its first checkpoint. A turn that it began before then is listed, and can be read only while recovery keeps its parent's past.

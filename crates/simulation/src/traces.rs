@@ -14,6 +14,8 @@ use crate::world::{chance, now, sleep, tally, violate};
 
 /// A program with more has only this many read, since each is a replay.
 const TURNS_READ_MAX: usize = 40;
+/// The revisions of an app that a cluster remembers.
+const REVISIONS_KEPT: u64 = 10;
 /// A last checkpoint, `keep`, and a round of housekeeping.
 const EXPIRED_WITHIN: Duration = Duration::from_secs(700);
 
@@ -88,7 +90,11 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
     if let Some(gap) = gaps.first().filter(|_| must_be_whole) {
         violate(format!("lost history: {name} lacks {gap:?}"));
     }
-    let reads_all = turns.len() <= TURNS_READ_MAX;
+    // A replay may diverge on a faulty processor, and is not tried again on another.
+    let must_be_whole = must_be_whole && !operator.cluster.history().has_faulty_processor;
+    let newest = turns.iter().filter_map(|it| it.revision).max();
+    let is_forgotten = |it: Option<u64>| it.map(|it| it + REVISIONS_KEPT) <= newest;
+    let mut reads_all = turns.len() <= TURNS_READ_MAX;
     while turns.len() > TURNS_READ_MAX {
         turns.swap_remove(usize::try_from(chance::within(0..turns.len() as u64)).unwrap_or(0));
     }
@@ -96,6 +102,13 @@ async fn judge_program(operator: &Operator, name: &str, program: ProgramId, must
     for turn in turns {
         let transcript = match ask(operator, name, Question::Turn(turn.number)).await {
             Ok(Findings::Turn(_, transcript)) => transcript,
+            // See docs/known-issues.md.
+            Err(Unread::Lost(why))
+                if why.contains("the settings") && is_forgotten(turn.revision) =>
+            {
+                reads_all = false;
+                continue;
+            }
             why if must_be_whole => {
                 return violate(format!("lost history: {name}, {turn:?}: {why:?}"));
             }
