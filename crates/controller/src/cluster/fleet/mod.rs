@@ -122,6 +122,14 @@ impl Fleet {
         let all = alive.clone().count();
         self.survivors.clear();
         alive.for_each(|it| *self.survivors.entry(it.site.clone()).or_insert(all) -= 1);
+        // First standbys are in other zones, if there are any.
+        let mut abroad = BTreeMap::new();
+        for (site, others) in &self.survivors {
+            *abroad.entry(site.zone.clone()).or_insert(all) -= all - others;
+        }
+        for (site, others) in self.survivors.iter_mut().filter(|_| abroad.len() > 1) {
+            *others = abroad[&site.zone];
+        }
     }
 
     pub fn extent(&self) -> Extent {

@@ -23,13 +23,21 @@ impl Site {
 pub struct Extent {
     racks: usize,
     zones: usize,
+    has_zone_of_one_rack: bool,
 }
 
 impl Extent {
     pub fn of<'a>(sites: impl Iterator<Item = &'a Site>) -> Self {
         let racks = BTreeSet::from_iter(sites);
         let zones = BTreeSet::from_iter(racks.iter().map(|it| &it.zone));
-        Self { racks: racks.len(), zones: zones.len() }
+        let is_one_rack = |zone| racks.iter().filter(|it| it.zone == zone).count() == 1;
+        let has_zone_of_one_rack = zones.iter().any(|it| is_one_rack((*it).clone()));
+        Self { racks: racks.len(), zones: zones.len(), has_zone_of_one_rack }
+    }
+
+    /// Whether there are several zones, and every program can have a standby in another rack of its own.
+    pub fn has_room_in_each_zone(self) -> bool {
+        self.zones > 1 && !self.has_zone_of_one_rack
     }
 
     /// The best that so many holders could do.
@@ -42,15 +50,14 @@ impl Extent {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Exposure {
     is_in_one_zone: bool,
-    /// How many stand in a rack, or a zone, where one of those before them does.
+    /// How many stand in a rack where one of those before them does. Two zones outlast the loss of either, so a
+    /// third counts for nothing.
     shared_racks: usize,
-    shared_zones: usize,
 }
 
 impl Exposure {
     fn new(holders: usize, racks: usize, zones: usize) -> Self {
-        let (shared_racks, shared_zones) = (holders - racks, holders - zones);
-        Self { is_in_one_zone: zones <= 1, shared_racks, shared_zones }
+        Self { is_in_one_zone: zones <= 1, shared_racks: holders - racks }
     }
 
     pub fn of<'a>(sites: impl Iterator<Item = &'a Site> + Clone) -> Self {
@@ -71,10 +78,5 @@ impl Exposure {
 
     pub fn of_racks_alone(self) -> Self {
         Self { shared_racks: self.shared_racks, ..Self::default() }
-    }
-
-    /// Two zones outlast the loss of either, so a third is not worth copying a program for.
-    pub fn is_much_worse_than(self, other: Self) -> bool {
-        Self { shared_zones: 0, ..self } > Self { shared_zones: 0, ..other }
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use driftwood_protocol::Boot;
 
 use super::Case;
-use crate::cluster::fleet::{Executor, Exposure, HEIRS_PER_EXECUTOR, Program};
+use crate::cluster::fleet::{Executor, Exposure, HEIRS_PER_EXECUTOR, Program, Site};
 
 /// What speaks against an executor. Fields are compared in order, and less is better.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +25,17 @@ struct Drawbacks {
     exposure: Exposure,
     is_cordoned: bool,
     was_slow: bool,
+    /// One standby outlasts the owner's zone. Another would double the bytes that cross zones, which clouds charge for.
+    is_second_abroad: bool,
     /// Owners of one rack that are near each other in the ring would otherwise overrun the same few heirs.
     has_its_share_of_the_rack: bool,
+}
+
+/// For comparing the places: `near` has the first standby in its owner's zone, and `far` has neither there.
+pub fn is_variant(name: &str) -> bool {
+    static VARIANT: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("DRIFTWOOD_FIRST_STANDBY").unwrap_or_default());
+    *VARIANT == name
 }
 
 impl<'a> Case<'a> {
@@ -38,13 +47,19 @@ impl<'a> Case<'a> {
         let staying = self.fleet.standbys_of(program).map(|(it, _)| it);
         let staying = self.owner.into_iter().chain(staying.filter(|it| Some(it.boot) != replaced));
         let sites = Vec::from_iter(staying.map(|it| &it.site));
-        // The first of two is sent the most, so it need not leave the zone. The second will.
         let is_first = sites.len() == 1;
-        let is_first_of_two = is_first && program.standbys_needed() == 2;
-        let counted = |it: Exposure| if is_first_of_two { it.of_racks_alone() } else { it };
-        let least = counted(self.fleet.extent().least_exposure(sites.len() + 1));
-        let none =
-            Drawbacks { confinement: least.confinement(), exposure: least, ..Drawbacks::default() };
+        let is_near_first = is_first && program.standbys_needed() == 2 && is_variant("near");
+        let counted = |it: Exposure| if is_near_first { it.of_racks_alone() } else { it };
+        let extent = self.fleet.extent();
+        let least = counted(extent.least_exposure(sites.len() + 1));
+        let is_abroad = |site: &Site| self.owner.is_some_and(|it| it.site.zone != site.zone);
+        let has_one_abroad = sites.iter().any(|it| is_abroad(it)) || is_near_first;
+        let none = Drawbacks {
+            confinement: least.confinement(),
+            exposure: least,
+            is_second_abroad: has_one_abroad && !extent.has_room_in_each_zone(),
+            ..Drawbacks::default()
+        };
         let (holdings_max, unready_max) = (self.fleet.holdings_max(), self.fleet.unready_max());
         let minds_queues = !is_first && replaced.is_none();
         let bequeather = self.owner.filter(|_| is_first);
@@ -62,6 +77,7 @@ impl<'a> Case<'a> {
                 lacks_cache: !it.vitals.has_cache,
                 is_cordoned: it.is_cordoned,
                 was_slow: it.history.was_slow,
+                is_second_abroad: has_one_abroad && is_abroad(&it.site) != is_variant("far"),
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,
                 has_twice_its_share: it.holdings() >= holdings_max,

@@ -1,4 +1,4 @@
-//! Gives a program that is awake two standbys, and a sleeper one, in other racks and another zone.
+//! Gives a program that is awake two standbys, and a sleeper one, in other racks. The first is in another zone.
 //!
 //! A standby is replaced by appointing one more, and dismissing the worst once none is still being seeded.
 //! So no program gives up a copy for the promise of a better one, and a newcomer that fails is simply the worst.
@@ -107,7 +107,7 @@ pub fn is_better(program: &Program, [new, old]: [Boot; 2], fleet: &Fleet, now: D
     let holders = Holders { program, fleet, now };
     let [with_new, with_old] = [new, old].map(|it| holders.exposure(old.boot, Some(it)));
     let has_room = new.holdings() < fleet.holdings_max() && !new.vitals.is_short_of_disk;
-    has_room && (with_old.is_much_worse_than(with_new) || holders.is_overburdened(old))
+    has_room && (with_old > with_new || holders.is_overburdened(old))
 }
 
 pub fn is_leaving(executor: &Executor) -> bool {
@@ -171,11 +171,10 @@ impl<'a> Holders<'a> {
     fn could_do_better(&self, worst: &'a Executor) -> bool {
         let count = self.standbys().count() + usize::from(self.program.record.owner().is_some());
         let least = self.fleet.extent().least_exposure(count);
-        self.exposure(worst.boot, Some(worst)).is_much_worse_than(least)
-            || self.is_overburdened(worst)
+        self.exposure(worst.boot, Some(worst)) > least || self.is_overburdened(worst)
     }
 
-    /// The first inherits, so it should be ready, outlive the owner's rack, and not inherit too much.
+    /// The first inherits, so it should be ready, outlive the owner's rack and zone, and not inherit too much.
     fn is_second_better(&self) -> bool {
         let mut standbys = self.standbys();
         let (Some(owner), Some(first), Some(second)) =
@@ -190,6 +189,7 @@ impl<'a> Holders<'a> {
                 is_leaving(host),
                 host.history.was_slow,
                 host.site == owner.site,
+                (host.site.zone == owner.site.zone) != crate::cluster::placer::is_variant("near"),
                 self.fleet.rack_share(owner, host.boot, true) + more
                     > self.fleet.rack_share_max(owner),
                 share,

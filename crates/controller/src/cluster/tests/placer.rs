@@ -51,13 +51,30 @@ fn programs_are_spread_over_zones_before_racks_and_each_has_holders_in_three_rac
 }
 
 #[test]
+fn the_first_standby_is_in_another_zone_and_the_second_in_the_owners_also_after_a_failover() {
+    let sites = ["z0/r0", "z1/r0", "z2/r0", "z0/r1", "z1/r1", "z2/r1", "z0/r2", "z1/r2", "z2/r2"];
+    let mut world = at_sites(&sites);
+    let names = start_all(&mut world, 18);
+    let zone = |executor: &str| executor[1..].parse::<u8>().unwrap() % 3;
+    for lost in [&[][..], &["e0"], &["e1", "e4", "e7"]] {
+        world.kill(lost);
+        world.pass(secs(2));
+        for name in &names {
+            let (home, standbys) = (zone(&world.owner(name)), world.inspect(name).standbys);
+            let are_at_home = Vec::from_iter(standbys.iter().map(|it| zone(it) == home));
+            assert_eq!(are_at_home, [false, true], "{name} without {lost:?}");
+        }
+    }
+}
+
+#[test]
 fn a_standby_moves_to_another_zone_once_there_is_one_and_back_to_another_rack_when_that_is_lost() {
     let mut world = at_sites(&["z0/r0", "z0/r0", "z0/r1"]);
     start_all(&mut world, 1);
     assert_eq!((world.owner("p0"), world.inspect("p0").standby), ("e0".into(), Some("e2".into())));
     world.boot("e3", "z1/r0");
     world.pass(secs(1));
-    assert_eq!(world.inspect("p0").standbys, ["e2", "e3"]);
+    assert_eq!(world.inspect("p0").standbys, ["e3", "e2"]);
     world.kill(&["e3"]);
     world.pass(secs(1));
     assert_eq!(world.inspect("p0").standbys, ["e2", "e1"]);
