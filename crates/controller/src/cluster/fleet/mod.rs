@@ -61,7 +61,7 @@ pub struct Fleet {
     next_id: ProgramId,
     indexes: Indexes,
     extent: Extent,
-    /// For each rack, how many executors would outlive it.
+    /// For each rack, how many executors may be first standbys of its programs.
     survivors: BTreeMap<Site, usize>,
     /// When the leader or some executor last wrote to the checkpoint store.
     store_written_at: Duration,

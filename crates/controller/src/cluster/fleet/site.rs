@@ -75,8 +75,4 @@ impl Exposure {
     pub fn confinement(self) -> (bool, bool) {
         (self.is_in_one_zone, self.shared_racks > 1)
     }
-
-    pub fn of_racks_alone(self) -> Self {
-        Self { shared_racks: self.shared_racks, ..Self::default() }
-    }
 }

@@ -10,8 +10,6 @@
 mod filter;
 mod score;
 mod spread;
-
-pub use self::spread::is_variant;
 mod why_not;
 mod wish;
 

@@ -31,13 +31,6 @@ struct Drawbacks {
     has_its_share_of_the_rack: bool,
 }
 
-/// For comparing the places: `near` has the first standby in its owner's zone, and `far` has neither there.
-pub fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("DRIFTWOOD_FIRST_STANDBY").unwrap_or_default());
-    *VARIANT == name
-}
-
 impl<'a> Case<'a> {
     pub(super) fn best_standby(
         &self,
@@ -48,12 +41,10 @@ impl<'a> Case<'a> {
         let staying = self.owner.into_iter().chain(staying.filter(|it| Some(it.boot) != replaced));
         let sites = Vec::from_iter(staying.map(|it| &it.site));
         let is_first = sites.len() == 1;
-        let is_near_first = is_first && program.standbys_needed() == 2 && is_variant("near");
-        let counted = |it: Exposure| if is_near_first { it.of_racks_alone() } else { it };
         let extent = self.fleet.extent();
-        let least = counted(extent.least_exposure(sites.len() + 1));
+        let least = extent.least_exposure(sites.len() + 1);
         let is_abroad = |site: &Site| self.owner.is_some_and(|it| it.site.zone != site.zone);
-        let has_one_abroad = sites.iter().any(|it| is_abroad(it)) || is_near_first;
+        let has_one_abroad = sites.iter().any(|it| is_abroad(it));
         let none = Drawbacks {
             confinement: least.confinement(),
             exposure: least,
@@ -72,19 +63,21 @@ impl<'a> Case<'a> {
         let able = former.into_iter().chain(self.ring()).filter(|it| self.obstacle(it).is_none());
         let scored = able.scan(0, |flawless, it| {
             let lacks_copy = former.is_none_or(|former| former.boot != it.boot);
-            let exposure = counted(Exposure::of(sites.iter().copied().chain([&it.site])));
+            let exposure = Exposure::of(sites.iter().copied().chain([&it.site]));
             let drawbacks = (*flawless < HEIRS_PER_EXECUTOR).then(|| Drawbacks {
                 lacks_cache: !it.vitals.has_cache,
                 is_cordoned: it.is_cordoned,
                 was_slow: it.history.was_slow,
-                is_second_abroad: has_one_abroad && is_abroad(&it.site) != is_variant("far"),
+                is_second_abroad: has_one_abroad && is_abroad(&it.site),
                 has_failed: program.has_failed_as_standby(it.boot, self.now),
                 is_short_of_disk: it.vitals.is_short_of_disk,
                 has_twice_its_share: it.holdings() >= holdings_max,
                 confinement: exposure.confinement(),
                 is_swamped: minds_queues && lacks_copy && it.unready().len() >= unready_max,
                 exposure,
+                // Seconds have only the owner's zone to spread over, so hardly any would be under the cap.
                 has_its_share_of_the_rack: lacks_copy
+                    && (!has_one_abroad || is_abroad(&it.site))
                     && self.owner.is_some_and(|of| {
                         self.fleet.rack_share(of, it.boot, is_first) >= rack_share_max
                     }),

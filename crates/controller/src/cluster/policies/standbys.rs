@@ -189,7 +189,7 @@ impl<'a> Holders<'a> {
                 is_leaving(host),
                 host.history.was_slow,
                 host.site == owner.site,
-                (host.site.zone == owner.site.zone) != crate::cluster::placer::is_variant("near"),
+                host.site.zone == owner.site.zone,
                 self.fleet.rack_share(owner, host.boot, true) + more
                     > self.fleet.rack_share_max(owner),
                 share,
