@@ -46,3 +46,19 @@ A standby that is only 16 MB behind is still sent what it lacks in order. Otherw
 
 Its layers are a few kilobytes, so a base came within a millisecond, and no fault ever met a standby without one. A third of the runs with random faults now have bases take seconds.
 `SecondLoss` takes one standby or both, waits until a new one is usable, and then takes the owner, with the store out in half of the seeds.
+
+## Measured
+
+`benchmarks/stall.py --cases second:5` loses a rack of two executors in eight, and a third executor 5 s later. It has 128 heaps of 12 to 38 MB, on links of 300 Mbit/s. Times count from the first loss. Neither build had rarer drafts.
+
+| | Before, one run | After, two runs |
+|---|---|---|
+| Every program has two standbys that can take over | 36 s | 15; 12 s |
+| Every program has one whole standby | 16 s | **30; 30 s** |
+| And two | 36 s | 35; 41 s |
+| Worst stall | 0.45 s | 0.50; 0.51 s |
+
+In the second run's logs, the rack's 400 MB of newest parts took about 5 s, and those of the second loss 6 s more. Hardly a base was sent meanwhile.
+
+**The first whole standby comes later.** A program that has none no longer goes ahead of one that has, since that was the urgency. It matters only if the store is out too. To order the bases' queue by that is the next step.
+This rig shows no gain in the stall, since few of its programs were left without any standby. A full rack was not run, and neither was this rig with the store out.
