@@ -17,16 +17,16 @@ All three are in the commit "Build three places for a program's standbys among z
 sudo DRIFTWOOD_FIRST_STANDBY=near benchmarks/stall.py . --cases zone --programs 72 --heap-mb 8 16
 ```
 
-Nine executors stand in three zones, of which one is lost with the leader and a node of every other role. **Each row is one run, on cores that other work was using.** Bytes were counted for 15 s.
+Nine executors stand in three zones, of which one is lost with the leader and a node of every other role. **The last row has two runs and the others one, on cores that other work was using.** Bytes were counted for 15 s.
 
 | First; second | Bytes across zones, an event | Worst stall | Until each had two usable standbys; two ready ones |
 |---|---|---|---|
 | `near`: the owner's zone; another | 1,240 | 1.46 s | 4; 16 s |
 | `far`: another; another | 2,493 | 1.86 s | 4; 16 s |
-| **Another; the owner's** | 1,015 | 1.79 s | 4; 11 s |
+| **Another; the owner's** | 1,015 and 987 | 1.79 and 1.42 s | 4; 11 s, both times |
 
-The first and the last row send the same drafts abroad once, so the difference between their bytes is chance. **Their stalls are not settled.** All of `near`'s lead is in reading the journal, which took its slowest heirs 0 to 80 ms, and the others' 290 to 410.
-We know of no way in which a standby's place could cause that, and suspect the lost journal node. It needs more runs, on an idle machine.
+The first and the last row send the same drafts abroad once, so the difference between their bytes is chance. **These runs show no difference in the stall.** `near` seemed to lead at first, all of it in reading the journal: 0 to 80 ms for its slowest heirs, against 290 to 410.
+But in the last row's second run that took 0 to 30 ms. We suspect the lost journal node, and did not trace it.
 
 The last was chosen by reasoning. Since both standbys get the same drafts, being first only means being the heir. With `near`, a rack's programs go to the rest of its own zone: 80 of 300 executors, not 200. And when a zone is lost, every heir is a second standby, whose idle cores set no limit on how rare drafts may be.
 
