@@ -30,7 +30,7 @@ A sleeper drops the frame and stays asleep, since its wake attaches again. It is
 
 Three things must not wait behind a message.
 
-- **A pong.** Python's `websockets` closes a connection whose pong is 20 s late, and the message would be lost with it. Letting the message in when a pong comes would admit every waiting user each 20 s, whatever the capacity. So the guest gets a copy of the pong at once, by a record of its own.
+- **A pong.** Python's `websockets` closes a connection whose pong is 20 s late, and the message would be lost with it. Letting the message in when a pong comes would admit every waiting user each 20 s, whatever the capacity. So the host answers the ping at once, by a record of its own. Copying the user's pong ahead [was not enough](bugs/waiting-message-was-lost-to-a-ping-timeout.md).
 - **A parent's call or a claim,** since a program takes a lower serial for a repeat. They bring the requests before them in.
 - **Speech.** Each piece is a turn. A message within 150 ms of the last, or beside a busy raw connection, goes on with what was admitted. Under a quota it does not, or a client in a tight loop would escape it.
 

@@ -528,3 +528,4 @@ The independent reviews that found these were made by models.
 - [A zombie whose clock stood still could outlast its fence](zombie-with-a-stopped-clock-outlasted-its-fence.md)
 - [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
+- [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)

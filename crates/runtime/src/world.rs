@@ -22,8 +22,10 @@ pub enum Input {
     /// From an anchor.
     Frame(StreamId, Frame),
     /// A frame that waits behind a message of the same stream, and will be delivered after it. If it is
-    /// a WebSocket's pong, the guest gets a copy now, so that its keep-alive does not give the user up.
+    /// a WebSocket's pong, and the host does not know the ping, the guest gets a copy now.
     Delayed(StreamId, Frame),
+    /// This user's input waits, so the host answers the guest's last ping in its place.
+    Unheard(StreamId),
     /// The anchor at which to open streams from now on. While there is none, they wait. So does an
     /// effect that this anchor has turned away, until the route is given again.
     Route(Option<Boot>),

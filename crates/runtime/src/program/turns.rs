@@ -1,5 +1,6 @@
 //! What an embedder can ask about turns. `recorder/turns.rs` defines them.
 
+use driftwood_protocol::StreamId;
 use driftwood_protocol::trace::Transcript;
 use driftwood_protocol::turn::{Cause, Turn};
 
@@ -29,6 +30,16 @@ impl Program {
     /// Inputs that have been delivered count only after the next [`Self::run`].
     pub fn turn_begun_by(&self, input: &Input) -> Option<Cause> {
         self.recorder.lock().turn_begun_by(input)
+    }
+
+    /// Answers the guest's ping on a stream whose input waits, so that its keep-alive does not close that with
+    /// the input unread. Returns whether the next [`Self::run`] has a new pong to admit.
+    pub fn answer_ping(&mut self, stream: StreamId) -> bool {
+        let (recorder, input) = (&mut *self.recorder.lock(), Input::Unheard(stream));
+        let is_due =
+            recorder.state.host.net.streams.awaits_pong(stream) && !recorder.inbox.contains(&input);
+        recorder.inbox.extend(is_due.then_some(input));
+        is_due
     }
 
     /// From now on an alarm that would begin a turn waits for [`Self::allow_alarm`].

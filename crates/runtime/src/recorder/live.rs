@@ -169,6 +169,13 @@ impl Recorder {
                 Input::Delayed(id, frame) => {
                     Ok(streams.early_pong(*id, frame).map(Record::Network))
                 }
+                Input::Unheard(id) => {
+                    if let Some((key, pong)) = self.state.host.net.streams.take_pong(*id) {
+                        self.hold_still(false);
+                        self.admit_own(Record::Network(Arrival::EarlyPong(key, &pong)));
+                    }
+                    continue;
+                }
                 Input::Route(route) => Ok(streams.deduplicate_route(*route).map(Record::Network)),
                 Input::AnchorLost(anchor) => {
                     Ok(streams.deduplicate_loss(*anchor).map(Record::Network))

@@ -238,6 +238,33 @@ fn a_pong_that_waits_behind_a_message_is_copied_ahead_and_begins_no_turn() {
 }
 
 #[test]
+fn the_host_answers_a_ping_once_for_a_user_whose_input_waits_unless_the_user_has() {
+    let guest = &mut ScriptedGuest::new();
+    let (user, fd) = open_websocket(guest);
+    assert!(!guest.program.answer_ping(user));
+    for payload in *b"ab" {
+        let ping = [0x89, 1, payload];
+        guest.queue_call("fd_write", &[fd, IOVEC, 1, OUT], (DATA, 3), &ping);
+        guest.outcome().unwrap().unwrap();
+        guest.run_until_idle();
+        let pong = [0x8a, 0x81, 0, 0, 0, 0, payload];
+        if payload == b'a' {
+            assert_eq!([(); 2].map(|()| guest.program.answer_ping(user)), [true, false]);
+        } else {
+            guest.peer(user).sender.write(&pong);
+        }
+        guest.run_until_idle();
+        guest.start_read(fd);
+        let page = guest.outcome().unwrap().unwrap();
+        assert_eq!(page.bytes(DATA, page.word(OUT)), pong);
+        assert!(!guest.program.answer_ping(user));
+        assert_turn(guest, 1, Request, FINISHED);
+    }
+    guest.peer(user).sender.write(b"\x01\x01c");
+    assert_eq!(guest.read(fd).unwrap(), "\x01\x01c");
+}
+
+#[test]
 fn an_input_can_be_asked_about_before_it_is_admitted_and_a_repeat_begins_no_turn() {
     let guest = &mut ScriptedGuest::new();
     let (user, _) = open_websocket(guest);

@@ -388,9 +388,17 @@ impl Live {
             && (!is_idle || program.exit_code().is_some() || self.entrance.holds_up_exchange(now))
         {
             self.let_in(program, world);
-            if matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync) {
-                self.phase = Phase::Runnable;
-            }
+            self.end_rest();
+        }
+        let is_asking = self.handover.as_ref().is_some_and(|it| it.is_asking());
+        if !self.is_withholding() && !is_asking && self.entrance.answer_pings(program) {
+            self.end_rest();
+        }
+    }
+
+    fn end_rest(&mut self) {
+        if matches!(self.phase, Phase::Resting(step) if step != Step::AwaitingSync) {
+            self.phase = Phase::Runnable;
         }
     }
 

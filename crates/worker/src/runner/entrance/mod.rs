@@ -3,6 +3,7 @@
 //! Nothing that waits here is journaled or acknowledged. So after a crash or a move it comes again from
 //! its anchor, like any frame that was on its way.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use driftwood_protocol::turn::{Cause, Turn};
@@ -72,6 +73,12 @@ impl Entrance {
     /// Whether the stream's next frame would wait behind another.
     pub fn holds(&self, stream: StreamId) -> bool {
         self.waiting.iter().any(|(other, _)| *other == stream)
+    }
+
+    /// A user's pong would wait too, and one who has left sends none. Returns whether the program must run.
+    pub fn answer_pings(&self, program: &mut Program) -> bool {
+        let streams = BTreeSet::from_iter(self.waiting.iter().map(|(stream, _)| *stream));
+        streams.into_iter().filter(|stream| program.answer_ping(*stream)).count() > 0
     }
 
     fn begins_new_work(

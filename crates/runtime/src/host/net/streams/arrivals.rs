@@ -247,6 +247,7 @@ impl Streams {
         let before = receiver.progress();
         receiver.handle_data(before.offset, bytes).map_err(|_| InvalidArrival)?;
         dialogue.iter_mut().for_each(|dialogue| dialogue.handle_input(bytes));
+        self.pings.get_mut(&key).into_iter().for_each(|it| it.handle_input(bytes));
         self.observe_data(key, before.offset, bytes);
         self.skip_repeated(key, before, bytes);
         self.outgoing.closed.handle_change(key);

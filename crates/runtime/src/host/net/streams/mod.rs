@@ -28,7 +28,7 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftwood_http::websocket::FramePart;
-use driftwood_http::websocket::frame::CLOSE;
+use driftwood_http::websocket::frame::{CLOSE, PING};
 use driftwood_protocol::link::Serials;
 use driftwood_protocol::stream::{Claim, Ending, Failure, Opening};
 use driftwood_protocol::{Boot, FormatLevel, Frame, Offset, Serial, StreamId};
@@ -102,7 +102,7 @@ pub(crate) enum Arrival<'a> {
     MoveAnswer(Key),
     /// The connection that the guest waits for has been made.
     Dialled(Key),
-    /// A copy of a user's pong, which itself waits behind a message.
+    /// A pong for a user whose own waits behind a message, or will never come.
     EarlyPong(Key, &'a [u8]),
     /// This cancellation of an answer is about to lose its anchor, and goes to another.
     ResendCancel(Key),
@@ -137,6 +137,8 @@ pub(crate) struct Streams {
     is_held: bool,
     parents_calls: ParentsCalls,
     resumables: Resumables,
+    /// The guest's pings since it was loaded, for users whose messages wait. No replay depends on them.
+    pings: BTreeMap<Key, pings::Pings>,
     observer: observer::Observer,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.
     touched: BTreeSet<StreamId>,
@@ -261,6 +263,10 @@ impl Streams {
             let mut user = self.resumables.open.get_mut(&key);
             dialogue.handle_output(bytes, |part| {
                 user.iter_mut().for_each(|user| user.pings.handle_output(&part));
+                if matches!(part, FramePart::Header(it) if it.opcode == PING) {
+                    self.pings.entry(key).or_default();
+                }
+                self.pings.get_mut(&key).into_iter().for_each(|it| it.handle_output(&part));
                 has_content |= matches!(part, FramePart::Header(it) if it.opcode < CLOSE);
             });
         }
@@ -294,6 +300,7 @@ impl Streams {
         self.observe_end(key);
         self.parents_calls.handle_end(key);
         self.resumables.handle_end(key);
+        self.pings.remove(&key);
         self.remove_closed(key);
         if let Some(stream) = self.all.remove(&key) {
             self.leave_anchor(stream.place, final_frame);
@@ -359,7 +366,7 @@ convert!(struct Streams as stored::Streams {
     all, last_key, serials, route = outgoing, backlog, refusing, is_held, parents_calls, resumables,
 } without {
     observer, placed, touched, final_frames, has_spoken_since_answer, has_acted_since_question,
-    writes_to_users, raw_bytes_written
+    writes_to_users, raw_bytes_written, pings
 } then Self::indexed);
 
 /// Loading.

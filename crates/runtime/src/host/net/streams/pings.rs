@@ -1,7 +1,8 @@
-//! Answers a WebSocket server's pings for a user who is absent, so that its keep-alive lets the user come back.
+//! Answers a WebSocket server's pings for a user who is absent, or whose message waits for admission, so
+//! that its keep-alive does not give the user up.
 //!
-//! The pongs are no part of the stream, and have no offsets. The user answers the same pings once it is
-//! back, and RFC 6455 has a server ignore pongs that it does not wait for.
+//! The pongs are no part of the stream, and have no offsets. The user's own answers to the same pings come
+//! later, and RFC 6455 has a server ignore pongs that it does not wait for.
 
 use driftwood_http::websocket::FramePart;
 use driftwood_http::websocket::frame::{CONTROL_PAYLOAD_MAX, PING, PONG, masked_control};
@@ -44,6 +45,19 @@ impl Pings {
         let pong = masked_control(PONG, &self.payload.take_if(|_| is_due)?, [0; 4]);
         self.unread_pong_bytes += pong.len() as u64;
         Some(pong)
+    }
+
+    /// Forgets the last ping if the user's next `bytes` begin with its answer.
+    pub fn handle_input(&mut self, bytes: &[u8]) {
+        if let [first, _, a, b, c, d, ..] = *bytes
+            && first & 0x0f == PONG
+        {
+            self.payload.take_if(|it| bytes.starts_with(&masked_control(PONG, it, [a, b, c, d])));
+        }
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.payload.is_some() && self.missing_bytes == 0
     }
 
     fn checked(self) -> Result<Self, Malformed> {

@@ -9,6 +9,7 @@ use driftwood_protocol::stream::{Opening, Receiver, ReceiverState};
 use driftwood_protocol::turn::Cause;
 use driftwood_protocol::{Frame, StreamId};
 
+use super::pings::Pings;
 use super::{Arrival, InvalidArrival, Key, Streams};
 use crate::format::{Convert, Malformed, stored};
 use crate::host::net::dialogue::Dialogue;
@@ -57,8 +58,21 @@ impl Streams {
             .fold(self.raw_bytes_written, u64::wrapping_add)
     }
 
-    /// A copy of `frame`, if that is a user's pong and the guest could read it at once. The pong itself waits
-    /// behind a message, and RFC 6455 has a server ignore one that it does not wait for.
+    /// Whether the guest waits for a pong on this stream, and could read one at once.
+    pub fn awaits_pong(&self, id: StreamId) -> bool {
+        self.key_of(id).is_some_and(|key| {
+            self.pings.get(&key).is_some_and(Pings::is_unanswered) && self.get(key).awaits_frame()
+        })
+    }
+
+    /// The host's answer to that ping, once.
+    pub fn take_pong(&mut self, id: StreamId) -> Option<(Key, Vec<u8>)> {
+        let key = self.key_of(id).filter(|_| self.awaits_pong(id))?;
+        Some((key, self.pings.get_mut(&key)?.poll_pong(0)?))
+    }
+
+    /// A copy of `frame`, if that is a user's pong and the guest could read it at once. It is needed only for a
+    /// ping from before the checkpoint that was loaded, which the host does not know.
     pub fn early_pong<'a>(&self, id: StreamId, frame: &'a Frame) -> Option<Arrival<'a>> {
         let (Frame::Data { bytes, .. }, key) = (frame, self.key_of(id)?) else { return None };
         let is_pong = Header::parse(bytes).is_some_and(|it| {
@@ -69,7 +83,8 @@ impl Streams {
                 && is_short
                 && it.mask.is_some()
         });
-        (is_pong && self.get(key).awaits_frame()).then_some(Arrival::EarlyPong(key, bytes))
+        (is_pong && !self.pings.contains_key(&key) && self.get(key).awaits_frame())
+            .then_some(Arrival::EarlyPong(key, bytes))
     }
 
     /// It is no part of the stream, and has no offset.
