@@ -3,7 +3,7 @@
 import { carryOut } from "./api.js";
 
 const TOAST_MS = 6000;
-const SVG_TAGS = new Set(["svg", "line", "polyline", "text"]);
+const SVG_TAGS = new Set(["svg", "line", "polyline", "rect", "text"]);
 
 export const byId = (id) => document.getElementById(id);
 

@@ -21,6 +21,7 @@ const PASSING = new Set(["pending", "unavailable", "overloaded"]);
  * @typedef {object} Options
  * @property {(signal: AbortSignal, last: T | undefined) => Promise<T>} [read] In place of one GET of JSON.
  * @property {boolean} [isSearch]
+ * @property {(value: T) => boolean} [isFinal] Whether an answer stays true, so that it is not asked for again. Then so does a refusal.
  */
 
 /** @template T */
@@ -35,8 +36,8 @@ export class Fact {
   #wanted = new AbortController();
 
   /** @param {string} path @param {Options<T>} options */
-  constructor(path, { read = async (signal) => (await call(path, { signal })).json(), isSearch = false }) {
-    this.#poll(read, isSearch);
+  constructor(path, { read = async (signal) => (await call(path, { signal })).json(), isSearch = false, isFinal }) {
+    this.#poll(read, isSearch, isFinal);
   }
 
   /** Whether the value may have stopped being true, or there is none though it is time for one. */
@@ -57,8 +58,8 @@ export class Fact {
     this.#wanted.abort();
   }
 
-  /** @param {Options<T>["read"]} read @param {boolean} isSearch @returns {Promise<void>} */
-  async #poll(read, isSearch) {
+  /** @param {Options<T>["read"]} read @param {boolean} isSearch @param {Options<T>["isFinal"]} isFinal @returns {Promise<void>} */
+  async #poll(read, isSearch, isFinal) {
     const wanted = this.#wanted.signal;
     while (!wanted.aborted) {
       const askedAt = Date.now();
@@ -69,7 +70,7 @@ export class Fact {
         [this.error, this.#toldAt] = [undefined, Date.now()];
         const tookMs = isSearch ? this.#toldAt - askedAt : 0;
         restMs += Math.min(SEARCH.restFactor * tookMs, SEARCH.restMsMax);
-        this.#dueAt = this.#toldAt + restMs + tookMs + PATIENCE_MS;
+        this.#dueAt = isFinal?.(this.value) ? Infinity : this.#toldAt + restMs + tookMs + PATIENCE_MS;
       } catch (error) {
         this.error = error;
         if (this.refusal && !PASSING.has(this.refusal)) this.value = undefined;
@@ -77,6 +78,7 @@ export class Fact {
       if (!wanted.aborted) redraw();
       // A token's role never changes, and each refusal takes a place in the audit log.
       if (this.refusal === "forbidden") return;
+      if (this.#dueAt === Infinity || (isFinal && this.refusal && !PASSING.has(this.refusal))) return;
       await new Promise((resolve) => setTimeout(resolve, restMs));
     }
   }

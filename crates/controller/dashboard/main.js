@@ -1,4 +1,4 @@
-// Draws the page that the address names: `#cluster`, `#program=NAME`, or else a search for programs.
+// Draws the page that the address names: `#cluster`, `#program=NAME` with or without `&turn=N`, or else a search for programs.
 
 import { token } from "./api.js";
 import { plot } from "./charts.js";
@@ -32,7 +32,7 @@ function draw() {
   const nodes = know("nodes");
   show(byId("problems"), problems(status, nodes.value ?? []));
   if (nodes.value) plot(nodes.value);
-  if (page === "program") program.draw(name, nodes);
+  if (page === "program") program.draw(name, address, nodes);
   if (page === "overview") overview.draw(address, status, nodes);
   if (page === "programs") programs.draw(address);
 }

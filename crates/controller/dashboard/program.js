@@ -1,9 +1,11 @@
-// One program: where it is, where it has been, and what it prints.
+// One program: its turns, where it is, where it has been, and what it prints.
 
 import { badge, badges, byId, command, count, faint, grid, h, show, size, table, time } from "./dom.js";
 import { know } from "./facts.js";
 import { Output } from "./output.js";
 import { caveat, present } from "./present.js";
+import * as turn from "./turn.js";
+import * as turns from "./turns.js";
 
 /** @import { Fact } from "./facts.js" */
 /** @import { Inspection, Node, Stream, Variant } from "./views.js" */
@@ -19,16 +21,22 @@ byId("program-facts").addEventListener("submit", (event) => {
   command(`migrate ${name}`, `${pathOf(name)}/migrate?id=${id}`, { to: form.querySelector("select").value || null, from_epoch: Number(epoch) });
 });
 
-/** @param {string} name @param {Fact<Node[]>} nodes @returns {void} */
-export function draw(name, nodes) {
+/** @param {string} name @param {URLSearchParams} address @param {Fact<Node[]>} nodes @returns {void} */
+export function draw(name, address, nodes) {
   /** @type {Fact<Inspection>} */
   const fact = know(pathOf(name));
   const program = fact.value;
   show(byId("program-title"), name, program && !fact.isOld ? badges(program) : null);
   if (fact.refusal === "not_found") show(byId("program-facts"), h("p", {}, "No program has this name. ", h("a", { href: "#" }, "See all programs.")));
   else present(byId("program-facts"), fact, (it) => [overview(it), migration(it, nodes.value ?? [])]);
-  byId("program-details").hidden = !program;
-  if (!program) return ["incarnations", "streams", "logs-caveat", "logs"].forEach((id) => byId(id).replaceChildren());
+  const number = Number(address.get("turn"));
+  const isTurn = Number.isSafeInteger(number) && number > 0;
+  byId("turn").hidden = !program || !isTurn;
+  byId("program-details").hidden = !program || isTurn;
+  if (byId("turn").hidden) ["turn-caveat", "turn-body"].forEach((id) => byId(id).replaceChildren());
+  else turn.draw(name, pathOf(name), program.id, number);
+  if (byId("program-details").hidden) return ["turns", "older-turns", "incarnations", "streams", "logs-caveat", "logs"].forEach((id) => byId(id).replaceChildren());
+  turns.draw(name, pathOf(name), program.id, address);
   present(byId("incarnations"), fact, incarnations);
 
   // Only its executor knows these, and between two executors there is none to ask.

@@ -67,3 +67,57 @@ export interface Stream {
   received_bytes: number;
   sent_bytes: number;
 }
+
+export type Text = string | { base64: string };
+
+export interface TurnList {
+  turns: Turn[];
+  missing: Missing[];
+  more: boolean;
+}
+
+export interface Missing {
+  first: number;
+  last: number | null;
+  why: string;
+}
+
+/** What was said is there only in a turn that has been read. */
+export interface Turn {
+  turn: number;
+  at: string;
+  cause: string;
+  ms: number | null;
+  revision: number | null;
+  incomplete?: boolean;
+  left_behind?: boolean;
+  calls: Call[];
+  logs?: Text;
+  messages?: Message[];
+}
+
+export interface Message {
+  incoming: boolean;
+  connection: number;
+  kind: string;
+  head?: Text;
+  body: Text;
+}
+
+export interface Call {
+  method: string;
+  url: string;
+  key: string;
+  status: number | null;
+  start_ms: number;
+  ms: number | null;
+  request_head?: Text;
+  request?: Text;
+  response_head?: Text;
+  response?: Text;
+}
+
+export interface Replaying {
+  percent: number;
+  reading: string;
+}

@@ -13,10 +13,11 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 17] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
+    asset!("bodies.js", "text/javascript"),
     asset!("charts.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("facts.js", "text/javascript"),
@@ -27,6 +28,9 @@ const FILES: [(&str, &str, &str); 13] = [
     asset!("program.js", "text/javascript"),
     asset!("programs.js", "text/javascript"),
     asset!("sign-in.js", "text/javascript"),
+    asset!("streamed.js", "text/javascript"),
+    asset!("turn.js", "text/javascript"),
+    asset!("turns.js", "text/javascript"),
 ];
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

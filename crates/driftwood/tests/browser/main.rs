@@ -93,6 +93,11 @@ fn the_dashboard_shows_and_acts_on_only_the_program_that_it_names() -> Result<()
     browse("program_page.mjs", &cluster).map(drop)
 }
 
+#[test]
+fn the_dashboard_shows_each_turn_with_its_calls_and_keeps_text_as_text() -> Result<()> {
+    browse("turns_page.mjs", &Cluster::builder(DRIFTWOOD).up()?).map(drop)
+}
+
 fn chat_with_the_template(language: &str) -> Result<()> {
     browse_with("template_page.mjs", &Cluster::builder(DRIFTWOOD).up()?, language).map(drop)
 }
