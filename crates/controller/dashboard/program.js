@@ -33,7 +33,7 @@ export function draw(name, address, nodes) {
   const isTurn = Number.isSafeInteger(number) && number > 0;
   byId("turn").hidden = !program || !isTurn;
   byId("program-details").hidden = !program || isTurn;
-  if (byId("turn").hidden) ["turn-caveat", "turn-body"].forEach((id) => byId(id).replaceChildren());
+  if (byId("turn").hidden) ["turn-caveat", "turn-body", "going-back"].forEach((id) => byId(id).replaceChildren());
   else turn.draw(name, pathOf(name), program.id, number);
   if (byId("program-details").hidden) return ["turns", "older-turns", "incarnations", "streams", "logs-caveat", "logs"].forEach((id) => byId(id).replaceChildren());
   turns.draw(name, pathOf(name), program.id, address);

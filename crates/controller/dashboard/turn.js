@@ -4,6 +4,7 @@ import { call } from "./api.js";
 import { body } from "./bodies.js";
 import { byId, faint, h, show, table } from "./dom.js";
 import { know } from "./facts.js";
+import { controls } from "./going-back.js";
 import { caveat } from "./present.js";
 import { link, marks, outcome, timeline, took } from "./turns.js";
 
@@ -20,6 +21,8 @@ export function draw(name, path, id, number) {
   const [earlier, later] = [listed.find((it) => it.turn < number), listed.find((it) => it.turn > number)];
   const step = (/** @type {Turn} */ to, /** @type {string} */ text) => (to ? h("a", { href: link(name, { turn: to.turn }) }, text) : null);
   show(byId("turn-title"), `Turn ${number}`, h("nav", {}, h("a", { href: link(name) }, "All turns"), step(earlier, "Earlier"), step(later, "Later")));
+  const isKept = !around.isOld && listed.some((it) => it.turn === number && !it.left_behind);
+  show(byId("going-back"), isKept ? controls({ name, path, id, turn: number }) : null);
   if (!around.value && !around.error) return void byId("turn-body").replaceChildren();
 
   // Each reading is a replay and a line in the audit log, so a turn is read again only once it has finished.

@@ -13,7 +13,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 17] = [
+const FILES: [(&str, &str, &str); 18] = [
     ("/", "text/html", include_str!("../../dashboard/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
@@ -21,6 +21,7 @@ const FILES: [(&str, &str, &str); 17] = [
     asset!("charts.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("facts.js", "text/javascript"),
+    asset!("going-back.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
     asset!("output.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),

@@ -87,6 +87,19 @@ await withPage({ width: 1200, height: 900 }, async (page) => {
       assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 400);
     },
 
+    async "a program is forked and rewound from a turn's page"() {
+      page.on("dialog", (dialog) => dialog.accept(dialog.defaultValue()));
+      await view(`&turn=${last}`);
+      await page.locator("#turn-title").getByText(`Turn ${last}`).waitFor();
+      await page.getByRole("button", { name: "Fork before this turn" }).click();
+      await page.locator("#program-title").getByText(`a-before-${last}`).waitFor();
+      assert.ok(ask("inspect", `a-before-${last}`).held);
+      await view(`&turn=${failed}`);
+      await page.getByRole("button", { name: "Rewind to before this turn" }).click();
+      await page.getByText(/^rewind a: done.* with 2 calls/).waitFor();
+      await page.locator("#turns tr", { has: turnLink(last) }).getByText("left behind").waitFor();
+    },
+
     async "a turn that is not kept says so, and shows no other"() {
       await view("&turn=9999");
       await page.locator("#turn-caveat").getByText(/^Unknown: /).waitFor();
