@@ -36,6 +36,9 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     (r#"POST /v1/programs/chat%2Fnew/tickets {"ttl":"1h"}"#, Starter, false),
     ("GET /v1/programs/p/streams", Starter, false),
     ("GET /v1/programs/p/turn", Starter, false),
+    ("GET /v1/programs/p/turns", Starter, false),
+    ("GET /v1/programs/p/turns/1", Starter, false),
+    (r#"POST /v1/programs/p/rewind {"before":"x"}"#, Starter, false),
     ("POST /v1/programs/p/copy", Starter, false),
     ("GET /v1/programs/p/logs", Starter, false),
     ("PUT /v1/secrets/K?program=p", Starter, false),
@@ -83,6 +86,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("DELETE /v1/tokens/x", Admin, false),
     ("GET /v1/audit", Admin, false),
     ("PUT /v1/quotas/other", Admin, false),
+    ("PATCH /v1/quotas/other", Admin, false),
     ("DELETE /v1/programs/p", Starter, false),
 ];
 
