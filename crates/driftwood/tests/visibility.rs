@@ -189,7 +189,11 @@ fn a_trap_in_the_cluster_happens_again_in_a_replay() -> Result<()> {
         cluster.command().args(["replay", "d1"]).env("XDG_CACHE_HOME", cluster.dir()).output()?;
     let complaint = String::from_utf8(output.stderr)?;
     assert!(!output.status.success() && complaint.contains("stumble"), "{complaint}");
-    assert_eq!(output.stdout, b"last words");
+    // On a slow machine a checkpoint is stored during the loop, and the replay begins there.
+    let inspection: Value = serde_json::from_str(&cluster.cli(&["inspect", "d1", "--json"])?)?;
+    let layers = inspection["history"]["latest"]["checkpoint"]["layers"].as_array();
+    let expected = if layers.context("no layers")?.is_empty() { "last words" } else { "" };
+    assert_eq!(output.stdout, expected.as_bytes());
     Ok(())
 }
 
