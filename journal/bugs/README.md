@@ -280,6 +280,8 @@ The independent reviews that found these were made by models.
 - [A closed call to a full child was dropped](a-closed-call-to-a-full-child-was-dropped.md)
 - [A closed request dies with its anchor](a-closed-request-dies-with-its-anchor.md)
 - [A stop gave up closed requests in an outage](a-stop-gave-up-closed-requests-in-an-outage.md)
+- [One long turn made an idle executor refuse](one-long-turn-made-an-idle-executor-refuse.md)
+- [A test of `replay` raced the first checkpoint](a-test-of-replay-raced-the-first-checkpoint.md)
 - [`status` was green before long sleepers' copies were counted](status-was-green-before-copies-were-counted.md)
 - [A command hung at a follower that had lost the leader](a-command-hung-at-a-follower.md)
 - [A cut input looked whole to a function in a pipeline, and a hash lost its digest](a-cut-input-of-a-stream-looked-whole.md)

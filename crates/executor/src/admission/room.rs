@@ -69,7 +69,7 @@ pub struct Appetite {
     /// Sums over its last turns, in which each counts for less than the next.
     past_turns: f64,
     past_cpu_s: f64,
-    past_time_s: f64,
+    past_cores: f64,
 }
 
 /// The executor's side.
@@ -115,7 +115,7 @@ impl Appetite {
     }
 
     fn cores_per_turn(&self) -> f64 {
-        if self.past_turns > 0.0 { self.past_cpu_s / self.past_time_s } else { UNKNOWN_CORES }
+        if self.past_turns > 0.0 { self.past_cores / self.past_turns } else { UNKNOWN_CORES }
     }
 
     fn cpu_s_per_turn(&self) -> f64 {
@@ -199,7 +199,8 @@ impl Room {
             let took = (place.ran_at.min(now) - place.began_at).max(WINDOW);
             app.past_turns = app.past_turns * old + 1.0;
             app.past_cpu_s = app.past_cpu_s * old + place.cpu.as_secs_f64();
-            app.past_time_s = app.past_time_s * old + took.as_secs_f64();
+            // Each turn counts the same, or one long computation would outweigh hundreds of short turns.
+            app.past_cores = app.past_cores * old + place.cpu.div_duration_f64(took);
         }
     }
 

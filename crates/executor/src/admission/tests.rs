@@ -143,6 +143,18 @@ fn a_burst_of_turns_far_dearer_than_the_apps_last_does_not_swamp_the_cores() {
 }
 
 #[test]
+fn one_long_computation_does_not_make_an_idle_executor_keep_cheap_turns_waiting() {
+    let mut rig = Rig::new();
+    let brief = Work { cores: 0.01, lasts: STEP * 2, ..ANSWER };
+    rig.play(100, |rig, _| rig.ask("app", brief, 1));
+    rig.ask("app", Work { cores: 1.0, lasts: seconds(5), ..ANSWER }, 1);
+    rig.play(140, |_, _| {});
+    rig.ask("app", Work { silent: seconds(3), ..brief }, 150);
+    rig.play(75, |_, _| {});
+    assert_eq!(rig.admission.counts("app").1, 0);
+}
+
+#[test]
 fn a_quiet_app_does_not_wait_behind_one_that_floods() {
     let mut rig = Rig::new();
     rig.ask("noisy", Work { lasts: seconds(30), ..ANSWER }, 500);
