@@ -6,7 +6,10 @@
 
 **Cause.** A program that was stopped, or had failed, waited for its closed requests until none had got through for 17 s. That clock was meant for a child that stays full, but nothing gets through in an outage either.
 
-**Fix.** The clock is gone, with the log's lines about it. Every ending waits for closed requests, as an exit with code 0 did, and `stop --force` gives them up. A request to a server ends by itself, when it arrives or has had its attempts.
+**Fix.** No clock runs while any closed request has yet to be given to an anchor, since the host then has its only copy. `stop --force` gives those up. The last request to each server is left to its anchor after 17 s, once that is shown to have it, like any other output.
+
+**A first fix was wrong.** It deleted the clock altogether, in the belief that a request to a server ends by itself. One of 3 MB to a server that does not read never gets its receipt, so `stop` hung, though the anchor would have gone on with it.
+`a_long_request_outlives_a_stop_though_its_anchor_takes_nothing_for_some_seconds` caught that.
 
 **Not chosen.** To give up only the calls whose child the anchor has reported to be behind: that report comes after 25 s without a receipt, whatever the cause, so it is the same guess. To count only the time after an anchor has answered an attach would miss a child that is failing over.
 

@@ -176,6 +176,12 @@ impl Host {
         }
     }
 
+    /// Only for a program that is ending, since it makes no record.
+    pub fn log_unsettled_requests(&mut self) {
+        self.net.streams.note_unsettled_requests();
+        self.log_notes();
+    }
+
     /// Adapters add each finished call's arguments and result.
     pub fn add_to_digest(&mut self, word: u64) {
         self.digest = (self.digest ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);

@@ -15,9 +15,19 @@ impl Program {
         if streams.is_held() { 0 } else { streams.closed_requests() }
     }
 
+    /// Whether any of those has yet to be given to an anchor.
+    pub fn has_unsent_closed_requests(&self) -> bool {
+        self.recorder.lock().state.host.net.streams.has_unrouted_closed_requests()
+    }
+
     /// Goes on with those, though the guest has been stopped or has trapped.
     pub fn advance_closed_requests(&mut self) {
         self.recorder.lock().admit_for_closed_requests();
+    }
+
+    /// Names in its log those that are left. No record may follow.
+    pub fn log_unsettled_requests(&mut self) {
+        self.recorder.lock().state.host.log_unsettled_requests();
     }
 
     /// Like [`Self::poll_output`], with the rest of long requests, and all that resuming users are owed.

@@ -203,9 +203,7 @@ impl Live {
                 // Go's panics and Python's and JavaScript's uncaught exceptions are all exits with an error.
                 (_, Some(code)) => Outcome::Failed(format!("the program exited with code {code}")),
             }));
-            Box::new(
-                program.exit_code().map(Grace::new).map_or(Parting::Settling, Parting::Serving),
-            )
+            Box::new(program.exit_code().map(Grace::new).map_or(Parting::HURRIED, Parting::Serving))
         })
     }
 
@@ -220,8 +218,10 @@ impl Live {
             self.deliver_routes(program, world.uptime());
             program.advance_closed_requests();
         }
-        if program.closed_requests() == 0 {
-            self.parting = Some(Box::new(Parting::Due));
+        let parting = self.parting.as_mut().expect("it is settling");
+        let has_only_copy = program.has_unsent_closed_requests();
+        if parting.has_settled(program.closed_requests(), has_only_copy, world.uptime()) {
+            program.log_unsettled_requests();
         }
     }
 

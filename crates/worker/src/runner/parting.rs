@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_protocol::Boot;
-use driftwood_protocol::timeouts::LAG_MAX;
+use driftwood_protocol::timeouts::{AWAY_AFTER, LAG_MAX};
 use driftwood_runtime::Program;
 
 use super::grace::{Backlog, Grace};
@@ -18,8 +18,11 @@ use crate::{Event, LinkId};
 pub enum Parting {
     /// The guest has exited. Its host goes on making records, so that its peers can still come back.
     Serving(Grace),
-    /// It makes records only for the requests that its guest has closed, until each has arrived or is logged as failed.
-    Settling,
+    /// It makes records only for the requests that its guest has closed.
+    Settling {
+        left: usize,
+        until: Option<Duration>,
+    },
     /// It makes no more, and [`Self::poll`] has yet to see what it owes.
     Due,
     Delivering {
@@ -32,8 +35,29 @@ pub enum Parting {
 }
 
 impl Parting {
+    pub const HURRIED: Self = Self::Settling { left: usize::MAX, until: None };
+
     pub fn is_settling(&self) -> bool {
-        matches!(self, Self::Settling)
+        matches!(self, Self::Settling { .. })
+    }
+
+    /// Goes on once no closed request is left. It waits without limit while it `has_only_copy` of any. Those that
+    /// anchors have been given are left to them after a while, since their servers may never read.
+    pub fn has_settled(
+        &mut self,
+        closed_requests: usize,
+        has_only_copy: bool,
+        now: Duration,
+    ) -> bool {
+        let Self::Settling { left, until } = self else { return false };
+        let has_progressed = closed_requests < std::mem::replace(left, closed_requests);
+        let limit = until.filter(|_| !has_progressed).unwrap_or(now + AWAY_AFTER);
+        *until = (!has_only_copy).then_some(limit);
+        let is_over = closed_requests == 0 || until.is_some_and(|at| at <= now);
+        if is_over {
+            *self = Self::Due;
+        }
+        is_over
     }
 
     pub fn is_serving(&self) -> bool {
@@ -43,15 +67,16 @@ impl Parting {
     /// It waits for no peer any more.
     pub fn hurry(&mut self) {
         if self.is_serving() {
-            *self = Self::Settling;
+            *self = Self::HURRIED;
         }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
         match self {
             Self::Serving(grace) => grace.deadline(),
+            Self::Settling { until, .. } => *until,
             Self::Delivering { dismiss_at, .. } => *dismiss_at,
-            Self::Settling | Self::Due | Self::Over => None,
+            Self::Due | Self::Over => None,
         }
     }
 
@@ -68,7 +93,7 @@ impl Parting {
             is_attached: program.anchors().all(|it| attachments.link(it).is_some()),
         };
         if grace.is_over(backlog, now) {
-            *self = Self::Settling;
+            *self = Self::HURRIED;
         }
     }
 
@@ -103,5 +128,30 @@ impl Parting {
         let is_due = dismiss_at.take_if(|at| *at <= now).is_some();
         let is_news = is_due || dismiss_at.is_none() && owed.len() < count;
         is_news.then(|| Event::HeldUpBy(owed.keys().copied().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seconds_until_settled(left: fn(usize) -> usize, at_anchors: usize) -> Option<usize> {
+        let mut parting = Parting::HURRIED;
+        (0..1_000).find(|it| {
+            parting.has_settled(left(*it), left(*it) > at_anchors, Duration::from_secs(*it as u64))
+        })
+    }
+
+    #[test]
+    fn closed_requests_at_anchors_are_waited_for_while_they_get_through() {
+        assert_eq!(seconds_until_settled(|_| 0, 200), Some(0));
+        assert_eq!(seconds_until_settled(|second| 30 - second / 10, 200), Some(300));
+        assert_eq!(seconds_until_settled(|second| 200 - second.min(100), 200), Some(100 + 17));
+    }
+
+    #[test]
+    fn closed_requests_that_no_anchor_has_are_waited_for_without_limit() {
+        assert_eq!(seconds_until_settled(|_| 2, 1), None);
+        assert_eq!(seconds_until_settled(|second| 1 + usize::from(second < 500), 1), Some(517));
     }
 }

@@ -425,6 +425,10 @@ impl Streams {
         all.filter(|key| self.is_unrouted(**key) || !self.is_expendable(**key)).count()
     }
 
+    pub fn has_unrouted_closed_requests(&self) -> bool {
+        self.outgoing.closed.all.keys().any(|key| self.is_unrouted(*key))
+    }
+
     /// Whether the stream at an anchor is one.
     pub fn is_closed_request(&self, id: StreamId) -> bool {
         self.placed.get(&id).is_some_and(|key| self.outgoing.closed.contains(*key))
@@ -447,6 +451,13 @@ impl Streams {
     pub fn withdraw_closed_request(&mut self, anchor: Boot) -> Option<Arrival<'static>> {
         let (_, key) = self.movable_closed_requests().find(|(at, _)| *at == anchor)?;
         self.withdraw(key)
+    }
+
+    /// The program is ending, and can wait for them no longer.
+    pub(in crate::host) fn note_unsettled_requests(&mut self) {
+        for key in Vec::from_iter(self.outgoing.closed.all.keys().copied()) {
+            self.note_closed(key, "may not have arrived before the program ended");
+        }
     }
 }
 
