@@ -149,4 +149,5 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Proof before a drop](proof-before-a-drop.md)†, and [one list of what to keep](one-list-of-what-to-keep.md)
 - [Rescuing by turns](rescuing-by-turns.md)†, and [going back to before a turn](going-back.md), which has replaced that
 - [A review of closed requests](review-of-closed-requests.md), and [of the one deleter](review-of-the-one-deleter.md)
+- [A review of smaller drafts, and of standbys with no base](review-of-smaller-drafts-and-seeding.md)
 - [Every bug found](bugs/README.md)
