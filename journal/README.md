@@ -150,4 +150,5 @@ is written when its decision is made, so its figures are of that day. Current on
 - [Rescuing by turns](rescuing-by-turns.md)†, and [going back to before a turn](going-back.md), which has replaced that
 - [A review of closed requests](review-of-closed-requests.md), and [of the one deleter](review-of-the-one-deleter.md)
 - [A review of smaller drafts, and of standbys with no base](review-of-smaller-drafts-and-seeding.md)
+- [A review of admission and quotas of turns](review-of-admission.md)
 - [Every bug found](bugs/README.md)
