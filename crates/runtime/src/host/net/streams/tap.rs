@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use driftwood_http::websocket::frame::{CLOSE, CONTINUATION};
 use driftwood_http::websocket::{FramePart, Messages};
-use driftwood_http::{Body, Request};
+use driftwood_http::{Body, Request, Response};
 use driftwood_protocol::Offset;
 use driftwood_protocol::answer_pieces::Piece;
 use driftwood_protocol::trace::{
     Content, Exchange, Message, MessageKind, TRANSCRIPT_BYTES_MAX, Transcript,
 };
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use miniz_oxide::inflate::stream::{InflateState, inflate};
+use miniz_oxide::{DataFormat, MZFlush, MZStatus};
 
 use super::Key;
 use crate::host::net::dialogue::{Dialogue, final_head};
@@ -23,6 +25,7 @@ const OVERHEAD_BYTES: usize = 128;
 const DEFLATE_END: [u8; 9] = [0, 0, 0xff, 0xff, 1, 0, 0, 0xff, 0xff];
 /// How servers begin a gzip member: with no optional field, so that its data follows six more bytes.
 const GZIP_START: &[u8] = &[0x1f, 0x8b, 8, 0];
+const GZIP_TRAILER_BYTES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Tap {
@@ -236,6 +239,7 @@ impl Tap {
                 room -= plain.len();
                 (message.kind, *body) = (MessageKind::Websocket, plain);
             }
+            self.transcript.is_clipped |= message.kind == MessageKind::Compressed;
         }
         for Exchange { call, request, response } in &mut self.transcript.exchanges {
             let (answer, _) = self.answers.remove(call).unwrap_or_default();
@@ -243,17 +247,32 @@ impl Tap {
             let answers_head = request.head.starts_with(b"HEAD ");
             let is_gzip =
                 head.as_ref().is_some_and(|it| it.0.headers.lists("content-encoding", "gzip"));
+            // A subscription keeps no turn open, so its events may come after this one.
+            let may_go_on = |(head, end): &(Response, usize)| {
+                let is_over =
+                    |mut it: Body| it.advance(&answer[*end..]).is_ok() && it.is_complete();
+                head.headers.has_media_type("text/event-stream")
+                    && !head.body(false).is_ok_and(is_over)
+            };
+            self.transcript.is_clipped |=
+                request.head.starts_with(b"GET ") && head.as_ref().is_some_and(may_go_on);
             *response = content(&answer, head.map(|(it, end)| (it.body(answers_head).ok(), end)));
-            if let Some(deflated) = response.body.strip_prefix(GZIP_START).filter(|_| is_gzip)
-                && let Ok(plain) =
-                    decompress_to_vec_with_limit(deflated.get(6..).unwrap_or_default(), room)
-            {
+            if is_gzip && let Some(plain) = gunzip(&response.body, room) {
                 room -= plain.len();
                 response.body = plain;
             }
         }
         self.transcript
     }
+}
+
+/// Nothing, unless `body` is exactly one member that fits in `room`. Any other is shown as it came.
+fn gunzip(body: &[u8], room: usize) -> Option<Vec<u8>> {
+    let (deflated, mut plain) = (body.strip_prefix(GZIP_START)?.get(6..)?, vec![0; room]);
+    let state = &mut InflateState::new_boxed(DataFormat::Raw);
+    let done = inflate(state, deflated, &mut plain, MZFlush::Finish);
+    let is_all = done.bytes_consumed + GZIP_TRAILER_BYTES == deflated.len();
+    (done.status == Ok(MZStatus::StreamEnd) && is_all).then(|| plain[..done.bytes_written].to_vec())
 }
 
 /// Splits a request or an answer whose head has this framing and this length.
@@ -317,6 +336,24 @@ mod tests {
         ]);
         let http = |is_input, text: &str| (is_input, MessageKind::Http, text.to_owned());
         assert_eq!(said, [http(true, "hi"), http(false, "abc")]);
+    }
+
+    #[test]
+    fn a_part_of_an_answer_is_never_shown_as_the_whole() {
+        let shown = |headers: &str, body: &[u8]| {
+            let (mut tap, head) = (Tap::default(), format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n"));
+            tap.handle_request(1, b"GET / HTTP/1.1\r\n\r\n");
+            tap.handle_answer(1, Key(1), Offset(0), &[head.as_bytes(), body].concat());
+            let mut transcript = tap.finish();
+            (transcript.exchanges.remove(0).response.body, transcript.is_clipped)
+        };
+        let deflated = miniz_oxide::deflate::compress_to_vec(b"text", 6);
+        let member = [GZIP_START, &[0; 6], &deflated, &[0; GZIP_TRAILER_BYTES]].concat();
+        assert_eq!(shown("Content-Encoding: gzip", &member), (b"text".to_vec(), false));
+        assert_eq!(shown("Content-Encoding: gzip", &member.repeat(2)), (member.repeat(2), false));
+        let events = "Content-Type: text/event-stream\r\nTransfer-Encoding: chunked";
+        assert_eq!(shown(events, b"1\r\na\r\n"), (b"a".to_vec(), true));
+        assert_eq!(shown(events, b"1\r\na\r\n0\r\n\r\n"), (b"a".to_vec(), false));
     }
 
     #[test]
