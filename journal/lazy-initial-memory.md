@@ -43,6 +43,25 @@ Both builds were from before drafts became rarer, and the later one also had its
 
 **Loading meets the aim of 30 ms, and loading with replay does not.** A guest soon touches much of what it has changed.
 
+## With rarer drafts, against b7b7bdf6
+
+This is `taskset -c 0-13 benchmarks/heir.py BINARY` on a quiet machine of 32 cores, with the builds and the method of [rarer drafts](rarer-drafts.md#the-present-formula-makes-kills-worse-and-pauses-better). Two other clusters ran on the other cores. All the lab's checks passed.
+Times are in ms, and a language's cells are medians of loading and then of replaying.
+
+| | Victims | The heir was busy | Go | Python | TypeScript | The last was live | Worst stall | Worst before the loss |
+|---|---|---|---|---|---|---|---|---|
+| Old, run 1 | 45 | 69% | 37 + 64 | 342 + 157 | 287 + 78 | 915 | 937 | 1,085 |
+| Old, run 2 | 45 | 84% | 35 + 306 | 610 + 516 | 286 + 754 | 1,786 | 1,882 | 1,196 |
+| Old, run 3 | 45 | 65% | 25 + 66 | 266 + 115 | 361 + 83 | 897 | 899 | 1,174 |
+| New, run 1 | 34 | 90% | 61 + 90 | 180 + 270 | 64 + 290 | 780 | 1,041 | 4,629 |
+| New, run 2 | 44 | 70% | 126 + 118 | 259 + 267 | 60 + 194 | 966 | 993 | 844 |
+| New, run 3 | 45 | 65% | 75 + 146 | 207 + 289 | 54 + 274 | 779 | 794 | 2,756 |
+
+**The aim of 0.8 s was met in one run of three.** The median stall was 993 ms against 937, which is within the old build's range, so these runs show neither a gain nor a loss.
+The old build's second run waited longest for the host's cores. The new build's first had fewer victims and a busier heir, and no heir was only half busy.
+
+In two of the new build's runs, some user waited 2.8 and 4.6 s before any fault, where the old build's worst was 1.2 s. The cause was not traced. The executor that is to be lost shares six cores with the lab and the anchor, so the new build may have held turns back there.
+
 ## What is left
 
 Python's holes cost 5 ms, and each takes the lock on the module's file, which all of its workers share. In a small C program, 14 processes that each made 1,000 holes in one file took 9 ms of CPU and 100 ms of waiting. That is probably most of the 196 ms above.

@@ -41,7 +41,30 @@ It had two faults. The supply counts a core that another process uses, as long a
 
 With 45 victims for one heir, the first formula fell to the old pace by itself. Ninety agents at 30 events a second ran on two executors that shared seven cores, and one was killed. The worst stall was 741 ms before and 773 ms after, in one run each, and loading took 550 ms of both.
 
-**The present formula's stalls and bytes have not been measured.** All the figures in this entry are of the first. With few victims it still replays more than the old pace did, by design: up to 250 ms of running, which took about 150 ms. A pause should hide that once loading is quick, but a kill is noticed at once and does not. If the lab shows a worse stall, lower `REPLAY_BUDGET` or the 250 ms in `incarnation/limits.rs`.
+## The present formula makes kills worse, and pauses better
+
+The old build is b7b7bdf6, and the new one is "Document placement near the limit, and the overload benchmark's figures". So this compares all that changed between them, including [lazy loading](lazy-initial-memory.md), and not the formula alone.
+They ran alternately, three times each, on a quiet machine of 32 cores. The new lab drove both, with the same modules, which the old build had made. All its checks passed.
+
+The workload was `sdk-agents.json` with twelve agents, no cold state, three executors in three racks and one anchor, on eight cores. From 35 s on, an executor was killed or paused for 3 s, in turn, every 12 s. Each fault had four to nine victims.
+[The heir's benchmark](lazy-initial-memory.md#with-rarer-drafts-against-b7b7bdf6) and `benchmarks.cost` ran at the same time, on other cores and the same disk.
+
+| Victims' worst stall, ms | Three kills | Three pauses | The virtual machine's wait for cores, s |
+|---|---|---|---|
+| Old, run 1 | 122, 173, 163 | 328, 387, 345 | 6 |
+| Old, run 2 | 137, 352, 194 | 383, 346, 335 | 282 |
+| Old, run 3 | 97, 179, 173 | 402, 346, 322 | 65 |
+| New, run 1 | 229, 361, 235 | 270, 322, 330 | 58 |
+| New, run 2 | 175, 316, 230 | 322, 300, 435 | 87 |
+| New, run 3 | 144, 211, 215 | 304, 296, 298 | 8 |
+| **Median, old and new** | **173 and 229** | **346 and 304** | |
+| Worst, old and new | 352 and 361 | 402 and 435 | |
+
+**A kill costs about 55 ms more,** and eight of the nine were worse than the same kill in the old build's run. For the last victim of a kill, the median load fell from 107 to 43 ms, but the median replay rose from 38 to 162 ms.
+That replay includes the pages that are now loaded lazily, and these runs cannot tell them from the longer tail. A pause hides the replay in the wait for the verdict, and a kill is noticed at once and does not.
+So the rule that no stall may get worse is not met for kills. The next thing to try is a lower `REPLAY_BUDGET`, or less than the 250 ms in `incarnation/limits.rs`.
+
+**The present formula's bytes and CPU have not been measured,** so the other figures in this entry are of the first. `python3 -m benchmarks.cost workloads/sdk-agents.json 35 95` had ten cores, and was cut off after 152 s in all six runs, before it had printed anything. It needs about a minute to start.
 
 ## Text that nothing repeats
 
