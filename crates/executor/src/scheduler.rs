@@ -188,6 +188,12 @@ impl Scheduler {
         Duration::from_secs_f64(bytes as f64 / self.platform.bytes_per_core_second())
     }
 
+    /// The reverse: how many it gets through in that `time`.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        let bytes = time.as_nanos() / self.core_time(1).as_nanos().max(1);
+        usize::try_from(bytes).unwrap_or(usize::MAX).max(1)
+    }
+
     /// How many of this kind have started, and have yet to end.
     pub fn running(&self, work: Work) -> usize {
         self.state.lock().0.running[work as usize]

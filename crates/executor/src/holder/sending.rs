@@ -17,8 +17,9 @@ use crate::scheduler::{Ticket, Work};
 
 /// The pieces from this far into a part give way to failovers, at both ends.
 pub const BULK_FROM_BYTES: u64 = 1 << 20;
-/// With a dozen senders at the slowest pace, each piece is then a wait of three seconds.
-const BASE_PIECE_BYTES_MAX: usize = 1 << 20;
+/// What a piece of a base may cost a core, which is about a megabyte. Its wait is fixed at the pace of that moment, and
+/// with a dozen senders at the slowest pace that is three seconds.
+const BASE_PIECE_CORE_TIME: Duration = Duration::from_millis(10);
 
 /// The right to send bulk, which is [`Work::Seed`] or [`Work::Base`].
 pub struct Seat<'a> {
@@ -69,7 +70,10 @@ impl Feed {
             }
             let share =
                 work.map(|it| peer.window.lock().bytes() / holders.layers.scheduler.running(it));
-            let most = if outline.is_some() { usize::MAX } else { BASE_PIECE_BYTES_MAX };
+            let most = match outline {
+                Some(_) => usize::MAX,
+                None => holders.layers.scheduler.bytes_in(BASE_PIECE_CORE_TIME),
+            };
             let wanted = share.map_or(window::BYTES_MIN, |it| it.min(most));
             let Ok(bytes) = self.read(&object, from, wanted).await else { break };
             if outline.is_none() {
