@@ -281,6 +281,7 @@ The independent reviews that found these were made by models.
 - [A closed request dies with its anchor](a-closed-request-dies-with-its-anchor.md)
 - [A stop gave up closed requests in an outage](a-stop-gave-up-closed-requests-in-an-outage.md)
 - [`trace` showed a part of an answer as the whole](trace-showed-a-part-as-the-whole.md)
+- [One piece of a base waited for minutes](one-piece-of-a-base-waited-for-minutes.md)
 - [One long turn made an idle executor refuse](one-long-turn-made-an-idle-executor-refuse.md)
 - [A test of `replay` raced the first checkpoint](a-test-of-replay-raced-the-first-checkpoint.md)
 - [`status` was green before long sleepers' copies were counted](status-was-green-before-copies-were-counted.md)

@@ -12,6 +12,8 @@ use driftwood_protocol::audit::{Check, Condition, Findings, OwnCopy};
 use driftwood_protocol::control::{Hello, Order, Recovery, Report, Role, Status, Vitals};
 use driftwood_protocol::copy::{Encoded, Reply};
 use driftwood_protocol::holding::{Holding, Supply};
+use driftwood_protocol::rewind::NotFound;
+use driftwood_protocol::trace;
 use driftwood_protocol::{Boot, ClusterId, FormatRange, Position};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -192,6 +194,18 @@ fn answer(order: Order) -> Vec<Report> {
         }
         Order::Credentials(it) => vec![Report::CredentialsPassed(it.version)],
         Order::Locate(question) => vec![Report::Located(question, Position(0))],
+        Order::Review(question, _) => {
+            let refusal = NotFound::Refused { why: "it has had no turn".into(), choices: vec![] };
+            vec![Report::Reviewed(question, Err(refusal))]
+        }
+        Order::ReadPast(request, poll, _) => {
+            let findings = match poll.question {
+                trace::Question::Turns(_) => Ok(trace::Findings::Turns(Default::default())),
+                _ => Err(trace::Unread::NotYet),
+            };
+            let piece = Encoded(trace::Findings::encode(&findings));
+            vec![Report::PastRead(request, trace::Polled::Piece { piece, is_last: true })]
+        }
         Order::Release(id) => vec![Report::Status(id, Status::Released(Position(0)))],
         Order::Stop(id) => {
             let stopped = driftwood_protocol::control::Outcome::Stopped;

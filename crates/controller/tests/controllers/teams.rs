@@ -38,7 +38,7 @@ const ROUTES: &[(&str, TokenRole, bool)] = &[
     ("GET /v1/programs/p/turn", Starter, false),
     ("GET /v1/programs/p/turns", Starter, false),
     ("GET /v1/programs/p/turns/1", Starter, false),
-    (r#"POST /v1/programs/p/rewind {"before":"x"}"#, Starter, false),
+    (r#"POST /v1/programs/p/rewind {"before":1}"#, Starter, false),
     ("POST /v1/programs/p/copy", Starter, false),
     ("GET /v1/programs/p/logs", Starter, false),
     ("PUT /v1/secrets/K?program=p", Starter, false),
