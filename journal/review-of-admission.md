@@ -62,3 +62,9 @@ The page on scaling says that a user who resumes never waits, but the page on qu
 ## What was not tried
 
 The review did not try a slow journal, a shortage of memory, an overloaded anchor, network partitions, TypeScript, compressed sockets, or voice over a raw connection. It did not measure the tick or any tail.
+
+## A fix that was taken back
+
+The commit *Keep a resuming user's last input at the anchor until the program has it* mended the review's case of a resuming user who leaves, and is in the history. The anchor keeps a suspended stream that has unacknowledged input, and repeats that and the loss at each attach.
+
+With it, seed 49 of `Resuming` stalls a user for 30 s: a call is reset seven times, its seventh attempt is repeated after a failover, and no eighth comes. That was one of 240 seeds, against none without it. It may be an older fault that the new timing reaches, which has not been shown. The fix also queues a frame in `Host::apply`, so check that old journals replay alike before it returns.

@@ -533,4 +533,3 @@ The independent reviews that found these were made by models.
 - [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
-- [The waiting message of a resuming user who left was lost](waiting-message-of-a-resuming-user-who-left-was-lost.md)
