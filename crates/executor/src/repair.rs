@@ -193,7 +193,8 @@ impl Repairer {
         let layer = Layer { tag: top.tag.rewritten(random), bytes: base.size() as u64, ..top };
         self.restorer.layers.put(program, layer, &base.read_all().map_err(Corrupt::from)?).await;
         // Good old layers may be the only other copy by the time that they go, so that takes a second reading.
-        if readings.iter().all(|it| Condition::from(*it) == Condition::Sound) {
+        // One that could not be read may be good too.
+        if !readings.iter().any(|it| matches!(it, Reading::Damaged | Reading::GivenUp)) {
             self.auditor().read_stored(&Object::Layer(program, layer)).await?;
         }
         tracing::info!(key = layer.key(program), "wrote a checkpoint again");
