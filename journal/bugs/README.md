@@ -283,6 +283,7 @@ The independent reviews that found these were made by models.
 - [`trace` showed a part of an answer as the whole](trace-showed-a-part-as-the-whole.md)
 - [One piece of a base waited for minutes](one-piece-of-a-base-waited-for-minutes.md)
 - [One long turn made an idle executor refuse](one-long-turn-made-an-idle-executor-refuse.md)
+- [A rewrite after a failed read was not read again](rewrite-after-a-failed-read-was-not-read-again.md)
 - [A test of `replay` raced the first checkpoint](a-test-of-replay-raced-the-first-checkpoint.md)
 - [`status` was green before long sleepers' copies were counted](status-was-green-before-copies-were-counted.md)
 - [A command hung at a follower that had lost the leader](a-command-hung-at-a-follower.md)
