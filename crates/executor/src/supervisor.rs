@@ -172,11 +172,11 @@ impl Supervisor {
                 let save = self.consoles.save(past);
                 self.run_errand(save);
             }
-            Order::Upgrade { incarnation, spec, wait_ms, drop_files } => {
+            Order::Upgrade { incarnation, spec, wait_ms, drop_files, plan } => {
                 self.upgrade(
                     incarnation,
                     spec,
-                    Terms { wait: Duration::from_millis(wait_ms), drop_files },
+                    Terms { wait: Duration::from_millis(wait_ms), drop_files, plan },
                 );
             }
             Order::Locate(request) => {

@@ -215,6 +215,8 @@ pub enum Order {
         /// Whether to go ahead even if the old code's files cannot be handed over.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         drop_files: bool,
+        /// The new revision's `[upgrade]`. In a rollback, that of the old code's revision, reversed.
+        plan: Option<crate::plan::Plan>,
     },
     /// Answer with `Located`, and with this number.
     Locate(u64),

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::plan::Plan;
 use crate::{Layer, Position};
 
 /// The most state that old code can hand to new.
@@ -27,12 +28,14 @@ pub const LEGACY_BYTES_MAX: usize = 256 << 20;
 pub const STATE_HEADER: &str = "driftwood-state";
 
 /// What the operator has asked of a hand-over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms {
     /// How long the old code is asked for its state, however long the steps before that have taken.
     pub wait: Duration,
     /// Whether to go ahead even if its files cannot be handed over.
     pub drop_files: bool,
+    /// What to carry if the old code has no handlers.
+    pub plan: Option<Plan>,
 }
 
 /// New code that has taken over. Its records are in the old incarnation's log, under the next epoch.
@@ -52,7 +55,7 @@ pub enum NotUpgraded {
     /// The old code does not know what it was asked.
     #[error("it has no handler for `GET /.driftwood/state`: {0}")]
     NoHandler(String),
-    /// It was never between turns, for as long as it was waited for.
+    /// It was never between turns, or a function of its was suspended, for as long as it was waited for.
     #[error("it was never between turns: {0}")]
     Busy(String),
     /// The old code or the new would not do its part.

@@ -27,6 +27,7 @@ use driftwood_protocol::copy::Encoded;
 use driftwood_protocol::fork::{Cut, ForkTerms};
 use driftwood_protocol::link::{Holdings, Seen, Serials};
 use driftwood_protocol::permit::Hold;
+use driftwood_protocol::plan::Plan;
 use driftwood_protocol::rewind::Sighting;
 use driftwood_protocol::stream::Summary;
 use driftwood_protocol::turn::{Turn, TurnNumber};
@@ -115,7 +116,7 @@ pub enum Command {
     /// Answer with the guest's files, and then its clock.
     ReadClock,
     /// Get the guest's state once it is between turns, if that is before this time, and freeze it.
-    HandOver(Duration),
+    HandOver(Duration, Option<Box<Plan>>),
     /// The upgrade is off.
     GoOn,
     /// Run the guest no more, and send what it has written. This may come ahead of `GoLive`.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftwood_protocol::control::Order;
+use driftwood_protocol::plan::Plan;
 use driftwood_protocol::upgrade::{NotUpgraded, Successor};
 use driftwood_protocol::{Boot, Checkpoint, History, Position, Span, Spec};
 
@@ -35,7 +36,7 @@ pub struct Upgrade(State);
 
 enum State {
     /// The present incarnation has been told to make way for this spec, after so many earlier tries.
-    Ordered { spec: Arc<Spec>, wait_ms: u64, drop_files: bool, tries: u32 },
+    Ordered { spec: Arc<Spec>, wait_ms: u64, drop_files: bool, plan: Option<Plan>, tries: u32 },
     /// So many tries in a row have been interrupted, the last at this time.
     Interrupted { at: Duration, tries: u32 },
     /// The last one was called off, at that time. That is the answer to commands that were given up to `until`.
@@ -126,12 +127,18 @@ impl Program {
         Ok(Step::Change(Box::new(spec), way))
     }
 
-    pub fn begin_upgrade(&mut self, spec: Spec, wait_ms: u64, drop_files: bool) {
+    pub fn begin_upgrade(
+        &mut self,
+        spec: Spec,
+        wait_ms: u64,
+        drop_files: bool,
+        plan: Option<Plan>,
+    ) {
         let tries = match self.upgrade.as_deref() {
             Some(Upgrade(State::Interrupted { tries, .. })) => *tries,
             _ => 0,
         };
-        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, drop_files, tries });
+        self.set_upgrade(State::Ordered { spec: Arc::new(spec), wait_ms, drop_files, plan, tries });
     }
 
     /// A command has had the refusal, so a later one is a new try.
@@ -153,7 +160,8 @@ impl Program {
 
     /// The order that its owner is carrying out, if it is to get new code.
     pub fn upgrade_order(&self) -> Option<Order> {
-        let State::Ordered { ref spec, wait_ms, drop_files, .. } = self.upgrade.as_deref()?.0
+        let State::Ordered { ref spec, wait_ms, drop_files, ref plan, .. } =
+            self.upgrade.as_deref()?.0
         else {
             return None;
         };
@@ -163,6 +171,7 @@ impl Program {
             spec,
             wait_ms,
             drop_files,
+            plan: plan.clone(),
         })
     }
 

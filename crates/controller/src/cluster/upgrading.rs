@@ -54,7 +54,8 @@ impl Cluster {
                 if let (Some(_), Some(owner)) = (program.upgrade_order(), program.record.owner()) {
                     self.order(owner, Order::Abandon(id));
                 }
-                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files));
+                self.fleet
+                    .change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files, None));
                 self.order_release(id, Ending::Upgraded);
             }
             Way::HandOver(owner) => {
@@ -62,7 +63,8 @@ impl Cluster {
                 self.handing_over.insert(id);
                 // Effect keys are made from it, and the new code counts its own from one.
                 spec.predecessor = Some(std::mem::replace(&mut spec.uid, self.leader.random_uid()));
-                self.fleet.change(id, |program| program.begin_upgrade(spec, wait_ms, drop_files));
+                let plan = self.apps.revisions(&spec.app)?.current().app.manifest.upgrade.clone();
+                self.fleet.change(id, |it| it.begin_upgrade(spec, wait_ms, drop_files, plan));
                 let order = self.fleet.program(id).and_then(Program::upgrade_order);
                 order.into_iter().for_each(|order| self.order(owner, order));
             }

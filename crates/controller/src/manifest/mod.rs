@@ -3,6 +3,7 @@
 mod door;
 mod history;
 mod mistakes;
+mod upgrade;
 mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,6 +67,9 @@ pub struct Manifest {
     /// How much of its programs' pasts is kept.
     #[serde(default, deserialize_with = "history::retention")]
     pub history: Option<driftwood_protocol::past::Retention>,
+    /// What its programs carry from the code that they had, if that has no handlers.
+    #[serde(default, deserialize_with = "upgrade::plan")]
+    pub upgrade: Option<driftwood_protocol::plan::Plan>,
 }
 
 impl FromStr for Manifest {

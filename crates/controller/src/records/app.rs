@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use driftwood_protocol::naming::JwtAuth;
 use driftwood_protocol::past::Retention;
+use driftwood_protocol::plan::Plan;
 use driftwood_protocol::{EgressRule, FileLimits, JournalMode, ModuleHash, Spec};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,8 @@ struct AppRecord {
     door: Option<DoorRecord>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     history: Option<Retention>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    upgrade: Option<Plan>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl From<App> for AppRecord {
             ingress,
             lifetime,
             history,
+            upgrade,
         } = manifest;
         Self {
             name,
@@ -119,6 +123,7 @@ impl From<App> for AppRecord {
             egress,
             resume_ms: ingress.resume_ms,
             history,
+            upgrade,
             door: Some(DoorRecord::new(ingress, lifetime)),
         }
     }
@@ -141,6 +146,7 @@ impl From<AppRecord> for App {
             resume_ms,
             door,
             history,
+            upgrade,
         } = record;
         let (ingress, lifetime) = door.map(DoorRecord::into_tables).unwrap_or_default();
         let manifest = Manifest {
@@ -157,6 +163,7 @@ impl From<AppRecord> for App {
             ingress: Ingress { resume_ms, ..ingress },
             lifetime,
             history,
+            upgrade,
         };
         Self { manifest, module }
     }

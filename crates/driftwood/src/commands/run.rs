@@ -115,6 +115,7 @@ impl Args {
             return Ok(Manifest {
                 lifetime: Default::default(),
                 history: None,
+                upgrade: None,
                 name,
                 module,
                 files,

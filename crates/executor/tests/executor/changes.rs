@@ -16,7 +16,7 @@ fn order_upgrade(rig: &Rig) {
     let old = Spec::clone(&rig.program.spec);
     let spec = Arc::new(Spec { uid: "new".into(), predecessor: Some(old.uid.clone()), ..old });
     let incarnation = rig.program.incarnation();
-    rig.order(Order::Upgrade { incarnation, spec, wait_ms: 1_000, drop_files: false });
+    rig.order(Order::Upgrade { incarnation, spec, wait_ms: 1_000, drop_files: false, plan: None });
 }
 
 /// The guest has no handler for its state.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_http::{Body, Malformed, Response};
+use driftwood_protocol::plan::{BY_PLAN, PLAN_HEADER};
 use driftwood_protocol::upgrade::{STATE_BYTES_MAX, STATE_HEADER};
 
 use crate::host::{Arrival, Key, STATE_PATH, final_head};
@@ -10,6 +11,7 @@ use crate::recorder::Recorder;
 
 /// How much of a request the guest is given at a time.
 const PIECE_BYTES: usize = 256 << 10;
+const REASON_BYTES_MAX: usize = 3 << 10;
 
 pub struct Call {
     key: Key,
@@ -24,9 +26,15 @@ impl Call {
         call
     }
 
-    /// A request for `/.driftwood/state`.
-    pub fn about_state(recorder: &mut Recorder, method: &str, body: Option<&[u8]>) -> Self {
+    /// A request for `/.driftwood/state`. `plan` is for the guest's SDK, as JSON.
+    pub fn about_state(
+        recorder: &mut Recorder,
+        method: &str,
+        plan: Option<&str>,
+        body: Option<&[u8]>,
+    ) -> Self {
         let mut head = format!("{method} {STATE_PATH} HTTP/1.1\r\nHost: localhost\r\n");
+        head.extend(plan.map(|plan| format!("{PLAN_HEADER}: {plan}\r\n")));
         head.extend(body.map(|body| format!("Content-Length: {}\r\n", body.len())));
         head += "Connection: close\r\n\r\n";
         Self::begin(recorder, [head.as_bytes(), body.unwrap_or_default()].concat().into())
@@ -88,6 +96,13 @@ impl Call {
         }
     }
 
+    /// The body of an answer that says no, as far as it can be shown to an operator.
+    pub fn reason(&self, recorder: &Recorder) -> String {
+        let body = self.body(recorder).ok().flatten().unwrap_or_default();
+        let text = String::from_utf8_lossy(&body[..body.len().min(REASON_BYTES_MAX)]);
+        text.trim().replace(|it: char| it.is_control() && it != '\n', " ")
+    }
+
     pub fn hang_up(&self, recorder: &mut Recorder) {
         // A guest that has exited has no calls.
         _ = recorder.admit(Record::Network(Arrival::HangUp(self.key)));
@@ -100,4 +115,9 @@ const NO_ANSWER: Malformed = Malformed("the connection was closed without one");
 /// Many servers answer 200 to every path, so only an answer with this header counts.
 pub fn is_about_state(head: &Response) -> bool {
     head.headers.lists(STATE_HEADER, "1")
+}
+
+/// Whether the SDK has answered, by the plan. Its state means nothing to a program's own handler.
+pub fn is_by_plan(head: &Response) -> bool {
+    head.headers.lists(STATE_HEADER, BY_PLAN)
 }

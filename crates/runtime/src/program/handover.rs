@@ -12,18 +12,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftwood_protocol::plan::{Plan, Question};
 use driftwood_protocol::turn::Turn;
 use driftwood_protocol::upgrade::{LEGACY_BYTES_MAX, NotUpgraded, STATE_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::Program;
-use super::call::{Call, is_about_state};
+use super::call::{Call, is_about_state, is_by_plan};
 use crate::chunk::RECORD_BYTES_MAX;
 use crate::format;
 use crate::host::{ALL_ABSENT_BYTES, Carried};
 use crate::recorder::{ALARMS_BYTES_MAX, Recorder};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// The SDK searches the heap for suspended functions, which mostly go on only in a turn.
+const ASK_SDK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// How long users wait for a guest that sits on the question, and for one that computes its answer.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
@@ -37,6 +40,8 @@ const _: () = assert!(
 #[derive(Serialize, Deserialize)]
 pub(super) struct Legacy {
     pub state: Bytes,
+    /// The plan by which the SDK has made that, as JSON. There is none if a handler has.
+    pub plan: Option<String>,
     pub streams: Vec<Carried>,
     pub parents_calls: Bytes,
     pub alarms: Bytes,
@@ -50,7 +55,10 @@ pub(super) struct Legacy {
 pub struct Handover {
     stage: Stage,
     give_up_at: Duration,
-    why_busy: &'static str,
+    why_busy: String,
+    plan: Option<Plan>,
+    /// The last turn when the SDK last found a suspended function.
+    suspended_after: Option<Option<Turn>>,
 }
 
 enum Stage {
@@ -76,7 +84,19 @@ fn why_busy(recorder: &Recorder) -> Option<&'static str> {
 impl Handover {
     /// One that waits for its moment until `give_up_at`.
     pub fn new(give_up_at: Duration) -> Self {
-        Self { stage: Stage::Waiting { not_before: None }, give_up_at, why_busy: "it never waits" }
+        Self {
+            stage: Stage::Waiting { not_before: None },
+            give_up_at,
+            why_busy: "it never waits".into(),
+            plan: None,
+            suspended_after: None,
+        }
+    }
+
+    /// Has the guest's SDK follow this plan, unless the program has handlers.
+    #[must_use]
+    pub fn by_plan(self, plan: Option<&Plan>) -> Self {
+        Self { plan: plan.cloned(), ..self }
     }
 
     /// Whether input from users must wait.
@@ -87,7 +107,9 @@ impl Handover {
     /// When to call [`Self::advance`] again, if the guest has not run by then.
     pub fn deadline(&self) -> Duration {
         match self.stage {
-            Stage::Waiting { not_before } => not_before.unwrap_or(self.give_up_at),
+            Stage::Waiting { not_before } => {
+                not_before.map_or(self.give_up_at, |at| at.min(self.give_up_at))
+            }
             Stage::Asking { silence, .. } => {
                 silence.map_or(self.give_up_at, |(_, since)| since + SILENCE_MAX)
             }
@@ -116,10 +138,12 @@ impl Handover {
                 }
             }
             Stage::Waiting { .. } if now >= self.give_up_at => {
-                Err(NotUpgraded::Busy(self.why_busy.into()))
+                Err(NotUpgraded::Busy(self.why_busy.clone()))
             }
             Stage::Waiting { not_before } => {
-                if is_blocked && not_before.is_none_or(|at| at <= now) {
+                let last_turn = recorder.state.host.turns.last;
+                let has_had_turn = self.suspended_after.is_some_and(|it| it != last_turn);
+                if is_blocked && (has_had_turn || not_before.is_none_or(|at| at <= now)) {
                     self.try_to_ask(recorder, now);
                 }
                 Ok(None)
@@ -141,17 +165,28 @@ impl Handover {
             recorder.refresh_clock(true);
             recorder.state.host.is_runnable().then_some("its timers never rest")
         });
+        self.suspended_after = None;
         self.stage = match why_busy {
             Some(why) => {
-                self.why_busy = why;
+                self.why_busy = why.into();
                 Stage::Waiting { not_before: None }
             }
             None => {
                 recorder.hold_still(true);
-                let call = Call::about_state(recorder, "GET", None);
+                let call =
+                    Call::about_state(recorder, "GET", self.question(recorder).as_deref(), None);
                 Stage::Asking { call, began_at: now, silence: None }
             }
         };
+    }
+
+    fn question(&self, recorder: &Recorder) -> Option<String> {
+        let question = Question {
+            plan: self.plan.as_ref()?,
+            is_paused: recorder.is_paused,
+            is_dry_run: false,
+        };
+        Some(serde_json::json!(question).to_string())
     }
 
     fn read_answer(
@@ -168,6 +203,17 @@ impl Handover {
             Some(head) if !is_about_state(head) => {
                 let why = format!("it answered {}, without `Driftwood-State: 1`", head.status);
                 return Err(NotUpgraded::NoHandler(why));
+            }
+            Some(head) if is_by_plan(head) && head.status == 503 => {
+                let why = call.reason(recorder);
+                recorder.refuse_calls_if_paused();
+                self.ask_later(recorder, &why, now);
+                self.stage = Stage::Waiting { not_before: Some(now + ASK_SDK_AGAIN_AFTER) };
+                self.suspended_after = Some(recorder.state.host.turns.last);
+                return Ok(None);
+            }
+            Some(head) if is_by_plan(head) && head.status != 200 => {
+                return Err(NotUpgraded::Refused(call.reason(recorder)));
             }
             Some(head) if head.status == 503 => {
                 recorder.refuse_calls_if_paused();
@@ -206,8 +252,17 @@ impl Handover {
         let (last_turn, turn_counts) =
             (host.turns.last, (host.turns.used, host.turns.last_of_timer));
         let (state, alarms) = (state.into(), recorder.carry_alarms().into());
-        let legacy =
-            Legacy { state, streams, parents_calls, alarms, predecessor, last_turn, turn_counts };
+        let plan = self.question(recorder).filter(|_| head.as_ref().is_some_and(is_by_plan));
+        let legacy = Legacy {
+            state,
+            plan,
+            streams,
+            parents_calls,
+            alarms,
+            predecessor,
+            last_turn,
+            turn_counts,
+        };
         let legacy = format::encode_within(&legacy, LEGACY_BYTES_MAX).ok_or_else(|| {
             let most = LEGACY_BYTES_MAX >> 20;
             NotUpgraded::Refused(format!("its state, alarms and connections hold over {most} MiB"))
@@ -215,13 +270,8 @@ impl Handover {
         Ok(Some(legacy.into()))
     }
 
-    fn ask_later(
-        &mut self,
-        recorder: &mut Recorder,
-        why: &'static str,
-        now: Duration,
-    ) -> Option<Bytes> {
-        self.why_busy = why;
+    fn ask_later(&mut self, recorder: &mut Recorder, why: &str, now: Duration) -> Option<Bytes> {
+        self.why_busy = why.into();
         self.hang_up(recorder, now);
         None
     }

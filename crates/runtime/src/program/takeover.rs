@@ -7,7 +7,7 @@ use driftwood_http::Request;
 use driftwood_http::websocket::check_resumption;
 
 use super::Program;
-use super::call::{Call, is_about_state};
+use super::call::{Call, is_about_state, is_by_plan};
 use super::handover::Legacy;
 use crate::format;
 use crate::host::{Arrival, Carried, Mark};
@@ -20,6 +20,7 @@ const UNUSABLE: &str = "what the old code's worker handed over is malformed";
 pub struct Takeover {
     /// Until the state has been accepted.
     put: Option<Call>,
+    is_by_plan: bool,
     waiting: VecDeque<Carried>,
     /// Handshakes that have no answer yet, each with its stream.
     resuming: Vec<(Call, Request, Bytes)>,
@@ -41,8 +42,16 @@ impl Takeover {
 
     /// Begins by sending the guest the state.
     pub fn begin(program: &mut Program, legacy: &[u8]) -> Result<Self, String> {
-        let Legacy { state, streams, parents_calls, alarms, predecessor, last_turn, turn_counts } =
-            format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
+        let Legacy {
+            state,
+            plan,
+            streams,
+            parents_calls,
+            alarms,
+            predecessor,
+            last_turn,
+            turn_counts,
+        } = format::decode_whole(legacy).map_err(|_| UNUSABLE)?;
         program.recorder.lock().inherit_alarms(&alarms).map_err(|_| UNUSABLE)?;
         admit(
             &mut program.recorder.lock(),
@@ -54,7 +63,13 @@ impl Takeover {
         let (used, last_of_timer) = turn_counts;
         admit(&mut program.recorder.lock(), Record::Turn(Mark::Count { used, last_of_timer }))?;
         Ok(Self {
-            put: Some(Call::about_state(&mut program.recorder.lock(), "PUT", Some(&state))),
+            put: Some(Call::about_state(
+                &mut program.recorder.lock(),
+                "PUT",
+                plan.as_deref(),
+                Some(&state),
+            )),
+            is_by_plan: plan.is_some(),
             waiting: streams.into(),
             resuming: Vec::new(),
             predecessor: Some(predecessor),
@@ -88,6 +103,12 @@ impl Takeover {
         let Some(put) = &mut self.put else { return Ok(()) };
         match put.head(recorder).map_err(|why| format!("{PUT} got no answer, as {why}"))? {
             None => put.feed(recorder),
+            Some(head) if self.is_by_plan && !is_by_plan(&head) => {
+                return Err("it cannot take variables by `[upgrade]`, which needs Python or \
+                    TypeScript that 0.5.0 or later has built"
+                    .into());
+            }
+            Some(head) if self.is_by_plan && head.status != 200 => return Err(put.reason(recorder)),
             Some(head) if !is_about_state(&head) => {
                 let status = head.status;
                 return Err(format!(

@@ -91,7 +91,7 @@ impl Connection for Harmable<Box<dyn Connection>, Arc<Mutex<Fate>>> {
         }
         match command {
             Command::Try(_) => announce(Moment::StartsSuccessor, current().host),
-            Command::HandOver(_) => announce(Moment::AsksForState, current().host),
+            Command::HandOver(..) => announce(Moment::AsksForState, current().host),
             Command::TakeOver(_) => announce(Moment::GetsState, current().host),
             Command::Fork(..) => announce(Moment::Forks, current().host),
             Command::LookOut(..) => announce(Moment::Reviews, current().host),

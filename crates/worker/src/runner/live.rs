@@ -130,7 +130,9 @@ impl Live {
                 send_files(program, outbox);
                 outbox.events.push_back(Event::Clock(ClockReading { guest, uptime }));
             }
-            Command::HandOver(until) => self.handover = Some(Box::new(Handover::new(until))),
+            Command::HandOver(until, plan) => {
+                self.handover = Some(Box::new(Handover::new(until).by_plan(plan.as_deref())));
+            }
             Command::GoOn => {
                 self.handover.take().into_iter().for_each(|handover| handover.call_off(program));
                 self.phase = Phase::Runnable;

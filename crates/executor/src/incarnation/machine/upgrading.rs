@@ -255,7 +255,8 @@ impl Incarnation {
                 }
                 let until = now.saturating_add(upgrade.terms.wait);
                 (upgrade.false_start, upgrade.step) = (started.err(), Step::Asking);
-                self.command(Command::HandOver(until));
+                let plan = upgrade.terms.plan.clone().map(Box::new);
+                self.command(Command::HandOver(until, plan));
             }
             (.., Ok(_)) => unreachable!("new code has done a step that it was not given"),
             (.., Err(why)) => self.call_off_upgrade(why),
@@ -295,7 +296,11 @@ mod tests {
 
     fn order(uid: &str) -> Mail {
         let spec = Arc::new(Spec { uid: uid.into(), ..Spec::default() });
-        Mail::Upgrade(spec, Terms { wait: Duration::from_secs(120), drop_files: false }, None)
+        Mail::Upgrade(
+            spec,
+            Terms { wait: Duration::from_secs(120), drop_files: false, plan: None },
+            None,
+        )
     }
 
     /// One whose upgrade waits for the end of a turn.
