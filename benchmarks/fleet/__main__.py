@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import machine
+import sampler
 import watch
 from kit import SCRIPTS, Kit, pack
 from machine import Process
@@ -36,7 +37,7 @@ def parse():
     it = command("pack", "make the folder that every machine needs a copy of")
     it.add_argument("kit", type=path)
     it.add_argument("hosts", type=path, help="a file with a line for each machine: NAME RACK ROLE,ROLE... [FLAG...]")
-    it.add_argument("workload", type=path)
+    it.add_argument("workloads", nargs="+", metavar="WORKLOAD.json[:LANG]")
     it.add_argument("--binaries", type=path, default=SCRIPTS.parent.parent / "target/release")
     command("print", "show what each machine runs", "data", "bulk", "logs")
     command("start", "start whatever this machine should run and does not", "host", "data", "bulk", "logs")
@@ -44,7 +45,10 @@ def parse():
     command("ready", "wait until every executor and anchor is up, and `status` shows no problem")
     command("cli", "run `driftwood` against the cluster").add_argument("arguments", nargs=argparse.REMAINDER)
     it = command("load", "start this machine's lab, and wait until its harnesses are ready", "host", "logs")
+    it.add_argument("--pace", type=float, default=1, help="as for `pace`")
     it.add_argument("extra", nargs="*", help="more arguments for the lab, after `HOST --`")
+    it = command("pace", "have this machine's lab answer so many times as fast as its workload says", "logs")
+    it.add_argument("factor", type=float)
     command("finish", "end this machine's lab, and wait for its report", "logs")
     command("drop-cache", "take this executor's copies of checkpoints out of the page cache", "bulk")
     it = command("level", "move programs until all executors have as many; run it where `watch` runs", "logs")
@@ -63,7 +67,7 @@ def print_commands(kit, args):
         environment = kit.environment(host) | {"DRIFTWOOD_TOKEN": f"$(cat {kit.path}/token)"}
         print(f"# {host.name}\nexport", *(f"{name}={value}" for name, value in environment.items()))
         commands = list(machine.commands(kit, host, args.data, args.bulk, args.logs).values())
-        commands += [kit.lab_command(host)] if "lab" in host.roles else []
+        commands += [kit.lab_command(host, args.logs)] if "lab" in host.roles else []
         print(*(f"{shlex.join(map(str, command))} &" for command in commands), "", sep="\n")
 
 
@@ -81,7 +85,9 @@ def load(kit, args):
     if not lab.pid():
         lab.log.write_text("")
         output = args.logs / f"lab{kit.having('lab').index(host.name)}.json"
-        lab.start(kit.lab_command(host) + args.extra, kit.environment(host), output)
+        (args.logs / "pace").write_text(str(args.pace))
+        watch.note(args.logs, "loading", output.stem)
+        lab.start(kit.lab_command(host, args.logs) + args.extra, kit.environment(host), output)
     while LAB_IS_READY not in lab.log.read_text():
         if not lab.pid():
             sys.exit(lab.log.read_text())
@@ -93,7 +99,7 @@ def main():
     args = parse()
     match args.command:
         case "pack":
-            pack(args.kit, args.hosts, args.workload, args.binaries)
+            pack(args.kit, args.hosts, args.workloads, args.binaries)
         case "print":
             print_commands(Kit(), args)
         case "start":
@@ -108,6 +114,9 @@ def main():
             sys.exit(outcome.returncode)
         case "load":
             load(Kit(), args)
+        case "pace":
+            (args.logs / "pace").write_text(str(args.factor))
+            watch.note(args.logs, "pace", args.factor)
         case "finish":
             Process(args.logs, "lab").end(signal.SIGUSR1)
         case "drop-cache":
@@ -119,7 +128,7 @@ def main():
         case "watch":
             watch.watch(Kit(), args.logs)
         case "record":
-            machine.record(args.host, args.logs, args.disks)
+            sampler.record(args.host, args.logs, args.disks)
 
 
 main()

@@ -4,12 +4,17 @@ import json
 import os
 import secrets
 import shutil
+import ssl
 import subprocess
+import urllib.request
 from dataclasses import dataclass, field
+from http.client import HTTPException
 from pathlib import Path
 
 NODE_ROLES = ["metadata", "journal", "store", "controller", "anchor", "executor"]
 ROLES = [*NODE_ROLES, "lab", "watch"]
+REPEATABLE_ROLES = ["journal", "store", "anchor", "executor"]
+LAB_RUNS_FOR_S = 86_400
 SCRIPTS = Path(__file__).resolve().parent
 
 
@@ -19,15 +24,37 @@ class Host:
     rack: str
     roles: list
     executor_flags: list = field(default_factory=list)
+    # How many it runs of a role, if more than one.
+    counts: dict[str, int] = field(default_factory=dict)
+    # Its lab's, if that is not the first that was packed.
+    workload: str = ""
+
+    def nodes(self, role: str) -> list[str]:
+        """The names of its nodes of that role."""
+        name, count = f"{role}-{self.name.replace('.', '-')}", self.counts.get(role, int(role in self.roles))
+        return [name] if count == 1 else [f"{name}-{index}" for index in range(count)]
 
     def interface(self):
         """Hosts that are named by loopback addresses can share a machine, to try things out."""
         return self.name if self.name.startswith("127.") else "0.0.0.0"
 
 
+def read_host(name: str, rack: str, roles: str, *flags: str) -> Host:
+    host = Host(name, rack, [], list(flags))
+    for role in roles.split(","):
+        role, _, count = role.partition("*")
+        role, _, workload = role.partition(":")
+        if (count and role not in REPEATABLE_ROLES) or (workload and role != "lab"):
+            raise SystemExit(f"error: {name} has {roles}\n  help: `*N` is for {', '.join(REPEATABLE_ROLES)}, and `:` for lab")
+        host.roles.append(role)
+        host.counts |= {role: int(count)} if count else {}
+        host.workload = workload or host.workload
+    return host
+
+
 def read_hosts(path):
     rows = [line.split("#")[0].split() for line in path.read_text().splitlines()]
-    hosts = [Host(name, rack, roles.split(","), flags) for name, rack, roles, *flags in filter(None, rows)]
+    hosts = [read_host(*row) for row in filter(None, rows)]
     for host in hosts:
         if unknown := set(host.roles) - set(ROLES):
             raise SystemExit(f"error: {host.name} has the roles {unknown}\n  help: use {', '.join(ROLES)}")
@@ -36,17 +63,23 @@ def read_hosts(path):
     return hosts
 
 
-def pack(path, hosts_file, workload, binaries):
-    """Packing again replaces the code, the hosts and the workload. Keys stay, so machines can restart one by one."""
+def pack(path, hosts_file, workloads, binaries):
+    """Packing again replaces the code, the hosts and the workloads. Keys stay, so machines can restart one by one."""
     repository, path = SCRIPTS.parent.parent, path.resolve()
     shutil.copytree(SCRIPTS, path / "fleet", dirs_exist_ok=True, ignore=shutil.ignore_patterns("__pycache__"))
     shutil.copytree(repository / ".deps/jars", path / ".deps/jars", dirs_exist_ok=True)
     for binary in ["driftwood", "driftwood-lab"]:
         shutil.copy(binaries / binary, path)
     shutil.copy(hosts_file, path / "hosts")
-    shutil.copy(workload, path / "workload.json")
-    build = ["go", "tool", "wasm-build", repository / "crates/lab/harness", "-o", path / "harness.wasm"]
-    subprocess.run(build, cwd=repository / "sdk/go", check=True)
+    packed = {}
+    for workload, _, language in (it.partition(":") for it in workloads):
+        name, lang = Path(workload).stem, ["--lang", language] if language else []
+        subprocess.run([binaries / "driftwood-lab", "build", workload, path / "guests" / name, *lang], check=True)
+        shutil.copy(workload, path / "guests" / name / "workload.json")
+        packed[name] = lang
+    (path / "workloads.json").write_text(json.dumps(packed))
+    if unknown := {host.workload for host in read_hosts(hosts_file)} - {"", *packed}:
+        raise SystemExit(f"error: labs have the workloads {unknown}\n  help: pack those too")
 
     for name in ["token", "secrets.key"]:
         if not (path / name).exists():
@@ -76,6 +109,9 @@ class Kit:
 
     def having(self, role):
         return [host.name for host in self.hosts if role in host.roles]
+
+    def nodes(self, role: str) -> list[str]:
+        return [name for host in self.hosts for name in host.nodes(role)]
 
     def addresses(self, role, port, scheme=""):
         return ",".join(f"{scheme}{name}:{port}" for name in self.having(role))
@@ -107,39 +143,54 @@ class Kit:
         except (subprocess.TimeoutExpired, ValueError):
             return None
 
-    def node_command(self, host, role, directory):
+    def owners(self, limit_s: int = 30) -> dict[str, str]:
+        """Each program's executor, or nothing if there is no answer just now. `ps` would list every anchor's URL too."""
+        context = ssl.create_default_context(cafile=self.path / "pki/ca.pem")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        opener.addheaders = [("Authorization", f"Bearer {(self.path / 'token').read_text()}")]
+        for api in self.api().split(","):
+            try:
+                with opener.open(f"{api}/v1/programs?urls=false", timeout=limit_s) as answer:
+                    return {program["name"]: program["executor"] for program in json.load(answer)}
+            except (OSError, ValueError, HTTPException):
+                continue
+        return {}
+
+    def node_command(self, host, role, index, directory):
         at = host.interface()
         flags = {
             "metadata": ["--listen", f"{at}:2181", "--peers", self.addresses("metadata", 2181)],
-            "journal": ["--listen", f"{at}:3181"],
-            "store": ["--listen", f"{at}:9000"],
+            "journal": ["--listen", f"{at}:{3181 + index}"],
+            "store": ["--listen", f"{at}:{9000 + index}"],
             "controller": ["--listen", f"{at}:7000", "--control-listen", f"{at}:7001"]
             + ["--secrets-key-file", self.path / "secrets.key"],
             # Users are on the anchor's own machine, and come without TLS. Its other ports keep theirs.
-            "anchor": ["--listen", f"{at}:8000", "--link-listen", f"{at}:8001", "--insecure"],
-            "executor": ["--listen", f"{at}:7400", *host.executor_flags],
+            "anchor": ["--listen", f"{at}:{8000 + 2 * index}", "--link-listen", f"{at}:{8001 + 2 * index}", "--insecure"],
+            "executor": ["--listen", f"{at}:{7400 + index}", *host.executor_flags],
         }[role]
-        identity = ["--name", node_name(host.name, role), "--rack", host.rack, "--advertise", host.name]
+        identity = ["--name", host.nodes(role)[index], "--rack", host.rack, "--advertise", host.name]
         return [self.path / "driftwood", "node", role, *identity, "--dir", directory, *flags]
 
-    def lab_command(self, host):
-        """The labs share the workload's programs between them, and run until they are told to finish."""
-        labs, workload = self.having("lab"), json.loads((self.path / "workload.json").read_text())
-        index = labs.index(host.name)
+    def lab_command(self, host, logs):
+        """The labs of a workload share its programs between them, and run until they are told to finish."""
+        packed = json.loads((self.path / "workloads.json").read_text())
+        workload_of = lambda name: self.host(name).workload or next(iter(packed))
+        labs, name = self.having("lab"), workload_of(host.name)
+        sharing, folder = [it for it in labs if workload_of(it) == name], self.path / "guests" / name
+        index, workload = labs.index(host.name), json.loads((folder / "workload.json").read_text())
         flags = {
             "--api": self.api(),
             "--app": f"lab{index}",
-            "--programs": len(range(index, workload["programs"], len(labs))),
+            "--programs": len(range(sharing.index(host.name), workload["programs"], len(sharing))),
             "--seed": workload["seed"] + index,
-            "--module": self.path / "harness.wasm",
-            "--anchor": node_name(host.name, "anchor"),
+            "--duration": LAB_RUNS_FOR_S,
+            "--module": folder,
+            "--corpus": folder,
+            "--pace": logs / "pace",
+            "--anchor": ",".join(host.nodes("anchor")),
             "--bind": host.interface(),
             "--advertise": host.name,
         }
-        command = [self.path / "driftwood-lab", "run", self.path / "workload.json"]
+        command = [self.path / "driftwood-lab", "run", folder / "workload.json", *packed[name]]
         command += ["--json", "--no-faults", "--coarse-timer", "--keep-programs"]
         return command + [word for flag in flags.items() for word in flag]
-
-
-def node_name(host, role):
-    return f"{role}-{host.replace('.', '-')}"

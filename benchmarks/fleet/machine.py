@@ -1,8 +1,6 @@
 """What is done on each machine: its processes, its page cache, and a record of how busy it is."""
 
-import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -17,12 +15,27 @@ SMALL_ROLES = ["metadata", "journal", "controller", "anchor"]
 
 def commands(kit, host, data, bulk, logs):
     """All that a host runs, apart from its lab, by the name of its log."""
-    nodes = [role for role in host.roles if role in NODE_ROLES]
-    found = {role: kit.node_command(host, role, (data if role in SMALL_ROLES else bulk) / role) for role in nodes}
+    found = {}
+    for role in (role for role in host.roles if role in NODE_ROLES):
+        count = len(host.nodes(role))
+        for index in range(count):
+            name = role if count == 1 else f"{role}-{index}"
+            found[name] = kit.node_command(host, role, index, (data if role in SMALL_ROLES else bulk) / name)
+            if role == "executor" and count > 1:
+                found[name] = with_its_share(found[name], index, count)
     found["machine"] = [sys.executable, SCRIPTS, "record", host.name, "--logs", logs, data, bulk]
     if "watch" in host.roles:
         found["watch"] = [sys.executable, SCRIPTS, "watch", "--logs", logs]
     return found
+
+
+def with_its_share(command: list, index: int, count: int) -> list:
+    """Executors that share a machine would each take all its cores and memory for their own."""
+    cores = sorted(os.sched_getaffinity(0))
+    each = max(1, len(cores) // count)
+    own = ",".join(str(cores[(index * each + it) % len(cores)]) for it in range(each))
+    memory_mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // count >> 20
+    return ["env", f"DRIFTWOOD_MEMORY_MIB={memory_mib}", "taskset", "-c", own, *command]
 
 
 class Process:
@@ -66,13 +79,14 @@ def identity(pid):
 
 def stop(logs):
     for pid_file in logs.glob("*.pid"):
-        Process(logs, pid_file.stem).end(signal.SIGKILL)
+        # The sampler has children to end.
+        Process(logs, pid_file.stem).end(signal.SIGTERM if pid_file.stem == "machine" else signal.SIGKILL)
 
 
 def drop_cache(directory):
     """Takes an executor's copies of checkpoints out of the page cache, as if they had been written long ago."""
     dropped = 0
-    for path in (directory / "executor/cache").rglob("*"):
+    for path in directory.glob("executor*/cache/**/*"):
         try:
             with path.open("rb") as file:
                 # The kernel keeps pages that are dirty.
@@ -82,21 +96,3 @@ def drop_cache(directory):
         except (FileNotFoundError, IsADirectoryError):
             continue
     print(f"dropped {dropped / 1e6:.0f} MB")
-
-
-def record(host, logs, disks):
-    """Appends a line every second, for ever."""
-    ticks = lambda: [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
-    before = ticks()
-    with (logs / "machine.jsonl").open("a", buffering=1) as file:
-        while True:
-            time.sleep(1)
-            after = ticks()
-            spent = [late - early for early, late in zip(before, after)]
-            idle, iowait, steal = (round(100 * spent[it] / max(1, sum(spent))) for it in [3, 4, 7])
-            memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
-            line = {"host": host, "at": round(time.time(), 1), "busy": 100 - idle - iowait - steal}
-            line |= {"iowait": iowait, "steal": steal, "free_mb": int(memory["MemAvailable:"]) // 1024}
-            line["disk_free_mb"] = [shutil.disk_usage(disk).free >> 20 for disk in disks]
-            print(json.dumps(line, separators=(",", ":")), file=file)
-            before = after

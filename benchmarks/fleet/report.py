@@ -5,7 +5,7 @@ import statistics
 from collections import namedtuple
 from dataclasses import dataclass, field
 
-from kit import node_name
+import phases
 
 FIRST_S, FOLLOWED_S = 10, 120
 # A fault's time is taken from the controller, if it last heard of a victim this close to the time given.
@@ -45,6 +45,7 @@ class Run:
         if not self.labs:
             raise SystemExit("error: there is no lab's report\n  help: run `finish` on the labs' machines first")
         self.machines = list(lines(find("machine.jsonl")))
+        self.stacks = list(lines(find("stacks.jsonl")))
         self.history = sorted(lines(find("cluster.jsonl")), key=lambda it: it["at"])
         self.began = max(lab["began_unix_s"] for lab in self.labs.values())
         self.ended = min(lab["began_unix_s"] + lab["duration_s"] for lab in self.labs.values())
@@ -62,10 +63,10 @@ class Run:
     def read_faults(self, text):
         """Each takes its failovers out of the run's."""
         for at, place, *label in filter(None, (line.split("#")[0].split() for line in text.splitlines())):
-            hosts = [host.name for host in self.kit.hosts if {host.name, host.rack} & set(place.split(","))]
+            hosts = [host for host in self.kit.hosts if {host.name, host.rack} & set(place.split(","))]
             if not hosts:
                 raise SystemExit(f"error: no host or rack is called {place}")
-            fault = Fault(float(at), " ".join([*label, place]), {node_name(host, "executor") for host in hosts})
+            fault = Fault(float(at), " ".join([*label, place]), {it for host in hosts for it in host.nodes("executor")})
             is_near = lambda it: abs(it["last_heard_at_ms"] / 1000 - fault.at) < TIME_KNOWN_WITHIN_S
             fault.failovers = [it for it in self.failovers if it["executor"] in fault.executors and is_near(it)]
             self.failovers = [it for it in self.failovers if it not in fault.failovers]
@@ -200,7 +201,7 @@ def report(kit, directories, faults_text):
         at = failover["last_heard_at_ms"] / 1000
         if at < run.ended:
             sections.append([f"{at - run.began:.1f} s: NO FAULT EXPLAINS that {failover['executor']} {failover['text']}"])
-    sections += [describe_rest(run, faults), describe_machines(run)]
+    sections += [describe_rest(run, faults), describe_machines(run), *phases.describe(run, faults)]
     print(f"Times count from {run.began:.0f}, when every lab was running.\n")
     print("\n\n".join("\n".join(section) for section in sections))
     return len(run.labs) == len(kit.having("lab")) and all(lab["passed"] for lab in run.labs.values())

@@ -3,34 +3,44 @@
 import itertools
 import json
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
+from pathlib import Path
 
-from kit import node_name
+from kit import Kit
 
 # The controller forgets old events, and all of them when it is replaced.
 LIST_EVERY_S = 3
 MOVES_AT_ONCE_PER_DESTINATION = 6
 NODES_JOIN_WITHIN_S = 90
+# Any faster, and listing programs would be a large part of what the leader does.
+LISTED_PER_S = 4000
+COUNTERS = ["programs", "events", "busy_us", "durable", "commit_us", "journal_bytes", "checkpoint_bytes", "fed_bytes"]
+VITALS = {name: itemgetter(name) for name in COUNTERS} | {
+    "demand": lambda it: it["pressure"]["load"]["demand_millicores"],
+    "supply": lambda it: it["pressure"]["load"]["supply_millicores"],
+    "core_wait_us": lambda it: it["pressure"]["wait_us"],
+}
 
 
 def note(logs, kind, value):
-    with (logs / "cluster.jsonl").open("a") as file:
-        file.write(json.dumps({"at": time.time(), kind: value}, separators=(",", ":")) + "\n")
+    with (logs / "cluster.jsonl").open("ab", buffering=0) as file:
+        file.write(json.dumps({"at": time.time(), kind: value}, separators=(",", ":")).encode() + b"\n")
 
 
 def watch(kit, logs):
-    """Notes every change to the problems in `status`, to owners and to events, for ever."""
-    problems, owners, events = None, {}, {}
+    """Notes every change to the problems in `status`, to owners and to events, and the executors' counters, for ever."""
+    threading.Thread(target=watch_owners, args=(kit, logs), daemon=True).start()
+    problems, events = None, {}
     for second in itertools.count():
         if (status := kit.ask("status")) and status["problems"] != problems:
             problems = status["problems"]
             note(logs, "problems", problems)
         if second % LIST_EVERY_S == 0:
-            listed = {program["name"]: program["executor"] for program in kit.ask("ps") or []}
-            if changed := dict(listed.items() - owners.items()):
-                note(logs, "owners", changed)
-                owners |= changed
+            if nodes := [it for it in kit.ask("nodes") or [] if it.get("vitals")]:
+                note(logs, "vitals", {it["name"]: [read(it["vitals"]) for read in VITALS.values()] for it in nodes})
             # A failover's event fills in as it goes on.
             latest = {(event["at_ms"], event["serial"]): event for event in kit.ask("events") or []}
             for key, event in latest.items():
@@ -40,8 +50,17 @@ def watch(kit, logs):
         time.sleep(1)
 
 
+def watch_owners(kit: Kit, logs: Path) -> None:
+    owners: dict[str, str] = {}
+    while True:
+        if changed := dict(kit.owners().items() - owners.items()):
+            note(logs, "owners", changed)
+            owners |= changed
+        time.sleep(max(LIST_EVERY_S, len(owners) / LISTED_PER_S))
+
+
 def wait_until_green(kit):
-    deadline, wanted = time.time() + NODES_JOIN_WITHIN_S, [len(kit.having(it)) for it in ["executor", "anchor"]]
+    deadline, wanted = time.time() + NODES_JOIN_WITHIN_S, [len(kit.nodes(it)) for it in ["executor", "anchor"]]
     while time.time() < deadline:
         status = kit.ask("status")
         if status and not status["problems"] and [status["executors_up"], status["anchors_up"]] == wanted:
@@ -59,15 +78,15 @@ def level(kit, logs, rack, programs):
     while True:
         nodes = kit.ask("nodes") or []
         held = {it["name"]: [] for it in nodes if (it["role"], it["state"]) == ("executor", "up")}
-        if len(held) == len(kit.having("executor")):
+        if len(held) == len(kit.nodes("executor")):
             break
         if time.time() > deadline:
             raise SystemExit(f"error: only {len(held)} executors are up")
         time.sleep(1)
-    for program in kit.ask("ps", limit_s=30):
-        held.get(program["executor"], []).append(program["name"])
+    for program, owner in kit.owners().items():
+        held.get(owner, []).append(program)
 
-    inside = [node_name(it, "executor") for it in kit.having("executor") if kit.host(it).rack == rack]
+    inside = [name for host in kit.hosts if host.rack == rack for name in host.nodes("executor")]
     outside = [name for name in held if name not in inside]
     wanted = {}
     for names, count in [(inside, programs), (outside, sum(map(len, held.values())) - programs)]:

@@ -9,6 +9,13 @@
 #include "handshake.h"
 #include "sockets.h"
 
+// with-heap/main.c replaces these.
+#ifndef HAS_HEAP
+static void build_heap(uint64_t seed) {}
+static void churn_heap(void) {}
+static int is_heap_sound(void) { return 1; }
+#endif
+
 enum { MESSAGE_BYTES = 4096, RESULT_BYTES = 32, FRAME_HEAD_BYTES = 4 };
 enum { TEXT = 1, CLOSE = 8, PING = 9, PONG = 10, FINAL = 0x80, LONG_LENGTH = 126 };
 
@@ -197,11 +204,13 @@ static void obey(const char *message) {
         PUT("\",\"turn\":0,\"busy\":false,\"events\":0");
         send_message();
     } else if (strstr(message, "\"audit\"")) {
+        if (!is_heap_sound()) abort();
         begin_message();
         PUT("\"audited\":{");
         send_message();
     } else if ((found = strstr(message, "\"turn\":"))) {
         turn.number = atoi(found + strlen("\"turn\":")), turn.events = turn.calls_tool = 0;
+        churn_heap();
         post("MODEL_URL", "/v1/chat/completions", 0);
     }
 }
@@ -253,6 +262,7 @@ static int shake_hands(void) {
 
 int main(void) {
     getentropy(&instance, sizeof instance);
+    build_heap(instance);
     for (int listener = listen_for_users();; close(user.socket)) {
         user.socket = accept_user(listener);
         for (int is_there = shake_hands(); is_there;) {

@@ -38,10 +38,15 @@ impl Answer {
             nonce,
             began,
             burst: workload.burst,
-            interval: Duration::from_secs_f64(1.0 / workload.events_per_s),
+            interval: Duration::from_secs_f64(1.0 / workload.events_per_s_of(harness)),
             event_bytes: workload.event_bytes,
             is_english: workload.conversations.is_some(),
         }
+    }
+
+    /// The same answer, so many times as fast.
+    pub fn hastened(self, factor: f64) -> Self {
+        Self { interval: self.interval.div_f64(factor), ..self }
     }
 
     /// When the model means to send an event, whether or not anybody is reading. The end of the

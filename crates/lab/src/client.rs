@@ -58,6 +58,11 @@ impl Client {
         }
     }
 
+    /// For commands such as `build`.
+    pub fn without_cluster(binary: PathBuf) -> Self {
+        Self::local(binary, &guest::repository().join("target/lab/none"), None, Vec::new())
+    }
+
     pub(crate) fn local(
         binary: PathBuf,
         dir: &Path,

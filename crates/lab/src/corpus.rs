@@ -13,6 +13,11 @@ use crate::guest;
 /// Each kind of text has at least this much, so no piece may be longer.
 pub const PIECE_BYTES_MAX: u32 = 1_000_000;
 
+/// A folder, and the extension of the files in it that are read.
+type Source = (&'static str, &'static str);
+const ENGLISH: Source = ("journal", "md");
+const CODE: Source = ("crates", "rs");
+
 static CORPUS: OnceLock<Corpus> = OnceLock::new();
 
 struct Corpus {
@@ -20,10 +25,23 @@ struct Corpus {
     code: String,
 }
 
-/// Must have succeeded before [`english`] or [`code`] is called.
-pub fn load() -> Result<()> {
+/// Must have succeeded before [`english`] or [`code`] is called. Without a folder that [`save`] has
+/// filled, it reads the repository.
+pub fn load(saved: Option<&Path>) -> Result<()> {
     if CORPUS.get().is_none() {
-        _ = CORPUS.set(Corpus { english: read("journal", "md")?, code: read("crates", "rs")? });
+        let root = saved.unwrap_or(guest::repository());
+        _ = CORPUS.set(Corpus { english: read(root, ENGLISH)?, code: read(root, CODE)? });
+    }
+    Ok(())
+}
+
+/// For a machine that lacks the repository.
+pub fn save(into: &Path) -> Result<()> {
+    for (folder, extension) in [ENGLISH, CODE] {
+        let mut text = String::new();
+        append(&mut text, &guest::repository().join(folder), extension)?;
+        fs::create_dir_all(into.join(folder))?;
+        fs::write(into.join(folder).join("all").with_extension(extension), text)?;
     }
     Ok(())
 }
@@ -45,8 +63,8 @@ fn piece(text: &str, at: u64, bytes: u32) -> &str {
 }
 
 /// Ends with its own beginning again, so that a piece can wrap round.
-fn read(folder: &str, extension: &str) -> Result<String> {
-    let (folder, mut text) = (guest::repository().join(folder), String::new());
+fn read(root: &Path, (folder, extension): Source) -> Result<String> {
+    let (folder, mut text) = (root.join(folder), String::new());
     append(&mut text, &folder, extension).with_context(|| {
         format!("cannot read the text for conversations in {}", folder.display())
     })?;

@@ -22,6 +22,8 @@ pub enum Language {
     Typescript,
     /// In `harness-c/`: a bare relay, with no heap, whose cost on a cluster is Driftwood's own
     C,
+    /// That relay with a heap, which it rewrites and verifies as the others do
+    CHeap,
 }
 
 impl Language {
@@ -31,6 +33,7 @@ impl Language {
             Self::Python => "python",
             Self::Typescript => "typescript",
             Self::C => "c",
+            Self::CHeap => "c-heap",
         }
     }
 }
@@ -92,7 +95,7 @@ pub(crate) fn build_sdk_agent(client: &Client, language: Language) -> Result<Pat
             Language::Go => build_wasm_with("crates/lab/harness", "sdk.wasm", &["-tags", "sdk"])?,
             Language::Python => build_project(client, &gather_python_agent()?.to_string_lossy())?,
             Language::Typescript => build_project(client, "crates/lab/harness-typescript-sdk")?,
-            Language::C => anyhow::bail!("there is no agent on an SDK in C"),
+            Language::C | Language::CHeap => anyhow::bail!("there is no agent on an SDK in C"),
         };
         let folder = scratch()?.join("sdk-agents");
         fs::create_dir_all(&folder)?;

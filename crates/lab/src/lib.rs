@@ -80,6 +80,7 @@ pub use cpus::Cpus;
 pub use demo::demo;
 pub use disk::corrupt;
 pub use guest::Language;
+pub use harnesses::build_into;
 pub use hostile::Hostiles;
 pub use load::{Load, Options};
 pub use loopback::Loopback;

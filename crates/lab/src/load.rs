@@ -1,11 +1,11 @@
 //! Harnesses with their users and servers, running in the background and checked as they go.
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
@@ -17,6 +17,7 @@ use crate::harnesses::{Launch, Process, Urls, program_name};
 use crate::meter::Meter;
 use crate::observer::Observer;
 use crate::record::Record;
+use crate::report::{Percentiles, Second};
 use crate::server::timer::Timer;
 use crate::server::{self, model, tool};
 use crate::user::User;
@@ -29,6 +30,11 @@ pub const HEAP_LIMIT: Duration = Duration::from_secs(600);
 const SIGNAL_DELAY: Duration = Duration::from_millis(250);
 /// One thread moves about this many events a second without falling behind.
 const EVENTS_PER_THREAD: usize = 12_000;
+/// The same with the coarse timer, with which a thread works in batches.
+const BATCHED_EVENTS_PER_THREAD: usize = 40_000;
+/// With that timer, a thread that has run out of work takes none for this long, so that no event has to wake it.
+const BATCH_REST: Duration = Duration::from_micros(700);
+const READ_PACE_EVERY: Duration = Duration::from_secs(1);
 
 /// How the harnesses are deployed, and where they find the lab's servers.
 #[derive(Clone, Debug, clap::Args)]
@@ -69,10 +75,16 @@ pub struct Options {
     /// The name by which anchors reach those servers [default: the address they listen on]
     #[arg(long, value_name = "HOST")]
     pub advertise: Option<String>,
-    /// Connect users through this anchor only, such as one on the lab's own machine
-    #[arg(long, value_name = "NAME")]
-    pub anchor: Option<String>,
-    /// Pace the model by a timer that ticks once a millisecond. It saves the lab CPU, and adds up to 1 ms of delay
+    /// Connect users through these anchors only, such as those on the lab's own machine
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub anchor: Vec<String>,
+    /// A file whose number, from 0.01 to 100, multiplies the pace of new answers. It may change during the run, and each second is then logged
+    #[arg(long, value_name = "FILE")]
+    pub pace: Option<PathBuf>,
+    /// Take the text of conversations from a folder that `build` has made [default: from the repository]
+    #[arg(long, value_name = "FOLDER")]
+    pub corpus: Option<PathBuf>,
+    /// Send and read events in batches, about once a millisecond. It saves the lab most of its CPU, and adds up to 2 ms of delay
     #[arg(long, conflicts_with = "native")]
     pub coarse_timer: bool,
     /// Have users speak wss://, and the model and tool servers https://
@@ -98,7 +110,9 @@ impl Default for Options {
             hostile: false,
             bind: Ipv4Addr::LOCALHOST.into(),
             advertise: None,
-            anchor: None,
+            anchor: Vec::new(),
+            pace: None,
+            corpus: None,
             coarse_timer: false,
             outside_tls: false,
             keep_programs: false,
@@ -159,20 +173,28 @@ impl Load {
     fn new(workload: Workload, rules: Rules, options: &Options) -> Result<Self> {
         workload.validate()?;
         if workload.conversations.is_some() {
-            corpus::load()?;
+            corpus::load(options.corpus.as_deref())?;
         }
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         // Threads beyond those needed only wake each other.
         let peak_rate = workload.programs as f64 * workload.events_per_s;
         let cores = std::thread::available_parallelism()?.get();
-        let threads = (2..cores).find(|n| (n * EVENTS_PER_THREAD) as f64 >= peak_rate);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(threads.unwrap_or(cores))
-            .enable_all()
-            .build()?;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let (least, per_thread) = if options.coarse_timer {
+            runtime.on_thread_park(|| std::thread::sleep(BATCH_REST));
+            (1, BATCHED_EVENTS_PER_THREAD)
+        } else {
+            (2, EVENTS_PER_THREAD)
+        };
+        let threads = (least..cores).find(|n| (n * per_thread) as f64 >= peak_rate);
+        let runtime = runtime.worker_threads(threads.unwrap_or(cores)).enable_all().build()?;
         let record = Record::create(options.record.as_deref())?;
         let observer = Arc::new(Observer::new(workload, rules, record));
+        if let Some(file) = &options.pace {
+            *observer.pace.lock() = read_pace(file)?;
+            runtime.spawn(follow_pace(observer.clone(), file.clone()));
+        }
         Ok(Self {
             runtime,
             observer,
@@ -290,6 +312,30 @@ impl Load {
             Ok(self.observer.harnesses.iter().all(|observed| observed.is_done()).then_some(()))
         })?;
         self.observer.record.finish()
+    }
+}
+
+fn read_pace(file: &Path) -> Result<f64> {
+    let read = || {
+        let pace = std::fs::read_to_string(file)?.trim().parse()?;
+        ensure!((0.01..=100.0).contains(&pace), "it must be from 0.01 to 100");
+        Ok(pace)
+    };
+    read().with_context(|| format!("cannot read a pace from {}", file.display()))
+}
+
+/// Also says how the run goes, for whoever sets the pace. A file that is being rewritten changes nothing yet.
+async fn follow_pace(observer: Arc<Observer>, file: PathBuf) {
+    loop {
+        tokio::time::sleep(READ_PACE_EVERY).await;
+        if let Ok(pace) = read_pace(&file) {
+            *observer.pace.lock() = pace;
+        }
+        let last = observer.meter.lock().last_second().cloned();
+        if let Some(Second { at_s, events, delay, .. }) = last {
+            let Percentiles { p50_ms: p50, p99_ms: p99, max_ms: max, .. } = delay;
+            eprintln!("second {at_s}: {events} events, p50 {p50} p99 {p99} max {max} ms");
+        }
     }
 }
 

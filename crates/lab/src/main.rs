@@ -2,13 +2,13 @@
 
 use std::io::{IsTerminal, stdin};
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use driftwood_lab::{
-    Client, Cluster, Cpus, Options, Range, Target, Workload, add_chaos, add_kills, wait,
+    Client, Cluster, Cpus, Language, Options, Range, Target, Workload, add_chaos, add_kills, wait,
 };
 
 /// Puts Driftwood under load and faults, and checks its promises from outside
@@ -27,6 +27,15 @@ enum Command {
         kills: bool,
         #[command(flatten)]
         run: Box<RunArgs>,
+    },
+    /// Build a workload's harnesses into a folder, for `--module` and `--corpus` on other machines
+    Build {
+        #[arg(value_name = "WORKLOAD.json")]
+        workload: PathBuf,
+        folder: PathBuf,
+        /// As for `run`
+        #[arg(long, value_enum)]
+        lang: Option<Language>,
     },
     /// Kill the chat example's executor mid-sentence. On a terminal, stay up afterwards
     Demo,
@@ -136,6 +145,7 @@ fn main() -> ExitCode {
                 false => add_chaos(workload, replicated, gap_s),
             })
         }
+        Command::Build { workload, folder, lang } => build(&workload, &folder, lang),
         Command::Demo => demo(),
     });
     outcome.unwrap_or_else(|error| {
@@ -169,6 +179,12 @@ fn run(args: RunArgs, add_faults: impl FnOnce(&mut Workload)) -> Result<ExitCode
         println!("{report}");
     }
     Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn build(workload: &Path, folder: &Path, language: Option<Language>) -> Result<ExitCode> {
+    let client = Client::without_cluster(driftwood_beside_us()?);
+    driftwood_lab::build_into(folder, &client, &Workload::read(workload)?, language)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn demo() -> Result<ExitCode> {

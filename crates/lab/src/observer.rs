@@ -22,6 +22,8 @@ pub struct Observer {
     pub begun: Flag,
     /// Once this is set, answers end early and users ask for an audit.
     pub ending: Flag,
+    /// Answers that begin now are so many times as fast as the workload says.
+    pub pace: Mutex<f64>,
     pub harnesses: Vec<Harness>,
 }
 
@@ -77,7 +79,12 @@ impl Observer {
             meter: Mutex::new(Meter::new(Instant::now())),
             begun: Flag::default(),
             ending: Flag::default(),
+            pace: Mutex::new(1.0),
         }
+    }
+
+    pub fn answer(&self, harness: usize, turn: u64, now: Instant) -> Answer {
+        Answer::new(&self.workload, harness, turn, now).hastened(*self.pace.lock())
     }
 
     /// Shows something to a harness's history, and records the verdict.

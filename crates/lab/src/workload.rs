@@ -44,6 +44,9 @@ pub struct Workload {
     pub churn_kb_per_turn: u32,
     /// The pace of one answer.
     pub events_per_s: f64,
+    /// Divides the pace of the r-th harness by about r to this power, and keeps the mean.
+    #[serde(default)]
+    pub pace_zipf: f64,
     /// How many events fall due together.
     pub burst: u32,
     /// The text in one event.
@@ -180,6 +183,7 @@ impl Workload {
             heap_share: None,
             churn_kb_per_turn: 64,
             events_per_s: 200.0,
+            pace_zipf: 0.0,
             burst: 1,
             event_bytes: Range(2, 24),
             events_per_turn: Range(40, 160),
@@ -215,6 +219,7 @@ impl Workload {
         for (key, value, allowed) in [
             ("duration_s", self.duration_s, 0.001..=1e7),
             ("events_per_s", self.events_per_s, 0.1..=1e6),
+            ("pace_zipf", self.pace_zipf, 0.0..=0.9),
             ("burst", self.burst.into(), 1.0..=1e4),
             ("event_bytes", self.event_bytes.1.into(), 1.0..=65_536.0),
             ("heap_share", self.heap_share.unwrap_or(1.0), 0.0..=1.0),
@@ -272,6 +277,13 @@ impl Workload {
         Duration::from_millis(ms.into()).mul_f64(((harness + 1) as f64).powf(self.zipf))
     }
 
+    /// The pace of the answers that `harness` gets.
+    pub(crate) fn events_per_s_of(&self, harness: usize) -> f64 {
+        let all = self.programs as f64;
+        let upto = |rank: usize| (rank as f64).powf(1.0 - self.pace_zipf);
+        self.events_per_s * (upto(harness + 1) - upto(harness)) * all.powf(self.pace_zipf)
+    }
+
     pub(crate) fn is_slow_reader(&self, harness: usize) -> bool {
         is_among(harness, self.slow_reader_share)
     }
@@ -298,6 +310,14 @@ mod tests {
     fn a_backwards_range_is_refused_by_name() {
         let workload = Workload { think_ms: Range(5, 1), ..Workload::light(1) };
         assert!(workload.validate().unwrap_err().to_string().contains("think_ms"));
+    }
+
+    #[test]
+    fn uneven_paces_keep_their_mean() {
+        let workload = Workload { pace_zipf: 0.5, ..Workload::light(100) };
+        let paces = Vec::from_iter((0..100).map(|harness| workload.events_per_s_of(harness)));
+        let mean = paces.iter().sum::<f64>() / 100.0;
+        assert_eq!([paces[0], paces[99], mean].map(f64::round), [2000.0, 100.0, 200.0]);
     }
 
     #[test]

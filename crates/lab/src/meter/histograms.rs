@@ -1,6 +1,6 @@
 //! Distributions of waits, in constant space.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -86,6 +86,17 @@ impl Default for Microseconds {
 impl Microseconds {
     pub fn record(&mut self, length: Duration) {
         self.0.saturating_record(length.as_micros().try_into().unwrap_or(u64::MAX));
+    }
+
+    /// By eighths of a doubling.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "an hour is 253")]
+    pub fn counts(&self) -> BTreeMap<u8, u64> {
+        let mut counts = BTreeMap::new();
+        for step in self.0.iter_recorded() {
+            let eighths = (step.value_iterated_to() as f64).log2() * 8.0;
+            *counts.entry(eighths as u8).or_default() += step.count_at_value();
+        }
+        counts
     }
 
     pub fn percentiles(&self) -> Percentiles {

@@ -97,6 +97,10 @@ impl Meter {
         self.delivered
     }
 
+    pub fn last_second(&self) -> Option<&Second> {
+        self.timeline.last()
+    }
+
     /// Returns the fault's index.
     pub fn handle_fault(&mut self, victims: BTreeSet<usize>, now: Instant) -> usize {
         self.faults.push(Blame {
@@ -183,7 +187,8 @@ impl Meter {
         while (self.timeline.len() as u64) < second {
             let at_s = self.timeline.len();
             let (events, delay) = (take(&mut self.events_this_second), take(&mut self.this_second));
-            self.timeline.push(Second { at_s, events, delay: delay.percentiles() });
+            let (counts, delay) = (delay.counts(), delay.percentiles());
+            self.timeline.push(Second { at_s, events, delay, counts });
             if self.settled.is_none() {
                 self.unsettled.handle_next_second();
             }

@@ -104,6 +104,8 @@ pub struct Second {
     /// Of every kind of wait.
     #[serde(flatten)]
     pub delay: Percentiles,
+    /// How many waits took from 2^(key / 8) µs until the next key. Unlike percentiles, those of several labs add up.
+    pub counts: BTreeMap<u8, u64>,
 }
 
 #[derive(Debug, Serialize)]

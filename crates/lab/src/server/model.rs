@@ -22,7 +22,7 @@ pub fn handle(observer: &Arc<Observer>, request: &Request, timer: Timer) -> Resu
     }
     let attempt = attempt(observer, request)?;
     let (harness, now) = (attempt.origin.harness, Instant::now());
-    let answer = Answer::new(&observer.workload, harness, attempt.origin.turn, now);
+    let answer = observer.answer(harness, attempt.origin.turn, now);
     observer.judge(harness, |history| history.handle_model_request(&attempt, &answer, now));
 
     let is_cut = answer.is_cut;

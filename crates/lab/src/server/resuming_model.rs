@@ -31,7 +31,7 @@ pub fn handle(observer: &Arc<Observer>, request: &Request, timer: Timer) -> Resu
 fn begin(observer: &Arc<Observer>, request: &Request, timer: Timer) -> Result<Response> {
     let attempt = attempt(observer, request)?;
     let (harness, now) = (attempt.origin.harness, Instant::now());
-    let mut answer = Answer::new(&observer.workload, harness, attempt.origin.turn, now);
+    let mut answer = observer.answer(harness, attempt.origin.turn, now);
     // Only the connection is cut, so the checker is to expect all of the answer.
     let is_cut = std::mem::take(&mut answer.is_cut);
     observer.judge(harness, |history| {
