@@ -93,8 +93,9 @@ fn a_sleeper_changes_owner_without_waking_and_its_timer_is_not_early() -> Result
     let started = Instant::now();
     cluster.start("alarm", "clock", &[])?;
     wait_until_asleep(&cluster, "clock", 1)?;
-    let asleep = inspect(&cluster, "clock")?.history.latest.checkpoint;
 
+    // It may have fallen asleep on a draft, which only its next owner stores.
+    let mut asleep = None;
     for epoch in 2..=4 {
         match cluster.executor_of("clock")? {
             owner if epoch == 3 => cluster.kill(&owner)?,
@@ -105,7 +106,9 @@ fn a_sleeper_changes_owner_without_waking_and_its_timer_is_not_early() -> Result
             Ok(history.latest.spans.iter().all(|span| span.epoch.0 >= epoch))
         })?;
         // A program that has been live has made a record, and needs a new checkpoint.
-        assert_eq!(inspect(&cluster, "clock")?.history.latest.checkpoint, asleep);
+        let checkpoint = inspect(&cluster, "clock")?.history.latest.checkpoint;
+        assert_eq!(checkpoint.layers.last().map(|top| top.epoch.0), Some(1));
+        assert_eq!(asleep.get_or_insert(checkpoint.clone()), &checkpoint);
     }
     assert_eq!(cluster.cli(&["logs", "--follow", "clock"])?, "tick\ntock\n");
     assert!(started.elapsed() >= Duration::from_secs(30));
