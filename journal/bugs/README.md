@@ -534,3 +534,4 @@ The independent reviews that found these were made by models.
 - [A test's closed port took a connection](a-tests-closed-port-took-a-connection.md)
 - [Five tests that level 4 and closed requests outdated](five-tests-that-level-4-and-closed-requests-outdated.md)
 - [A message that waited for admission was lost to its guest's ping timeout](waiting-message-was-lost-to-a-ping-timeout.md)
+- [A sleeper's test took its checkpoint too early](a-sleepers-test-took-its-checkpoint-too-early.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The guest got only a copy of the user's own pong, which had to arrive, and in a frame of its own.
 
-**Fix.** The host answers the guest's pings itself while the stream's input waits, as it does for an absent user. Each pong is a record, so the host need not store the ping, and no replay has changed.
+**Fix.** The host answers the guest's pings itself while the stream's input waits, as it does for an absent user. Each pong is a record, so no replay has changed.
 
-The copy stays for one case: a ping that was on its way when a checkpoint was taken, which the next incarnation does not know. If that user has also left, the guest still times out. Storing the last ping of every WebSocket would end both, and needs a new field in the checkpoint.
+At first the copy stayed for one case: a ping that was on its way when a checkpoint was taken, which the next incarnation did not know. If that user had also left, the guest still timed out. A checkpoint of level 4 now has the last ping of every WebSocket, and the copy is deleted.
 
-**Test.** `the_host_answers_a_ping_once_for_a_user_whose_input_waits_unless_the_user_has`.
+**Test.** `the_host_answers_a_ping_once_for_a_user_whose_input_waits_unless_the_user_has` and `the_host_answers_a_ping_from_before_a_restore_and_that_begins_no_turn`.

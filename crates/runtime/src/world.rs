@@ -21,9 +21,6 @@ pub trait World: Send + Sync {
 pub enum Input {
     /// From an anchor.
     Frame(StreamId, Frame),
-    /// A frame that waits behind a message of the same stream, and will be delivered after it. If it is
-    /// a WebSocket's pong, and the host does not know the ping, the guest gets a copy now.
-    Delayed(StreamId, Frame),
     /// This user's input waits, so the host answers the guest's last ping in its place.
     Unheard(StreamId),
     /// The anchor at which to open streams from now on. While there is none, they wait. So does an

@@ -15,6 +15,7 @@ pub(crate) struct Appendix {
     pub turns: Turns,
     /// By stream.
     pub replies: BTreeMap<u64, Reply>,
+    pub pings: BTreeMap<u64, Pings>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

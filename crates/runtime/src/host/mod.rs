@@ -324,12 +324,14 @@ convert!(struct Host as stored::Host {
 
 impl Host {
     pub fn store_appendix(&self) -> stored::Appendix {
-        stored::Appendix { turns: self.turns.store(), replies: self.net.streams.store_replies() }
+        let (replies, pings) = (self.net.streams.store_replies(), self.net.streams.store_pings());
+        stored::Appendix { turns: self.turns.store(), replies, pings }
     }
 
     pub fn load_appendix(&mut self, appendix: stored::Appendix) -> Result<(), Malformed> {
-        let stored::Appendix { turns, replies } = appendix;
+        let stored::Appendix { turns, replies, pings } = appendix;
         self.turns = Convert::load(turns)?;
-        self.net.streams.load_replies(replies)
+        self.net.streams.load_replies(replies)?;
+        self.net.streams.load_pings(pings)
     }
 }

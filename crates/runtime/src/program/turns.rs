@@ -36,8 +36,8 @@ impl Program {
     /// the input unread. Returns whether the next [`Self::run`] has a new pong to admit.
     pub fn answer_ping(&mut self, stream: StreamId) -> bool {
         let (recorder, input) = (&mut *self.recorder.lock(), Input::Unheard(stream));
-        let is_due =
-            recorder.state.host.net.streams.awaits_pong(stream) && !recorder.inbox.contains(&input);
+        let is_due = recorder.state.host.net.streams.due_pong(stream).is_some()
+            && !recorder.inbox.contains(&input);
         recorder.inbox.extend(is_due.then_some(input));
         is_due
     }

@@ -166,11 +166,8 @@ impl Recorder {
                 Input::Frame(id, frame) => {
                     streams.deduplicate(*id, frame).map(|new| new.map(Record::Network))
                 }
-                Input::Delayed(id, frame) => {
-                    Ok(streams.early_pong(*id, frame).map(Record::Network))
-                }
                 Input::Unheard(id) => {
-                    if let Some((key, pong)) = self.state.host.net.streams.take_pong(*id) {
+                    if let Some((key, pong)) = self.state.host.net.streams.due_pong(*id) {
                         self.hold_still(false);
                         self.admit_own(Record::Network(Arrival::EarlyPong(key, &pong)));
                     }

@@ -218,15 +218,14 @@ fn a_barred_alarm_waits_for_leave_unless_it_would_join_a_turn() {
 }
 
 #[test]
-fn a_pong_that_waits_behind_a_message_is_copied_ahead_and_begins_no_turn() {
+fn the_host_answers_a_ping_from_before_a_restore_and_that_begins_no_turn() {
     const PONG: &[u8] = b"\x8a\x81\0\0\0\0a";
     under_every_disruption(|guest| {
         let (user, fd) = open_websocket(guest);
-        for bytes in [b"\x81\x81\0\0\0\0b", PONG] {
-            let frame =
-                Frame::Data { offset: driftwood_protocol::Offset(999), bytes: bytes.into() };
-            guest.program.deliver(Input::Delayed(user, frame));
-        }
+        guest.queue_call("fd_write", &[fd, IOVEC, 1, OUT], (DATA, 3), b"\x89\x01a");
+        guest.outcome().unwrap().unwrap();
+        guest.run_until_idle();
+        assert!(guest.program.answer_ping(user));
         guest.run_until_idle();
         guest.start_read(fd);
         let page = guest.outcome().unwrap().unwrap();

@@ -354,9 +354,6 @@ impl Live {
         if matches!(stream.serial, Serial::Egress(_)) {
             return self.pass_in(stream, frame, program);
         }
-        if self.entrance.holds(stream) && !self.must_wait(stream, &frame) {
-            program.deliver(Input::Delayed(stream, frame.clone()));
-        }
         for (stream, frame) in self.entrance.handle_frame(world.uptime(), (stream, frame), program)
         {
             self.pass_in(stream, frame, program);

@@ -71,7 +71,7 @@ impl Entrance {
     }
 
     /// Whether the stream's next frame would wait behind another.
-    pub fn holds(&self, stream: StreamId) -> bool {
+    fn holds(&self, stream: StreamId) -> bool {
         self.waiting.iter().any(|(other, _)| *other == stream)
     }
 

@@ -137,7 +137,7 @@ pub(crate) struct Streams {
     is_held: bool,
     parents_calls: ParentsCalls,
     resumables: Resumables,
-    /// The guest's pings since it was loaded, for users whose messages wait. No replay depends on them.
+    /// The guest's last pings, for users whose messages wait. No replay depends on them.
     pings: BTreeMap<Key, pings::Pings>,
     observer: observer::Observer,
     /// Streams that may have a frame to send. They sort in the order in which they must be opened.

@@ -41,8 +41,8 @@ impl Pings {
     /// The answer to the last ping, once. The guest has `unread_bytes` before it.
     pub fn poll_pong(&mut self, unread_bytes: usize) -> Option<Vec<u8>> {
         self.unread_pong_bytes = self.unread_pong_bytes.min(unread_bytes as u64);
-        let is_due = self.missing_bytes == 0 && self.unread_pong_bytes < UNREAD_PONG_BYTES_MAX;
-        let pong = masked_control(PONG, &self.payload.take_if(|_| is_due)?, [0; 4]);
+        let pong = self.pong().filter(|_| self.unread_pong_bytes < UNREAD_PONG_BYTES_MAX)?;
+        self.payload = None;
         self.unread_pong_bytes += pong.len() as u64;
         Some(pong)
     }
@@ -56,8 +56,10 @@ impl Pings {
         }
     }
 
-    pub fn is_unanswered(&self) -> bool {
-        self.payload.is_some() && self.missing_bytes == 0
+    /// The answer to the last ping, if that is whole and has had none.
+    pub fn pong(&self) -> Option<Vec<u8>> {
+        let payload = self.payload.as_ref().filter(|_| self.missing_bytes == 0)?;
+        Some(masked_control(PONG, payload, [0; 4]))
     }
 
     fn checked(self) -> Result<Self, Malformed> {

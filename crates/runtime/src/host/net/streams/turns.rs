@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_http::websocket::Messages;
-use driftwood_http::websocket::frame::{CONTROL_PAYLOAD_MAX, Header, PONG};
+use driftwood_protocol::StreamId;
 use driftwood_protocol::stream::{Opening, Receiver, ReceiverState};
 use driftwood_protocol::turn::Cause;
-use driftwood_protocol::{Frame, StreamId};
 
-use super::pings::Pings;
 use super::{Arrival, InvalidArrival, Key, Streams};
-use crate::format::{Convert, Malformed, stored};
+use crate::format::{Convert, Malformed, require, stored};
 use crate::host::net::dialogue::Dialogue;
 use crate::host::net::reply::Reply;
 use crate::host::net::stream::{Place, Stream};
@@ -58,33 +56,10 @@ impl Streams {
             .fold(self.raw_bytes_written, u64::wrapping_add)
     }
 
-    /// Whether the guest waits for a pong on this stream, and could read one at once.
-    pub fn awaits_pong(&self, id: StreamId) -> bool {
-        self.key_of(id).is_some_and(|key| {
-            self.pings.get(&key).is_some_and(Pings::is_unanswered) && self.get(key).awaits_frame()
-        })
-    }
-
-    /// The host's answer to that ping, once.
-    pub fn take_pong(&mut self, id: StreamId) -> Option<(Key, Vec<u8>)> {
-        let key = self.key_of(id).filter(|_| self.awaits_pong(id))?;
-        Some((key, self.pings.get_mut(&key)?.poll_pong(0)?))
-    }
-
-    /// A copy of `frame`, if that is a user's pong and the guest could read it at once. It is needed only for a
-    /// ping from before the checkpoint that was loaded, which the host does not know.
-    pub fn early_pong<'a>(&self, id: StreamId, frame: &'a Frame) -> Option<Arrival<'a>> {
-        let (Frame::Data { bytes, .. }, key) = (frame, self.key_of(id)?) else { return None };
-        let is_pong = Header::parse(bytes).is_some_and(|it| {
-            let is_short = it.short_length <= CONTROL_PAYLOAD_MAX;
-            (it.opcode, it.frame_bytes) == (PONG, bytes.len())
-                && it.fin
-                && !it.reserved_bits
-                && is_short
-                && it.mask.is_some()
-        });
-        (is_pong && !self.pings.contains_key(&key) && self.get(key).awaits_frame())
-            .then_some(Arrival::EarlyPong(key, bytes))
+    /// The answer to the guest's last ping on this stream, if it waits for that and could read it at once.
+    pub fn due_pong(&self, id: StreamId) -> Option<(Key, Vec<u8>)> {
+        let key = self.key_of(id).filter(|key| self.get(*key).awaits_frame())?;
+        Some((key, self.pings.get(&key)?.pong()?))
     }
 
     /// It is no part of the stream, and has no offset.
@@ -92,6 +67,7 @@ impl Streams {
         let stream = self.all.get_mut(&key).filter(|it| it.awaits_frame()).ok_or(InvalidArrival)?;
         let unread = Bytes::copy_from_slice(pong);
         stream.receiver = Receiver::restore(ReceiverState { unread, ..stream.receiver.state() });
+        self.pings.remove(&key);
         if let Some(user) = self.resumables.open.get_mut(&key) {
             user.pings.unread_pong_bytes = pong.len() as u64;
         }
@@ -117,6 +93,21 @@ impl Streams {
         for (key, reply) in replies {
             let stream = self.all.get_mut(&Key(key)).ok_or(Malformed("a reply has no stream"))?;
             stream.reply = Some(Convert::load(reply)?);
+        }
+        Ok(())
+    }
+
+    pub(in crate::host) fn store_pings(&self) -> BTreeMap<u64, stored::Pings> {
+        self.pings.iter().map(|(key, pings)| (key.0, pings.store())).collect()
+    }
+
+    pub(in crate::host) fn load_pings(
+        &mut self,
+        pings: BTreeMap<u64, stored::Pings>,
+    ) -> Result<(), Malformed> {
+        for (key, pings) in pings {
+            require(self.all.contains_key(&Key(key)), "a ping has no stream")?;
+            self.pings.insert(Key(key), Convert::load(pings)?);
         }
         Ok(())
     }
